@@ -39,14 +39,22 @@ def test_a_workload_passes_its_gates(cluster, args, jobs):
     assert summary["latency"]["max_s"] == max(job["latency_s"] for job in summary["per_job"])
 
 
-def test_parts_share_a_run_by_arguments_alone(cluster):
-    common = ["simulate", "burst", *SMALL, "--seed", "5", "--start-at", str(time.time() + 8)]
+def test_parts_share_a_run_by_arguments_alone(cluster, tmp_path):
+    common = ["simulate", "burst", *SMALL, "--teams", "2", "--seed", "5", "--start-at", str(time.time() + 8)]
     parts = [start(*common, "--part", f"{part}/2", cluster=cluster) for part in range(2)]
     first, second = map(output_of, parts)
     assert first["closed_by"] == {"all_shards": 6}
     assert first["valid"]
     assert first["workers_here"] == second["workers_here"] == 50
     assert "latency" not in second
+
+    files = [tmp_path / "second.json", tmp_path / "first.json"]
+    for file, summary in zip(files, (second, first), strict=True):
+        file.write_text(json.dumps(summary))
+    whole = output_of(start("simulate", "combine", *files, "--json"))
+    assert (whole["valid"], whole["workers_here"], whole["latency"]) == (True, 100, first["latency"])
+    assert whole["reports"] == first["reports"] + second["reports"]
+    assert "latest part" in start("simulate", "combine", *files).communicate()[0]
 
 
 @pytest.mark.parametrize(

@@ -60,6 +60,7 @@ def register(app: typer.Typer) -> None:
         group.command(name, help=shape)(load)
     group.command()(chaos)
     group.command()(stragglers)
+    group.command()(combine)
     app.add_typer(group, name="simulate")
 
 
@@ -100,6 +101,7 @@ def load(
     nodes: Nodes = None,
     reducers: Reducers = None,
     processes: Processes = None,
+    teams: Annotated[int, Option(min=1, max=64, help="Processes that submit jobs and wait for them.")] = 1,
     part: Annotated[str, Option(metavar="I/N", help="This machine's share. Part 0 plays the teams.")] = "0/1",
     start_at: Annotated[float | None, Option(help="The Unix time at which all parts start.")] = None,
     progress_s: Annotated[float, Option(min=0.1, help="Seconds between lines of progress.")] = 10,
@@ -118,7 +120,9 @@ def load(
     loads = workload.rounds_of(
         name, _or_fresh(seed), rounds, duration, close=close.value, transport=transport.value, **given
     )
-    where = run.Placement.parse(part, processes=processes, start_at=start_at, progress_every_s=progress_s)
+    where = run.Placement.parse(
+        part, processes=processes, teams=teams, start_at=start_at, progress_every_s=progress_s
+    )
     own = bool(nodes or reducers or not os.environ.get("CLIPPOOL_URL"))
     if where.parts > 1 and (own or seed is None or start_at is None):
         raise Invalid(
@@ -215,15 +219,29 @@ def stragglers(
     print_json(figures) if as_json else print("\n".join(figures.lines()))
 
 
+def combine(
+    files: Annotated[list[Path], typer.Argument(help="The --json output of every --part.")],
+    as_json: AsJson = False,
+) -> None:
+    """Sum up a run from several machines, and check every part's saved reports against the results."""
+    from clippool.simulate import parts
+
+    _show(parts.combine(files), as_json)
+
+
 def _or_fresh(seed: int | None) -> int:
     return secrets.randbelow(10**9) if seed is None else seed
 
 
 def _finish(rounds: "list[Round]", per_job: bool, as_json: bool) -> None:
-    from clippool.cli.simulation_text import print_load
     from clippool.simulate.run import summarize
 
-    summary = summarize(rounds, per_job=per_job)
+    _show(summarize(rounds, per_job=per_job), as_json)
+
+
+def _show(summary: dict[str, Any], as_json: bool) -> None:
+    from clippool.cli.simulation_text import print_load
+
     print_json(summary) if as_json else print_load(summary)
     if not summary["valid"]:
         raise typer.Exit(EXIT_ERROR)

@@ -26,6 +26,9 @@ def print_load(summary: dict[str, Any]) -> None:
         ("sent late by", _times(summary["lateness"])),
         ("not saved", _tally(summary["not_saved"])),
     ]
+    if latest := summary.get("latest_part"):
+        which = f"part {latest['part']} of {summary['parts']:,}"
+        fields.insert(2, ("latest part", f"{_times(latest['lateness'])}  ({which})"))
     if "jobs" in summary:
         few = "" if summary["jobs"] >= MIN_JOBS_FOR_P99 else f"; a firm p99 needs {MIN_JOBS_FOR_P99:,}"
         error = summary["error_in_stderrs"]

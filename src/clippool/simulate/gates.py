@@ -13,6 +13,7 @@ from clippool.model.errors import ClippoolError
 from clippool.model.job import Job, Result
 from clippool.model.report import CountedReport
 from clippool.model.rows import Rows
+from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.pooling import pool
 from clippool.simulate.generator import Handed
@@ -39,6 +40,8 @@ class Audit(NamedTuple):
     plain_mean_error: float = 0
     error_without_lies: float = 0
     fault_free_error: float = 0
+    job: int = 0
+    missing: ShardSet | None = None
 
 
 class Gate(msgspec.Struct):
@@ -82,7 +85,8 @@ def audit(load: Workload, outcome: Outcome, job: Job, reports: list[CountedRepor
     stderr = metric.spread / math.sqrt(ROLLOUTS_PER_SHARD * job.spec.shards)
     errors = (np.array(estimates, float) - metric.truth) / stderr
     lost = len(np.setdiff1d(offered[~counted[offered]], refused))
-    return Audit(None, len(healthy), int(counted[healthy].sum()), lost, *errors.tolist())
+    found = Audit(None, len(healthy), int(counted[healthy].sum()), lost, *errors.tolist())
+    return found._replace(job=outcome.job, missing=job.result.missing)
 
 
 def _as_sent(load: Workload, sends: Sends) -> set[CountedReport]:
@@ -122,6 +126,10 @@ def rms(audits: list[Audit], field: str) -> float:
     return math.hypot(*errors) / math.sqrt(max(len(errors), 1))
 
 
+def saved_gate(lost: int) -> Gate:
+    return Gate("saved", not lost, f"{lost:,} saved reports are missing from results")
+
+
 def judge(audits: list[Audit], jobs: int, nodes: int) -> list[Gate]:
     wrong = [one.wrong for one in audits if one.wrong]
     healthy, lost = sum(one.healthy for one in audits), sum(one.saved_but_missing for one in audits)
@@ -133,7 +141,7 @@ def judge(audits: list[Audit], jobs: int, nodes: int) -> list[Gate]:
         Gate("final", len(audits) == jobs, f"{len(audits):,} of {jobs:,} jobs are final"),
         Gate("exact", not wrong, "; ".join([exact, *wrong[:MAX_SHOWN_FAULTS]])),
         Gate("coverage", share >= MIN_HEALTHY_COUNTED, f"{share:.3%} of healthy workers' shards are counted"),
-        Gate("saved", not lost, f"{lost:,} saved reports are missing from results"),
+        saved_gate(lost),
         Gate("error", ratio <= MAX_ERROR_RATIO, f"without lies, {ratio:.3f} x the error of a fault-free run"),
         Gate("replicas", nodes >= MIN_NODES, f"the cluster has {nodes} nodes"),
     ]

@@ -57,10 +57,11 @@ class Handed(NamedTuple):
             sum(cpu_s),
         )
 
-    def lateness_s(self, share: float) -> float:
-        """That quantile, rounded up by at most 5%."""
-        at = np.searchsorted(np.cumsum(self.lateness), share * self.lateness.sum())
-        return float(LATENESS_EDGES_S[min(int(at), len(LATENESS_EDGES_S) - 1)])
+    def lateness_percentiles(self) -> dict[str, float]:
+        """Each is rounded up by at most 5%."""
+        shares = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 1}
+        at = np.searchsorted(np.cumsum(self.lateness), np.array(list(shares.values())) * self.lateness.sum())
+        return dict(zip(shares, LATENESS_EDGES_S.take(at, mode="clip").tolist(), strict=True))
 
 
 async def run_workers(parent: Connection, load: Workload, workers: Ints) -> Handed:

@@ -10,7 +10,8 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from multiprocessing.connection import Connection
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from clippool.node.local import LocalCluster
 from clippool.simulate import gates
 from clippool.simulate.generator import Handed, run_workers
 from clippool.simulate.meter import Meter
+from clippool.simulate.parts import Record
 from clippool.simulate.processes import Child, allow_many_connections
 from clippool.simulate.team import Outcome, run_team
 from clippool.simulate.workload import PATIENCE_S, SLOWDOWN, Ints, Workload
@@ -39,6 +41,7 @@ class Placement:
     part: int = 0
     parts: int = 1
     processes: int | None = None
+    teams: int = 1  # processes, which take the jobs in turn
     start_at: float | None = None  # Unix time
     progress_every_s: float = 10
 
@@ -62,6 +65,7 @@ class Placement:
 
 class Round(NamedTuple):
     load: Workload
+    where: Placement
     processes: int
     handed: Handed
     outcomes: list[Outcome]
@@ -108,7 +112,8 @@ def run_round(
 
         if where.part == 0:
             _check_unused(load)
-        team = [spawn(run_team, load, where.progress_every_s)] if where.part == 0 else []
+        shares = [range(first, load.total_jobs, where.teams) for first in range(where.teams)]
+        team = [spawn(run_team, load, jobs, where.progress_every_s) for jobs in shares if where.part == 0]
         generators = [spawn(run_workers, load, workers) for workers in where.workers(load)]
         for child in (*team, *generators):
             child.receive()
@@ -117,14 +122,14 @@ def run_round(
         )
         for child in (*team, *generators):
             child.pipe.send(watch.start_at)
-        outcomes = watch.until_results(team[0]) if team else _until_sent(load, generators, watch.start_at)
+        outcomes = watch.until_results(team) if team else _until_sent(load, generators, watch.start_at)
         usage = watch.usage()
         handed = Handed.join([_stop(child) for child in generators] or [Handed.nothing()])
         final = [outcome for outcome in outcomes if outcome.status == "final"]
         count = min(where.most_processes, math.ceil(len(final) / 20))
         auditors = [spawn(gates.audit_jobs, load, final[first::count], handed) for first in range(count)]
         audits = [audit for child in auditors for audit in child.receive()]
-    return Round(load, len(generators), handed, outcomes, audits, usage, watch.progress)
+    return Round(load, where, len(generators), handed, outcomes, audits, usage, watch.progress)
 
 
 def _check_unused(load: Workload) -> None:
@@ -144,22 +149,32 @@ class _Watch:
         self.start_at = time.monotonic() + delay_s
         self.progress: list[dict[str, float]] = []
 
-    def until_results(self, team: Child) -> list[Outcome]:
-        while True:
+    def until_results(self, teams: list[Child]) -> list[Outcome]:
+        busy = {team.pipe: team for team in teams}
+        outcomes: list[Outcome] = []
+        told: list[tuple[float, ...]] = []
+        while busy:
             next_s = self._todo[0][0] if self._todo else math.inf
             if (left_s := self.start_at + next_s - time.monotonic()) <= 0:
                 self._todo.pop(0)[1]()
-            elif not team.pipe.poll(min(left_s, SAMPLE_EVERY_S)):
+            elif not (ready := multiprocessing.connection.wait(busy, min(left_s, SAMPLE_EVERY_S))):
                 if self._meter:
                     self._meter.sample()
-            elif isinstance(message := team.receive(), list):
-                for _, undone in self._todo:
-                    undone()
-                return message
-            elif message:
-                self._note_progress(message)
+            elif isinstance(message := busy[pipe := cast(Connection, ready[0])].receive(), list):
+                outcomes += message
+                del busy[pipe]
+            else:
+                told.append(message)
+                if len(told) >= len(busy):
+                    self._note_progress(sum(told, ()))
+                    told.clear()
+        for _, undone in self._todo:
+            undone()
+        return sorted(outcomes)
 
     def _note_progress(self, latencies_s: Sequence[float]) -> None:
+        if not latencies_s:
+            return
         line = {
             "at_s": time.monotonic() - self.start_at,
             "jobs": len(latencies_s),
@@ -197,6 +212,8 @@ def _until_sent(load: Workload, generators: list[Child], start_at: float) -> lis
 
     wait(start_at + load.span_s + 2 * load.map_s + (0 if load.map_s else PATIENCE_S))
     with Client() as client:
+        if not busy or not client.cluster().open_jobs:  # or every part would ask after every job
+            return []
         for job in reversed(range(load.total_jobs)):
             last_report_at = start_at + load.start_s(job) + 2 * SLOWDOWN * load.map_s
             while busy and time.monotonic() < last_report_at:
@@ -235,14 +252,15 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
         "load_processes": rounds[0].processes,
         "reports": handed.reports,
         "not_saved": dict(handed.refusals),
-        "lateness": {"p50_s": handed.lateness_s(0.5), "p99_s": handed.lateness_s(0.99)}
-        | {"max_s": handed.lateness_s(1)},
+        "lateness": handed.lateness_percentiles(),
         "load_cpu_s": handed.cpu_s,
     }
     outcomes = [outcome for one in rounds for outcome in one.outcomes]
+    audits = [audit for one in rounds for audit in one.audits]
+    if (where := rounds[0].where).parts > 1 and where.start_at is not None:
+        summary["record"] = Record.of(where.part, where.parts, where.start_at, rounds[0].load, handed, audits)
     if not outcomes:
         return summary | {"valid": handed.refusals.keys() <= {"closed"}}
-    audits = [audit for one in rounds for audit in one.audits]
     with Client() as client:
         verdicts = gates.judge(audits, len(outcomes), len(client.cluster().nodes))
     summary |= {

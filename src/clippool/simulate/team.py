@@ -41,11 +41,11 @@ def digest_of(job: Job) -> bytes:
     return hashlib.blake2b(to_json(job), digest_size=16).digest()
 
 
-async def run_team(parent: Connection, load: Workload, progress_every_s: float) -> list[Outcome]:
+async def run_team(parent: Connection, load: Workload, jobs: range, progress_every_s: float) -> list[Outcome]:
     """Sends the parent the latest latencies now and then, as a tuple."""
     async with contextlib.AsyncExitStack() as stack:
         clients = [await stack.enter_async_context(AsyncClient()) for _ in range(CONNECTIONS)]
-        team = _Team(load, clients)
+        team = _Team(load, jobs, clients)
         await team.prepare()
         team.start_at.set_result(await wait_for_start(parent))
         progress = asyncio.create_task(team.tell_progress(parent, progress_every_s))
@@ -55,25 +55,24 @@ async def run_team(parent: Connection, load: Workload, progress_every_s: float) 
 
 
 class _Team:
-    def __init__(self, load: Workload, clients: list[AsyncClient]) -> None:
-        self._load, self._clients = load, clients
-        self._phases = {job: map_phase(load, job) for job in range(min(load.total_jobs, MAX_PLANNED_JOBS))}
-        self._early = sum(self._submit_s(job) <= 0 for job in range(load.total_jobs))
+    def __init__(self, load: Workload, jobs: range, clients: list[AsyncClient]) -> None:
+        self._load, self._jobs, self._clients = load, jobs, clients
+        self._phases = {job: map_phase(load, job) for job in jobs[:MAX_PLANNED_JOBS]}
+        self._early = sum(self._submit_s(job) <= 0 for job in jobs)
         self._tasks: set[asyncio.Task[None]] = set()
         self.start_at: asyncio.Future[float] = asyncio.get_running_loop().create_future()
         self.outcomes: list[Outcome] = []
 
     async def prepare(self) -> None:
         """Submits the jobs that are in flight when the clock starts."""
-        for first in range(0, self._early, MAX_EARLY_SUBMITS):
-            await asyncio.gather(
-                *map(self._submit, range(first, min(first + MAX_EARLY_SUBMITS, self._early)))
-            )
-        for job in range(self._early):
+        early = self._jobs[: self._early]
+        for first in range(0, len(early), MAX_EARLY_SUBMITS):
+            await asyncio.gather(*map(self._submit, early[first : first + MAX_EARLY_SUBMITS]))
+        for job in early:
             self._follow(job, submitted=True)
 
     async def run(self) -> None:
-        for job in range(self._early, self._load.total_jobs):
+        for job in self._jobs[self._early :]:
             await asyncio.sleep(self.start_at.result() + self._submit_s(job) - time.monotonic())
             self._follow(job, submitted=False)
         await asyncio.gather(*self._tasks)
@@ -88,9 +87,12 @@ class _Team:
     def _submit_s(self, job: int) -> float:
         return float(self._load.start_s(job) - self._load.submit_ahead_s)
 
+    def _client(self, job: int) -> AsyncClient:
+        return self._clients[self._jobs.index(job) % CONNECTIONS]
+
     async def _submit(self, job: int) -> None:
         spec = msgspec.structs.asdict(self._load.spec(job))
-        await self._clients[job % CONNECTIONS].submit(self._load.job_id(job), **spec)
+        await self._client(job).submit(self._load.job_id(job), **spec)
 
     def _follow(self, job: int, *, submitted: bool) -> None:
         task = asyncio.create_task(self._record(job, submitted))
@@ -105,7 +107,7 @@ class _Team:
                 try:
                     if not submitted:
                         await self._submit(job)
-                    handle = self._clients[job % CONNECTIONS].job(self._load.job_id(job))
+                    handle = self._client(job).job(self._load.job_id(job))
                     while (seen := await handle.status(wait=MAX_WAIT_S)).result is None:
                         pass
                     seen_s = time.monotonic() - await self.start_at
@@ -127,4 +129,4 @@ class _Team:
             while (left_s := start_at + phase.healthy_end_s - time.monotonic()) > 0:
                 await asyncio.sleep(left_s)
             with contextlib.suppress(ClippoolError):  # the job's latency will show it
-                await self._clients[job % CONNECTIONS].job(self._load.job_id(job)).close()
+                await self._client(job).job(self._load.job_id(job)).close()
