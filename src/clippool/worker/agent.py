@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Coroutine, Sequence
 from typing import Any, Literal, Protocol
 
@@ -76,7 +77,7 @@ class Worker:
         self._errands: set[asyncio.Task[None]] = set()
         self._unsaved = asyncio.Semaphore(MAX_UNSAVED_PER_SLOT * len(slots))
         self._relays = 0
-        self._regroup_at = 0.0
+        self._regrouped_at, self._regroup_s = -math.inf, RETRY_S
         self._regrouping = self._draining = self._abandoning = self._in_trouble = False
 
     async def run(self) -> None:
@@ -132,7 +133,7 @@ class Worker:
         given = attempt.assignment
         self._attempts.add(attempt)
         self._schedule_beat(attempt)
-        self._regroup(given)
+        self._regroup()
         if self._abandoning:
             attempt.running.cancel()
         try:
@@ -198,22 +199,32 @@ class Worker:
     def _relayed(self, _: object) -> None:
         self._relays -= 1
 
-    def _regroup(self, assignment: Assignment) -> None:
-        if assignment.parity and not self._regrouping:
-            self._regrouping = True
-            self._spawn(self._keep_group_fresh(sum(assignment.parity) - 1))
+    def _mates_wanted(self) -> int:
+        parities = (attempt.assignment.parity for attempt in self._attempts)
+        return max((sum(parity) - 1 for parity in parities if parity), default=0)
 
-    async def _keep_group_fresh(self, mates_wanted: int) -> None:
-        """Workers come and go while a shard runs, and a new fleet is not known everywhere at once."""
+    def _regroup(self) -> None:
+        if self._mates_wanted() and not self._regrouping:
+            self._regrouping = True
+            self._spawn(self._keep_group_fresh())
+
+    async def _keep_group_fresh(self) -> None:
+        """Workers come and go while a shard runs, and a new fleet is not known everywhere at once.
+
+        So a group that is too small is asked for again soon, but ever less often: the fleet may be small.
+        """
         loop = asyncio.get_running_loop()
         try:
-            while any(attempt.assignment.parity for attempt in self._attempts):
-                if loop.time() >= self._regroup_at or len(self._mates.group) < mates_wanted:
-                    self._regroup_at = loop.time() + REGROUP_S
+            while wanted := self._mates_wanted():
+                known = len(self._mates.group)
+                if loop.time() >= self._regrouped_at + (self._regroup_s if known < wanted else REGROUP_S):
+                    self._regrouped_at = loop.time()
                     with contextlib.suppress(ClippoolError):
                         self._mates.group = _mailboxes(
                             await self._call("/v1/work/mates", self.info, CALL_TIMEOUT_S)
                         )
+                    changed = len(self._mates.group) != known
+                    self._regroup_s = RETRY_S if changed else min(2 * self._regroup_s, REGROUP_S)
                 await asyncio.sleep(RETRY_S)
         finally:
             self._regrouping = False
