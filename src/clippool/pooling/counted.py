@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from clippool.model.job import Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Weighting
+from clippool.pooling._by_report import arrange, hashes, plain_terms, total
 from clippool.pooling.estimator import Evidence, Fit, fit_with_bound
 from clippool.pooling.spans import Floats, Mask
 from clippool.pooling.uncertainty import uncertainty
@@ -24,7 +25,6 @@ ESTIMATOR_VERSION = 1
 
 MAX_N = 2.0**40
 MAX_SUSPECTS = 1000
-MIXER = np.uint64(0x9E3779B97F4A7C15)
 
 
 def pool_counted(
@@ -47,18 +47,19 @@ def pool_counted(
     if not len(shards):
         return Result(coverage=coverage, counted=counted, missing=missing)
 
-    x, p, n = (np.ascontiguousarray(column, np.float64) for column in (estimates, precisions, ns))
-    order = _canonical_order(x, p, n, worker_keys)
-    x, p, n, keys = x.take(order) + 0.0, p.take(order), n.take(order), worker_keys.take(order)
-    workers, forced = Workers.group(keys) if np.count_nonzero(keys) else None, weighting == "precision"
-    evidence = Evidence(x, p, np.minimum(n, MAX_N), workers, rollouts_per_shard, value_range, forced)
+    x, p, n = estimates.astype(np.float64), precisions.astype(np.float64), ns.astype(np.float64)
+    given = x, p, n, worker_keys.astype(np.uint64)
+    by_hash = hashes(*given)  # then by shard. The index rides in the low bits: `argsort` is slower.
+    by_hash.sort()
+    order, estimates, precisions, ns, keys, any_named = arrange(by_hash, *given, MAX_N)
+    workers, forced = Workers.group(keys) if any_named else None, weighting == "precision"
+    evidence = Evidence(estimates, precisions, ns, workers, rollouts_per_shard, value_range, forced)
     with np.errstate(over="ignore", under="ignore"):
         fit, bound = fit_with_bound(evidence)
         judged = verdicts(fit, order)
         spread = uncertainty(fit, judged)
         share = 1.0 if forced else _precision_share(fit)
         flags = _flags(fit, judged, share) | {"undecided": spread.undecided}
-        n_share = n / n.max()
 
     def shards_of(flagged: Mask) -> ShardSet:
         if not np.count_nonzero(flagged):
@@ -69,7 +70,7 @@ def pool_counted(
 
     low, high = value_range or (-np.inf, np.inf)
     interval = max(spread.interval[0], low), min(spread.interval[1], high)
-    rollouts = float(fit.reports.sizes.sum())
+    rollouts = total(fit.reports.sizes)
     unseen = (total_shards - len(shards)) * (rollouts_per_shard or _largest_sound_size(fit, n))
     return Result(
         estimate=fit.estimate.mid,
@@ -78,8 +79,7 @@ def pool_counted(
         interval_with_missing=value_range
         and _with_missing(interval, value_range, unseen / (unseen + rollouts)),
         clip_bound=bound,
-        # Summed in sorted order, so that its bits do not depend on which worker sent which report.
-        plain_mean=float(np.sort(n_share * x).sum() / np.sort(n_share).sum()),
+        plain_mean=_plain_mean(x, n),
         precision_share=share,
         precision_cap=precision_cap(fit),
         estimator_version=ESTIMATOR_VERSION,
@@ -93,19 +93,12 @@ def pool_counted(
     )
 
 
-def _canonical_order(x: Floats, p: Floats, n: Floats, keys: NDArray[np.uint64]) -> NDArray[np.intp]:
-    """Sort by a hash of each report, then by shard. The index rides in the low bits: `argsort` is slower."""
-    mixed = keys * MIXER
-    for column in (x, p, n):
-        mixed ^= column.view(np.uint64)
-        mixed ^= mixed >> 32
-        mixed *= MIXER
-    bits = len(keys).bit_length()
-    mixed &= np.uint64(2**64 - 2**bits)
-    mixed |= np.arange(len(keys), dtype=np.uint64)
-    mixed.sort()
-    mixed &= np.uint64(2**bits - 1)
-    return mixed.view(np.intp)
+def _plain_mean(x: Floats, n: Floats) -> float:
+    """Summed in sorted order, so that its bits do not depend on which worker sent which report."""
+    terms, shares = plain_terms(x, n)
+    terms.sort()
+    shares.sort()
+    return total(terms) / total(shares)
 
 
 def _precision_share(fit: Fit) -> float:

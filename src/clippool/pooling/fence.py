@@ -4,30 +4,26 @@ Honest extremes scatter, so they turn up at workers whose other reports are ordi
 """
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 
+from clippool.pooling._by_report import credible, keep_shares
+from clippool.pooling._by_worker import count_near, largest_chosen
 from clippool.pooling.spans import (
-    HI,
     ROUNDING,
-    SIDES,
-    WORST_FIRST,
     Floats,
     Mask,
     Span,
     at_rank,
-    column,
     each,
     exactly,
-    fade,
     greatest,
     least,
+    loosened,
     magnitude,
     nth,
     ordered,
-    rows_of,
-    sets,
     times,
     widened,
 )
@@ -46,32 +42,28 @@ VOTES_FOR_A_SCALE = 7
 COMMON_REACH = 4.0  # times the pull that 1% of reports exceed
 GARBAGE_TYPICALS = 1000.0
 ANONYMOUS_GARBAGE_TYPICALS = 10_000.0
+TIPPING = Span(0.0, 0.0, 0.5)  # in near reports: the removal of a far one may give its worker a vote
 
 
-@dataclass(frozen=True, slots=True)
-class Voters:
+class Voters(Struct, frozen=True):
     """A worker votes if it has several reports and at least half are near the centre."""
 
     workers: Workers
     near: Span[Floats]  # how many of each worker's reports
+    nearest: Floats  # each worker's smallest stray
     may_vote: Span[Mask]
     quorum: Span[int]  # how many votes make a value believed: more, where many workers have no near report
 
     @classmethod
     def among(cls, workers: Workers, strays: Distances) -> "Voters":
-        limit, sent = times(NEAR_TYPICALS, strays.typical), workers.reports
-        near = each(workers.sum, sets(lambda s: strays.within(limit[s] * (1 + (s - 1) * ROUNDING), s)))
-        several, half = workers.several, sent / 2
-        # The removal of a far report may tip its worker, hence the half.
-        surely, here, _ = each(lambda count: (count >= half) & several, Span(near.lo, near.mid, near.mid))
-        may_vote = Span(surely, here, (near.hi + 0.5 >= half) & several)
-        lo, mid, hi = each(lambda count: int(np.count_nonzero((count == 0) & several)), near.flipped)
-        quorum = each(lambda far: WITNESSES + max(far - FAR_BY_CHANCE, 0) // 2, Span(lo - 2, mid, hi + 2))
-        return cls(workers, near, may_vote, quorum)
+        lo, mid, hi = times(NEAR_TYPICALS, strays.typical)
+        limit = loosened(Span(lo * (1 - ROUNDING), mid, hi * (1 + ROUNDING)), strays.slack)
+        near, nearest, may_vote, fewest, far, most = count_near(workers, strays.values, limit, TIPPING)
+        quorum = each(lambda n: WITNESSES + max(n - FAR_BY_CHANCE, 0) // 2, Span(fewest - 2, far, most + 2))
+        return cls(workers, near, nearest, may_vote, quorum)
 
 
-@dataclass(frozen=True, slots=True)
-class Votes:
+class Votes(Struct, frozen=True):
     """Each voter's largest credible distance, largest first. Without `voters`, each report votes."""
 
     descending: Span[Floats]
@@ -79,10 +71,9 @@ class Votes:
     can_fall: int  # a report that changes workers can silence both, but raise only one
 
     @classmethod
-    def of(cls, distances: Distances, credible: Span[Mask], voters: Voters | None) -> "Votes":
-        votes = each(lambda chosen: distances.values * chosen, credible)
-        if voters:
-            votes = Span(*map(np.multiply, each(voters.workers.max, votes), voters.may_vote))
+    def of(cls, distances: Distances, chosen: Span[Mask], voters: Voters | None) -> "Votes":
+        workers, may_vote = (voters.workers, voters.may_vote) if voters else (None, None)
+        votes = largest_chosen(distances.values, chosen, workers, may_vote)
         return cls(each(ordered, votes), distances.slack, 2 if voters else 1)
 
     def at_rank(self, rank: Span[int]) -> Span[float]:
@@ -92,10 +83,10 @@ class Votes:
         )
 
 
-@dataclass(frozen=True, slots=True)
-class Fence:
+class Fence(Struct, frozen=True):
     limit: Span[float]
     keep: Span[Floats]  # the share of its weight that each report keeps
+    weights: Span[Floats]  # its size times that
     vouched: Span[float]  # the largest pull that enough voters match
     unit: float  # what one odd rollout is likely to add
     stray_votes: Votes
@@ -103,41 +94,33 @@ class Fence:
 
 def fence(reports: Survey, voters: Voters | None, value_range: tuple[float, float] | None) -> Fence:
     pulls, strays, witnesses = reports.pulls, reports.strays, exactly(WITNESSES)
-    credible = _credible(reports, voters is not None, value_range or (0.0, 1.0))
-    votes = Votes.of(pulls, credible, voters)
+    believed = _credible(reports, voters is not None, value_range or (0.0, 1.0))
+    votes = Votes.of(pulls, believed, voters)
     vouched = votes.at_rank(voters.quorum if voters else witnesses)
     if voters and voters.quorum.hi > WITNESSES:  # liars do not make rare events harder to believe
-        vouched = greatest(vouched, Votes.of(pulls, sets(reports.explained), voters).at_rank(witnesses))
+        vouched = greatest(vouched, Votes.of(pulls, reports.explained, voters).at_rank(witnesses))
 
     # Where all but a few reports tie, they show no scale, and the score's likely unit stands in.
     scale = least(vouched, greatest(pulls.typical, votes.at_rank(exactly(VOTES_FOR_A_SCALE))))
-    unit = _unit(reports.centre, value_range)
-    floor = Span(*(FENCE_UNITS * unit[s] * (scale[HI - s] <= reports.noise[s]) for s in SIDES))
+    unit, noise = _unit(reports.centre, value_range), reports.noise
+    lo, mid, hi = times(FENCE_UNITS, unit)
+    floor = Span(lo * (scale.hi <= noise.lo), mid * (scale.mid <= noise.mid), hi * (scale.lo <= noise.hi))
     if reports.count < WITNESSES:  # no majority, so no outlier
         floor = greatest(floor, exactly(float(pulls.descending[0])))
 
-    limit = greatest(times(FENCE_TYPICALS, pulls.typical), times(FENCE_VOUCHED, vouched), floor)
-    odd_rollout = vouched.mid if vouched.mid > reports.noise.mid else unit.mid
-    stray_votes = Votes.of(strays, credible, voters) if voters and strays is not pulls else votes
-    return Fence(limit, _keep(reports, limit), vouched, odd_rollout, stray_votes)
+    limit = greatest(greatest(times(FENCE_TYPICALS, pulls.typical), times(FENCE_VOUCHED, vouched)), floor)
+    odd_rollout = vouched.mid if vouched.mid > noise.mid else unit.mid
+    stray_votes = Votes.of(strays, believed, voters) if voters and strays is not pulls else votes
+    return Fence(limit, *_keep(reports, limit), vouched, odd_rollout, stray_votes)
 
 
-def _keep(reports: Survey, limit: Span[float]) -> Span[Floats]:
+def _keep(reports: Survey, limit: Span[float]) -> tuple[Span[Floats], Span[Floats]]:
     """Weight fades from one fence to two. An absurd claim forfeits the room made for honest extremes."""
-    pulls, absurd = reports.pulls, reports.absurd_claim
-    doubtful = ((pulls.values > limit.lo - pulls.slack) | (reports.claims > absurd.lo)).nonzero()[0]
-    if not len(doubtful):
-        return exactly(np.ones(reports.count))
-    theirs, claims = pulls.values[doubtful] + pulls.slack * WORST_FIRST, reports.claims[doubtful]
-    share = fade(theirs, column(limit), FENCE_END)
-    if reports.count >= WITNESSES and nth(reports.claims_descending, 1) > absurd.lo:
-        start = np.maximum(
-            OVERCLAIM_TYPICALS * column(pulls.typical), EXPLAINED_ERRORS * reports.errors[doubtful]
-        )
-        share = np.minimum(share, np.maximum(fade(theirs, start, FAR_END), claims <= column(absurd)))
-    keep = np.ones((3, reports.count))
-    keep[:, doubtful] = share
-    return rows_of(keep)
+    pulls, absurd = reports.pulls, reports.absurd_claim if reports.count >= WITNESSES else exactly(math.inf)
+    overclaim = reports.claims, absurd, times(OVERCLAIM_TYPICALS, pulls.typical), reports.errors
+    return keep_shares(
+        pulls.values, pulls.slack, limit, FENCE_END, *overclaim, EXPLAINED_ERRORS, FAR_END, reports.sizes
+    )
 
 
 def _credible(reports: Survey, has_workers: bool, ends: tuple[float, float]) -> Span[Mask]:
@@ -155,8 +138,8 @@ def _credible(reports: Survey, has_workers: bool, ends: tuple[float, float]) -> 
             (reports.claims == 0) & (reports.estimates != ends[0]) & (reports.estimates != ends[1])
         )
         claims = np.where(oddly_certain, math.inf, reports.claims)
-    return sets(
-        lambda s: reports.explained(s) | (claims <= reports.absurd_claim[s]) & pulls.within(reach[s], s)
+    return credible(
+        reports.explained, pulls.values, loosened(reach, pulls.slack), claims, reports.absurd_claim
     )
 
 

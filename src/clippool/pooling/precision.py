@@ -5,10 +5,12 @@ are correlated, and inverse-variance pooling is then biased by many standard err
 """
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 
+from clippool.pooling._by_report import fade_each, fade_one
+from clippool.pooling._by_worker import largest_up_to
 from clippool.pooling.fence import FENCE_END, Fence
 from clippool.pooling.mean import Mean, weighted_mean
 from clippool.pooling.spans import (
@@ -20,14 +22,12 @@ from clippool.pooling.spans import (
     at_rank_of,
     each,
     exactly,
-    fade,
     greatest,
     least,
     magnitude,
     ordered,
     product,
     ratio,
-    sets,
     sum_of,
     sum_of_two_largest,
     times,
@@ -46,8 +46,7 @@ SKEW_START, SKEW_STEP = 1.35, 1.75
 NOISY_PERCENT, SHARP_PERCENT, SHARP_WEIGHT = 6, 4, 0.6
 
 
-@dataclass(frozen=True, slots=True)
-class ByPrecision:
+class ByPrecision(Struct, frozen=True):
     mean: Mean
     keep: Floats
     fenced_weights: Span[Floats]
@@ -64,15 +63,10 @@ def high_claim(reports: Survey, workers: Workers | None) -> Span[float]:
     claims = reports.claims
     if reports.size_range[0] < reports.size_cap / 16:
         claims = claims * (reports.sizes >= reports.size_cap / 16)
-
-    def votes(sane: Mask) -> Floats:
-        return ordered(workers.max(claims * sane) if workers else claims * sane)
-
-    sane = sets(lambda side: claims <= reports.absurd_claim[side])
-    voters = int(np.count_nonzero(workers.sum(claims) if workers else claims))
+    votes, voters = largest_up_to(claims, reports.absurd_claim, workers)
     rank = min(WITNESSES + voters // (8 if workers else 20), (voters + 1) // 2)
     rank = max(rank, 2 if reports.count >= WITNESSES else 1)
-    high = at_rank_of(each(votes, sane), rank, 2 if workers else 1)
+    high = at_rank_of(each(ordered, votes), rank, 2 if workers else 1)
     return each(lambda claim: min(max(claim, NO_CLAIM), MAX_PRECISION), high)
 
 
@@ -96,7 +90,7 @@ def by_precision(
     width = FORCED_FENCE if forced else AUTO_FENCE
     limit = Span(*(width * scatter[side] * math.sqrt(high[side] * reports.size_cap) for side in SIDES))
     pulls = product(weights, distances).flipped
-    keep = Span(*(fade(pulls[side], limit[side], FENCE_END) for side in SIDES))
+    keep = Span(*(fade_each(pulls[side], limit[side], FENCE_END) for side in SIDES))
 
     weights = product(product(weights, keep), fenced.keep)
     max_weight = CAP_HEADROOM * high.hi * reports.size_cap
@@ -124,7 +118,7 @@ def blend(
         )
     )
     gap = magnitude(Span(p.lo - n.hi, p.mid - n.mid, p.hi - n.lo))
-    share = Span(*fade(np.array(gap.flipped), np.array(gate), GATE_END) * (np.array(gate) > 0))
+    share = Span(*(fade_one(gap.flipped[side], gate[side], GATE_END) * (gate[side] > 0) for side in SIDES))
 
     def toward_p(side: int, shift: float, share: float) -> float:
         corrected = sorted((p[side], n[side], p[side] + shift))[1]

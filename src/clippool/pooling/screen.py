@@ -2,9 +2,8 @@
 
 import math
 
-import numpy as np
-
-from clippool.pooling.spans import SIDES, Span, at_rank
+from clippool.pooling._by_report import clipped_sums, count_noisy
+from clippool.pooling.spans import HI, LO, MID, Span, at_rank
 from clippool.pooling.survey import Survey
 
 MIN_REPORTS = 10
@@ -16,15 +15,15 @@ MAX_IMBALANCE, IMBALANCE_DEVIATIONS = 0.3, 4.0
 def worth_weighing(reports: Survey) -> Span[bool]:
     """Whether the claims are mostly finite, differ enough to matter, and do not just follow the scores."""
     count, claims = reports.count, len(reports.claims_descending)
-    worth = Span(
-        *(
-            size >= MIN_REPORTS and count - claims + change <= MAX_NO_SPREAD_SHARE * size
-            for size, change in ((count - 1, 1), (count, 0), (count, -1))
-        )
-    )
+
+    def mostly_finite(size: int, change: int) -> bool:
+        return size >= MIN_REPORTS and count - claims + change <= MAX_NO_SPREAD_SHARE * size
+
+    worth = Span(mostly_finite(count - 1, 1), mostly_finite(count, 0), mostly_finite(count, -1))
     for check in (_claims_differ, _noise_is_two_sided):
         if worth.hi:
-            worth = Span(*(a and b for a, b in zip(worth, check(reports), strict=True)))
+            lo, mid, hi = check(reports)
+            worth = Span(worth.lo and lo, worth.mid and mid, hi)
     return worth
 
 
@@ -32,8 +31,7 @@ def _claims_differ(reports: Survey) -> Span[bool]:
     """Mean precision times mean variance is the factor by which ideal weights would cut the variance."""
     descending, count = reports.claims_descending, len(reports.claims_descending)
     high, low = at_rank(descending, 2 + count // 40), at_rank(descending, count - 1 - count // 40)
-    claims = descending[::-1].clip(low.mid, high.mid)
-    precision, variance = float(claims.sum()), float((1 / claims).sum())
+    precision, variance = clipped_sums(descending[::-1], low.mid, high.mid)
     gain = precision / count * (variance / count)
     # The clip levels move each claim by a factor, and then one claim goes and another comes.
     factor = max(high.hi / high.mid, high.mid / high.lo, low.hi / low.mid, low.mid / low.lo)
@@ -46,17 +44,16 @@ def _claims_differ(reports: Survey) -> Span[bool]:
 
 def _noise_is_two_sided(reports: Survey) -> Span[bool]:
     """With pass/fail or plainly skewed scores, the noisiest quarter of the shards sits on one side."""
-    claims, count = reports.claims, len(reports.claims_descending)
+    count = len(reports.claims_descending)
     cut = at_rank(reports.claims_descending, count - count // 4)
-    possibly = ((claims < cut.hi) & (claims > 0)).nonzero()[0]
-    claims, offsets = claims[possibly], reports.offsets[possibly]
-    imbalance = abs(float(np.sign(offsets[claims < cut.mid]).sum()))
     # Only members at the cut or at the centre can come, go or cross.
-    may_cross = np.count_nonzero(np.abs(offsets) < 2 * reports.drift)
-    unsure = np.count_nonzero(claims >= cut.lo) + 2 * may_cross + 2
+    balance, at_cut, may_cross = count_noisy(reports.claims, cut, reports.offsets, 2 * reports.drift)
+    imbalance, unsure = abs(balance), at_cut + 2 * may_cross + 2
 
     def allowed(side: int) -> float:
         quarter = (count + side - 1) / 4
         return MAX_IMBALANCE * quarter + IMBALANCE_DEVIATIONS * math.sqrt(quarter)
 
-    return Span(*(bool(imbalance + (1 - side) * unsure <= allowed(side)) for side in SIDES))
+    return Span(
+        imbalance + unsure <= allowed(LO), imbalance <= allowed(MID), imbalance - unsure <= allowed(HI)
+    )

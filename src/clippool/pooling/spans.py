@@ -15,13 +15,13 @@ from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
 Mask = NDArray[np.bool_]
+Indexes = NDArray[np.intp]
+Hashes = NDArray[np.uint64]
 T = TypeVar("T")
 U = TypeVar("U")
 
 LO, MID, HI = SIDES = range(3)
 ROUNDING = 1e-12
-TINY = 1e-200
-WORST_FIRST = np.array([[1.0], [0.0], [-1.0]])  # times a slack: a distance's three rows, for `fade`
 
 
 class Span(NamedTuple, Generic[T]):
@@ -39,15 +39,6 @@ def exactly(value: T) -> Span[T]:
     return Span(value, value, value)
 
 
-def column(span: Span[float]) -> Floats:
-    """To work on all three sides at once, as the rows of one array."""
-    return np.array(span)[:, None]
-
-
-def rows_of(array: Floats) -> Span[Floats]:
-    return Span(array[LO], array[MID], array[HI])
-
-
 def each(function: Callable[[T], U], span: Span[T]) -> Span[U]:
     """Apply a function that never falls as its argument rises."""
     lo, mid, hi = span
@@ -55,10 +46,9 @@ def each(function: Callable[[T], U], span: Span[T]) -> Span[U]:
     return Span(value if lo is mid else function(lo), value, value if hi is mid else function(hi))
 
 
-def sets(members: Callable[[int], Mask]) -> Span[Mask]:
-    """The reports that surely (LO), here (MID) and possibly (HI) pass a test. Mostly these are the same."""
-    lo, hi = members(LO), members(HI)
-    return exactly(lo) if np.count_nonzero(lo) == np.count_nonzero(hi) else Span(lo, members(MID), hi)
+def loosened(limit: Span[float], slack: float) -> Span[float]:
+    """The limit that a value must be within surely, here and possibly, if the value can move by `slack`."""
+    return Span(limit.lo - slack, limit.mid, limit.hi + slack)
 
 
 def times(factor: float, span: Span[float]) -> Span[float]:
@@ -87,12 +77,14 @@ def magnitude(span: Span[float]) -> Span[float]:
     return Span(max(span.lo, -span.hi, 0.0), abs(span.mid), max(-span.lo, span.hi))
 
 
-def greatest(*spans: Span[float]) -> Span[float]:
-    return Span(*map(max, *spans))
+def greatest(one: Span[float], other: Span[float]) -> Span[float]:
+    (a, b, c), (x, y, z) = one, other
+    return Span(x if x > a else a, y if y > b else b, z if z > c else c)
 
 
-def least(*spans: Span[float]) -> Span[float]:
-    return Span(*map(min, *spans))
+def least(one: Span[float], other: Span[float]) -> Span[float]:
+    (a, b, c), (x, y, z) = one, other
+    return Span(x if x < a else a, y if y < b else b, z if z < c else c)
 
 
 def ordered(values: Floats) -> Floats:
@@ -138,12 +130,6 @@ def sum_of(terms: Span[Floats], largest_new_term: float) -> Span[float]:
     """Of one term per report, never negative."""
     lo, mid, hi = each(lambda row: float(row.sum()), terms)
     return Span(max(lo * (1 - ROUNDING) - float(terms.lo.max()), 0.0), mid, hi + largest_new_term)
-
-
-def fade(value: Floats, start: Floats | float, end: float) -> Floats:
-    """1 up to `start`, 0 from `end` x `start` on, and linear between."""
-    share = (end - value / (start + TINY)) / (end - 1)
-    return share.clip(0.0, 1.0, out=share)
 
 
 def sum_of_two_largest(values: Floats) -> float:

@@ -1,10 +1,12 @@
 """Step 1: measure each report against the rest, with medians and quartiles that liars cannot set."""
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 
+from clippool.pooling._by_report import measure_claims, measure_pulls, within_errors
+from clippool.pooling._by_worker import largest_up_to
 from clippool.pooling.spans import (
     ROUNDING,
     Floats,
@@ -41,18 +43,13 @@ def size_cap(ns: Floats, planned: int | None, workers: Workers | None) -> Span[f
     sizes = ordered(ns)
     believed = at_rank(sizes, upper_quartile_rank(len(ns)) if len(ns) >= WITNESSES else 1, past_end=1.0)
     if sizes[0] > believed.lo:
-
-        def votes(usual: float) -> Floats:
-            plausible = ns * (ns <= ABSURD * usual)
-            return ordered(workers.max(plausible) if workers else plausible)
-
+        votes, _ = largest_up_to(ns, times(ABSURD, believed), workers)
         rank = WITNESSES if workers else WITNESSES + len(ns) // 100
-        believed = greatest(believed, at_rank_of(each(votes, believed), rank, 1))
+        believed = greatest(believed, at_rank_of(each(ordered, votes), rank, 1))
     return each(lambda n: math.ldexp(1.0, math.frexp(SIZE_HEADROOM * n)[1]), believed)
 
 
-@dataclass(frozen=True, slots=True)
-class Distances:
+class Distances(Struct, frozen=True):
     """How far each report is from the centre, in some unit. Moving the centre moves each by `slack`."""
 
     values: Floats
@@ -68,13 +65,8 @@ class Distances:
         quartile = widened(at_rank(descending, upper_quartile_rank(len(values))), slack)
         return cls(values, slack, descending, claimed, greatest(quartile, claimed))
 
-    def within(self, limit: Floats | float, side: int) -> Mask:
-        """Surely (LO), here (MID) or possibly (HI)."""
-        return self.values <= limit + (side - 1) * self.slack
 
-
-@dataclass(frozen=True, slots=True)
-class Survey:
+class Survey(Struct, frozen=True):
     count: int
     estimates: Floats
     sizes: Floats  # n, clipped
@@ -91,29 +83,21 @@ class Survey:
     claims: Floats  # precision per rollout; 0 for no spread
     claims_descending: Floats  # without the zeros
     absurd_claim: Span[float]
-
-    def explained(self, side: int) -> Mask:
-        """One wild rollout moves a shard's mean by just the error that the shard then claims."""
-        return self.pulls.within(EXPLAINED_ERRORS * self.errors, side)
+    # One wild rollout moves a shard's mean by just the error that the shard then claims.
+    explained: Span[Mask]
 
 
 def survey(estimates: Floats, precisions: Floats, ns: Floats, cap: float) -> Survey:
-    sizes = np.minimum(ns, cap)
-    smallest, largest = float(sizes.min()), float(sizes.max())
     by_value = ordered(estimates)
     centre = _median(by_value)
     drift = max(centre.hi - centre.mid, centre.mid - centre.lo)
     if drift:
         drift += ROUNDING * (drift + abs(centre.mid))
-    offsets = estimates - centre.mid
+    sizes, offsets, pulled, smallest, largest = measure_pulls(estimates, ns, cap, centre.mid)
+    errors, claims, with_spread = measure_claims(estimates, precisions, ns, sizes, MAX_PRECISION, FLOAT_NOISE)
+    descending = ordered(claims)[:with_spread]
 
-    precisions = precisions.clip(1 / MAX_PRECISION, MAX_PRECISION)
-    root = np.sqrt(precisions)
-    has_spread = (precisions < MAX_PRECISION) & (root * np.abs(estimates) < 1 / FLOAT_NOISE)
-    errors, claims = sizes / root * has_spread, precisions / ns * has_spread
-    descending = ordered(claims)[: np.count_nonzero(has_spread)]
-
-    pulls = strays = Distances.of(sizes * np.abs(offsets), largest * drift, errors)
+    pulls = strays = Distances.of(pulled, largest * drift, errors)
     if smallest < largest:
         boost = np.sqrt(largest / sizes)
         strays = Distances.of(pulls.values * boost, pulls.slack, errors * boost)
@@ -125,12 +109,14 @@ def survey(estimates: Floats, precisions: Floats, ns: Floats, cap: float) -> Sur
         claims=claims,
         claims_descending=descending,
         absurd_claim=_absurd_claim(descending),
+        explained=within_errors(pulled, pulls.slack, errors, EXPLAINED_ERRORS),
     )
 
 
 def _median(descending: Floats) -> Span[float]:
     count = len(descending)
-    upper, lower = (at_rank(descending, rank, -math.inf) for rank in ((count + 1) // 2, count // 2 + 1))
+    upper = at_rank(descending, (count + 1) // 2, -math.inf)
+    lower = at_rank(descending, count // 2 + 1, -math.inf)
     middle = (upper.mid + lower.mid) / 2
     return Span(lower.lo, middle, upper.hi) if count >= WITNESSES else exactly(middle)
 

@@ -1,15 +1,18 @@
 """Step 5: the standard error and the interval. They cover chance, and each reading the evidence allows."""
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 
+from clippool.pooling._by_report import claimed_squares, scatter_about, weighted_sum
+from clippool.pooling._by_worker import totals
 from clippool.pooling.estimator import Fit
 from clippool.pooling.precision import NO_CLAIM
 from clippool.pooling.spans import MID, Floats, Mask, ordered
 from clippool.pooling.survey import WITNESSES
 from clippool.pooling.verdicts import MAX_HONEST_CAPS, Verdicts
+from clippool.pooling.workers import Workers
 
 Z_975 = 1.959963984540054
 GROUP_TYPICALS = 3.0
@@ -17,8 +20,7 @@ MAX_GROUP_SHARE = 0.2
 LYING_SHARE = 0.1
 
 
-@dataclass(frozen=True, slots=True)
-class Uncertainty:
+class Uncertainty(Struct, frozen=True):
     stderr: float
     interval: tuple[float, float]
     undecided: Mask  # reports that could as well be lies as honest extremes
@@ -30,8 +32,8 @@ def uncertainty(fit: Fit, verdicts: Verdicts) -> Uncertainty:
         stderr = 1 / math.sqrt(fit.precise.mean.total_weight)  # the fixed-effect model, as asked for
         return Uncertainty(stderr, (estimate - Z_975 * stderr, estimate + Z_975 * stderr), verdicts.undecided)
 
-    residuals = fit.reports.estimates - plain
-    stderr, half_width, lean = _chance(fit, residuals, verdicts)
+    residuals, pulls, squares, largest = scatter_about(fit.reports.estimates, plain, fit.by_size.weights)
+    stderr, half_width, lean = _chance(fit, residuals, pulls, squares, largest, verdicts)
     shifts, undecided = [-lean, lean, *_if_restored(fit, residuals, verdicts.undecided)], verdicts.undecided
     shifts.append(_if_unclipped(fit, residuals))
     for group in _accomplices(fit, verdicts) if fit.trust else _separate_groups(fit, verdicts):
@@ -55,17 +57,18 @@ def t_975(freedom: float) -> float:
     return 1.96 + u * (2.372 + u * (2.823 + u * (2.556 + u * (1.210 + u * 1.785))))
 
 
-def _chance(fit: Fit, residuals: Floats, verdicts: Verdicts) -> tuple[float, float, float]:
+def _chance(
+    fit: Fit, residuals: Floats, pulls: Floats, squares: float, largest_square: float, verdicts: Verdicts
+) -> tuple[float, float, float]:
     """N's standard error, half of its interval, and the bias that differences among workers could hide."""
     reports, fenced, weights, total = fit.reports, fit.fenced, fit.by_size.weights, fit.by_size.total_weight
-    pulls = weights * residuals
-    squares, weight_squares = pulls * pulls, float(np.square(weights).sum())
+    weight_squares = weighted_sum(weights, weights)
     shards = total * total / weight_squares  # Kish's effective number
-    scatter, freedom, lean = float(squares.sum()) * shards / max(shards - 1, 0.5), shards - 1, 0.0
+    scatter, freedom, lean = squares * shards / max(shards - 1, 0.5), shards - 1, 0.0
 
     # A sum that one shard dominates is skewed, and one of rare events may have missed them all.
-    tails = 2 * max(float(squares.max()) - 9 * scatter / shards, 0.0)
-    if verdicts.undecided.any():
+    tails = 2 * max(largest_square - 9 * scatter / shards, 0.0)
+    if np.count_nonzero(verdicts.undecided):
         events = verdicts.undecided & verdicts.explained
         tails += 2 * float(np.square(((reports.sizes - weights) * residuals)[events]).sum())
     if reports.pulls.typical.mid <= reports.noise.mid:
@@ -73,18 +76,23 @@ def _chance(fit: Fit, residuals: Floats, verdicts: Verdicts) -> tuple[float, flo
 
     if fit.trust:
         workers, count = fit.trust.workers, len(fit.trust.workers.reports)
-        by_worker = float(np.square(workers.sum(pulls)).sum()) * count / (count - 1)
+        by_worker = _squared_totals(workers, pulls) * count / (count - 1)
         by_chance = math.sqrt(2 / count) * scatter + fenced.vouched.mid * fenced.vouched.mid
         if by_worker - scatter > 4 * by_chance:
-            pairs = max(float(np.square(workers.sum(weights)).sum()) - weight_squares, weight_squares)
+            pairs = max(_squared_totals(workers, weights) - weight_squares, weight_squares)
             # Were a tenth of the workers shifted, their variance would be 9 times the squared bias.
             lean = math.sqrt((by_worker - scatter) / pairs * LYING_SHARE / (1 - LYING_SHARE))
         scatter = max(scatter, by_worker)
 
-    claimed = float(np.square(np.minimum(reports.errors, fenced.limit.mid) * weights / reports.sizes).sum())
+    claimed = claimed_squares(reports.errors, fenced.limit.mid, weights, reports.sizes)
     stderr = math.sqrt(max(scatter, claimed) + tails) / total
     seen = t_975(freedom) * math.sqrt(scatter + tails) / total if reports.count > 1 else 0.0
     return stderr, max(seen, t_975(max(total - reports.count, freedom)) * stderr), lean
+
+
+def _squared_totals(workers: Workers, values: Floats) -> float:
+    sums = totals(workers, values)
+    return weighted_sum(sums, sums)
 
 
 def _if_restored(fit: Fit, residuals: Floats, undecided: Mask) -> list[float]:
@@ -114,7 +122,7 @@ def _if_unclipped(fit: Fit, residuals: Floats) -> float:
 
 def _accomplices(fit: Fit, verdicts: Verdicts) -> list[Mask]:
     """Those on the side where most of the lies are."""
-    if verdicts.accomplices is None:
+    if verdicts.accomplices is None or not np.count_nonzero(verdicts.accomplices):
         return []
     signs = np.sign(fit.reports.offsets)
     return [verdicts.accomplices & (signs == np.sign(signs[verdicts.lies].sum()))]

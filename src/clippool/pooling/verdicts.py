@@ -1,14 +1,14 @@
 """What a fit says of each report: which deserve a look, which are lies, and which could be either."""
 
-from dataclasses import dataclass
-
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
+from clippool.pooling._by_worker import count_runs, sent_only
 from clippool.pooling.estimator import Fit
 from clippool.pooling.fence import FENCE_TYPICALS, NEAR_TYPICALS
 from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
-from clippool.pooling.spans import MID, Mask
+from clippool.pooling.spans import Mask
 from clippool.pooling.survey import WITNESSES
 from clippool.pooling.workers import Workers
 
@@ -20,8 +20,7 @@ OUTLYING_TYPICALS = 4.0  # for a report that its own error does not explain
 MIN_JUDGED_SIZE = 6  # fewer rollouts can agree closely enough by luck to make an absurd claim
 
 
-@dataclass(frozen=True, slots=True)
-class Verdicts:
+class Verdicts(Struct, frozen=True):
     explained: Mask
     downweighted: Mask
     undecided: Mask  # down-weighted, yet possibly honest
@@ -33,12 +32,12 @@ def verdicts(fit: Fit, places: NDArray[np.intp]) -> Verdicts:
     """`places` says where each report stands in the order of the shards."""
     reports, pulls = fit.reports, fit.reports.pulls
     kept = fit.by_size.weights / reports.sizes
-    explained, downweighted = reports.explained(MID), kept < 1
+    explained, downweighted = reports.explained.mid, kept < 1
     overclaims = (reports.claims > reports.absurd_claim.mid) & ~explained
     lies = overclaims & (reports.sizes >= MIN_JUDGED_SIZE) & (pulls.values > pulls.typical.mid / 2)
     lies |= fit.evidence.ns > MAX_HONEST_CAPS * reports.size_cap
     undecided = downweighted & ~overclaims & ~lies
-    if not downweighted.any():
+    if not np.count_nonzero(downweighted):
         return Verdicts(explained, downweighted, undecided, lies)
 
     limit, cut = fit.fenced.limit.mid, kept < 0.5
@@ -48,21 +47,23 @@ def verdicts(fit: Fit, places: NDArray[np.intp]) -> Verdicts:
         return Verdicts(explained, downweighted, undecided, lies | cut & ~undecided)
 
     workers, accomplices = fit.trust.workers, None
-    convicted = workers.several & (workers.sum(cut) == workers.reports)
-    if np.count_nonzero(convicted) >= WITNESSES:
+    convicted = sent_only(workers, cut)
+    if (convictions := np.count_nonzero(convicted)) >= WITNESSES:
         accomplices = (fit.trust.voters.near.mid == 0).take(workers.of_report) & ~cut
-    unblamed = _believable(fit, undecided & ~_sent_by(workers, convicted))
-    # A block of hard shards looks just like a liar. Its worker is named, but may well be honest.
-    if convicted.any() and (blocks := convicted & _dealt_blocks(workers, downweighted, places)).any():
-        undecided = _believable(fit, undecided & ~_sent_by(workers, convicted & ~blocks))
-    else:
-        undecided = unblamed
+    doubtful, unblamed = undecided, undecided
+    if np.count_nonzero(doubtful):
+        unblamed = undecided = _believable(fit, doubtful & ~_sent_by(workers, convicted))
+        # A block of hard shards looks just like a liar. Its worker is named, but may well be honest.
+        if convictions and np.count_nonzero(
+            blocks := convicted & _dealt_blocks(workers, downweighted, places)
+        ):
+            undecided = _believable(fit, doubtful & ~_sent_by(workers, convicted & ~blocks))
     return Verdicts(explained, downweighted, undecided, lies | cut & ~unblamed, accomplices)
 
 
 def _sent_by(workers: Workers, liars: Mask) -> Mask:
     """With liars about, a lone report that no sound worker matches is one more."""
-    return (liars | ~workers.several if liars.any() else liars).take(workers.of_report)
+    return (liars | (workers.reports == 1) if np.count_nonzero(liars) else liars).take(workers.of_report)
 
 
 def _believable(fit: Fit, doubtful: Mask) -> Mask:
@@ -78,12 +79,7 @@ def _dealt_blocks(workers: Workers, downweighted: Mask, places: NDArray[np.intp]
 
     A run is a stretch of consecutive down-weighted shards. A worker's scattered shards seldom share one.
     """
-    chosen = downweighted.nonzero()[0]
-    chosen = chosen[places[chosen].argsort()]
-    run = places[chosen] - np.arange(len(chosen))  # the same all along a run
-    appearances = set(zip(workers.of_report[chosen].tolist(), run.tolist(), strict=True))
-    runs = np.bincount([worker for worker, _ in appearances], minlength=len(workers.reports))
-    return 2 * runs <= workers.reports
+    return 2 * count_runs(workers, downweighted, places) <= workers.reports
 
 
 def precision_cap(fit: Fit) -> float | None:
