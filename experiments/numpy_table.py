@@ -16,6 +16,7 @@ from clippool.reducer.table import CONFLICTING, ROW
 
 _ATTEMPT = CONFLICTING - 1
 SPEC = Spec(shards=2000, deadline_s=1)
+LIMITS = table.limits_of(SPEC)
 
 
 def split_by_job(batches: Sequence[bytes], workers: Sequence[int]) -> dict[int, bytes]:
@@ -37,6 +38,10 @@ def keep_valid(run: bytes, spec: Spec) -> bytes:
     valid = are_valid(rows["estimate"], rows["precision"], rows["n"], *spec.value_range or (-np.inf, np.inf))
     valid &= (rows["shard"] < spec.shards) & (rows["attempt"] < CONFLICTING)
     return run if valid.all() else rows[valid].tobytes()
+
+
+def keep_in_c(run: bytes, _spec: Spec) -> bytes:
+    return table.squeeze(table.keep_valid(run, LIMITS))
 
 
 class NumpyTable:
@@ -86,5 +91,5 @@ if __name__ == "__main__":
         reports = np.ones(count, REPORT)
         reports["job"], reports["shard"] = rng.integers(jobs, size=count), np.arange(count) % SPEC.shards
         slow = save(reports.tobytes(), split_by_job, keep_valid, NumpyTable)
-        fast = save(reports.tobytes(), table.split_by_job, table.keep_valid, table.Table)
+        fast = save(reports.tobytes(), table.split_by_job, keep_in_c, table.Table)
         print(f"{count} reports of {jobs} jobs: numpy {slow * 1e6:,.0f} us, C {fast * 1e6:,.0f} us")

@@ -8,7 +8,7 @@ import pytest
 
 from clippool.model.report import PACKED, why_invalid
 from clippool.model.spec import Spec
-from clippool.reducer.table import CONFLICTING, ROW, Table, expand, keep_valid, split_by_job, squeeze
+from clippool.reducer.table import CONFLICTING, ROW, Table, keep_valid, limits_of, split_by_job, squeeze
 
 SHARDS = 12
 NAMES = {1: "a", 2: "b", 3: "c"}
@@ -37,7 +37,7 @@ def obvious(runs):
 
 def table_of(runs):
     table = Table(SHARDS)
-    new = sum(table.add(np.array(reports, ROW).tobytes(), stamp) for reports, stamp in runs)
+    new = sum(table.add(squeeze(np.array(reports, ROW).tobytes()), stamp) for reports, stamp in runs)
     assert new == table.count
     return table
 
@@ -68,25 +68,29 @@ def test_a_copy_leaves_out_the_shards_that_the_asker_has():
     assert even.digest() == full.digest()
 
 
-def test_a_squeezed_run_expands_to_the_same_bytes_and_a_cut_one_is_refused():
+def test_a_squeezed_run_gives_the_same_bytes_and_a_cut_one_is_refused():
     rng = random.Random(1)
     attempts, ns, workers = [0, 0, 0, 2**31 - 1], [20, 20, 20, 1e308], [0, 7, 7, 2**64 - 1]
     reports = [
         (
-            rng.randrange(10**6),
+            shard,
             rng.choice(attempts),
             rng.random(),
             math.inf,
             rng.choice(ns),
             rng.choice(workers),
         )
-        for _ in range(500)
+        for shard in sorted(rng.sample(range(10**6), 500))
     ]
     run = np.array(reports, ROW).tobytes()
-    assert expand(squeeze(run)) == run
+    table = Table(10**6)
+    table.add(squeeze(run), 1)
+    assert table.rows().tobytes() == run
     assert len(squeeze(run)) < 0.8 * len(run)
     with pytest.raises(ValueError, match="middle of a report"):
-        expand(squeeze(run)[:-1])
+        table.add(squeeze(run)[:-1], 1)
+    with pytest.raises(ValueError, match="do not fit"):
+        Table(SHARDS).add(squeeze(run), 1)
 
 
 def test_reports_are_split_by_job_in_their_order():
@@ -107,7 +111,9 @@ def test_a_run_keeps_exactly_the_reports_that_have_no_reason_to_be_refused(value
     odd = [math.nan, math.inf, -math.inf, -1, 0, 0.5, 1, 2.5, 1e50, -1e50, 1e308]
     reports = [(shard, 0, x, p, n, 1) for shard in (4, 5) for x in odd for p in odd for n in odd]
     reports.append((0, CONFLICTING, 0.5, 1, 1, 1))
-    kept = keep_valid(np.array(reports, ROW).tobytes(), Spec(shards=5, deadline_s=1, value_range=value_range))
+    kept = keep_valid(
+        np.array(reports, ROW).tobytes(), limits_of(Spec(shards=5, deadline_s=1, value_range=value_range))
+    )
     wanted = [r for r in reports if r[:2] == (4, 0) and not why_invalid(*r[2:5], value_range)]
     assert wanted
     assert np.frombuffer(kept, ROW).tolist() == wanted

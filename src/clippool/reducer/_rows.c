@@ -8,7 +8,7 @@
 
 #define CONFLICTING 0x80000000u
 #define MAX_ESTIMATE 1e50
-#define LOOK_AHEAD 12
+#define LOOK_AHEAD 32
 
 /* Packed, since the buffers may start at any address. Values are little-endian, like every supported CPU. */
 typedef struct __attribute__((packed)) {
@@ -18,6 +18,7 @@ typedef struct __attribute__((packed)) {
 typedef struct __attribute__((packed)) { uint64_t job; Values values; } Report;
 typedef struct __attribute__((packed)) { Values values; uint64_t worker; } Row;
 typedef struct __attribute__((packed)) { uint64_t value; } Stamp;
+typedef struct __attribute__((packed)) { uint64_t shards; double low, high; } Limits;
 
 typedef struct { uint64_t job; size_t count; Row *next; } Run;
 
@@ -82,25 +83,25 @@ static PyObject *split_by_job(PyObject *module, PyObject *args) {
     return by_job;
 }
 
-static int is_valid(Values v, Py_ssize_t shards, double low, double high) {
-    return v.shard < shards && v.attempt < CONFLICTING && fabs(v.estimate) < MAX_ESTIMATE && v.estimate >= low &&
-           v.estimate <= high && v.precision > 0 && v.n >= 1 && v.n < INFINITY && v.n == floor(v.n);
+static int is_valid(Values v, Limits job) {
+    return v.shard < job.shards && v.attempt < CONFLICTING && fabs(v.estimate) < MAX_ESTIMATE && v.estimate >= job.low &&
+           v.estimate <= job.high && v.precision > 0 && v.n >= 1 && v.n < INFINITY && v.n == floor(v.n);
 }
 
-static PyObject *keep_valid(PyObject *module, PyObject *args) {
-    PyObject *run;
-    Py_ssize_t shards;
-    double low, high;
-    if (!PyArg_ParseTuple(args, "Sndd", &run, &shards, &low, &high)) return NULL;
+static PyObject *keep_valid(PyObject *module, PyObject *const *args, Py_ssize_t given) {
+    if (given != 2 || !PyBytes_Check(args[0]) || !PyBytes_Check(args[1]) || PyBytes_GET_SIZE(args[1]) != sizeof(Limits))
+        return PyErr_Format(PyExc_TypeError, "expected a run and packed limits");
+    PyObject *run = args[0];
+    Limits limits = *(const Limits *)PyBytes_AS_STRING(args[1]);
     const Row *rows = (const Row *)PyBytes_AS_STRING(run);
     size_t count = PyBytes_GET_SIZE(run) / sizeof(Row), valid = 0;
-    for (size_t i = 0; i < count; i++) valid += is_valid(rows[i].values, shards, low, high);
+    for (size_t i = 0; i < count; i++) valid += is_valid(rows[i].values, limits);
     if (valid == count) return Py_NewRef(run);
     PyObject *kept = PyBytes_FromStringAndSize(NULL, valid * sizeof(Row));
     if (!kept) return NULL;
     Row *next = (Row *)PyBytes_AS_STRING(kept);
     for (size_t i = 0; i < count; i++)
-        if (is_valid(rows[i].values, shards, low, high)) *next++ = rows[i];
+        if (is_valid(rows[i].values, limits)) *next++ = rows[i];
     return kept;
 }
 
@@ -132,27 +133,17 @@ static PyObject *squeeze(PyObject *module, PyObject *run) {
     return _PyBytes_Resize(&squeezed, at - PyBytes_AS_STRING(squeezed)) ? NULL : squeezed;
 }
 
-static PyObject *expand(PyObject *module, PyObject *squeezed) {
-    if (!PyBytes_Check(squeezed)) return PyErr_Format(PyExc_TypeError, "expected bytes");
-    PyObject *run = PyBytes_FromStringAndSize(NULL, 2 * PyBytes_GET_SIZE(squeezed));
-    if (!run) return NULL;
-    const char *at = PyBytes_AS_STRING(squeezed), *end = at + PyBytes_GET_SIZE(squeezed);
-    Row row = {0}, *next = (Row *)PyBytes_AS_STRING(run);
-    while (at < end) {
-        uint32_t head = 0;
-        if (end - at >= 4) GET(head);
-        if (end - at < 16 + 4 * !!(head & HAS_ATTEMPT) + 8 * !!(head & HAS_N) + 8 * !!(head & HAS_WORKER)) {
-            Py_DECREF(run);
-            return PyErr_Format(PyExc_ValueError, "the run ends in the middle of a report");
-        }
-        row.values.shard = head & SHARD_BITS;
-        GET(row.values.estimate), GET(row.values.precision);
-        if (head & HAS_ATTEMPT) GET(row.values.attempt);
-        if (head & HAS_N) GET(row.values.n);
-        if (head & HAS_WORKER) GET(row.worker);
-        *next++ = row;
-    }
-    return _PyBytes_Resize(&run, (char *)next - PyBytes_AS_STRING(run)) ? NULL : run;
+/* Turns `row` into the one that follows it. Returns where that ends, or NULL if it is cut short. */
+static const char *next_row(Row *row, const char *at, const char *end) {
+    uint32_t head = 0;
+    if (end - at >= 4) GET(head);
+    if (end - at < 16 + 4 * !!(head & HAS_ATTEMPT) + 8 * !!(head & HAS_N) + 8 * !!(head & HAS_WORKER)) return NULL;
+    row->values.shard = head & SHARD_BITS;
+    GET(row->values.estimate), GET(row->values.precision);
+    if (head & HAS_ATTEMPT) GET(row->values.attempt);
+    if (head & HAS_N) GET(row->values.n);
+    if (head & HAS_WORKER) GET(row->worker);
+    return at;
 }
 
 /* Lowest attempt, then earliest stamp. The rest only breaks ties between processes' stamps. */
@@ -179,31 +170,64 @@ static int merge_row(Row *held, Stamp *held_stamp, Row row, uint64_t stamp) {
     return 0;
 }
 
-static PyObject *merge(PyObject *module, PyObject *args) {
-    Py_buffer table, table_stamps, run, stamps;
-    unsigned long long first_stamp;
-    if (!PyArg_ParseTuple(args, "w*w*y*y*K", &table, &table_stamps, &run, &stamps, &first_stamp)) return NULL;
-    const Row *rows = run.buf;
-    size_t shards = table.len / sizeof(Row), count = run.len / sizeof(Row), fresh = 0;
-    int fits = table_stamps.len == shards * sizeof(Stamp) && (first_stamp || stamps.len == count * sizeof(Stamp));
-    for (size_t i = 0; fits && i < count; i++) {
-        size_t shard = rows[i].values.shard, soon = rows[i + LOOK_AHEAD < count ? i + LOOK_AHEAD : i].values.shard;
-        if (soon < shards) /* shards come in no order, so nearly every one misses the cache */
-            __builtin_prefetch((Row *)table.buf + soon, 1), __builtin_prefetch((Stamp *)table_stamps.buf + soon, 1);
-        uint64_t stamp = first_stamp ? first_stamp + i : ((const Stamp *)stamps.buf)[i].value;
-        if ((fits = shard < shards))
-            fresh += merge_row((Row *)table.buf + shard, (Stamp *)table_stamps.buf + shard, rows[i], stamp);
-    }
-    PyBuffer_Release(&table), PyBuffer_Release(&table_stamps), PyBuffer_Release(&run), PyBuffer_Release(&stamps);
-    return fits ? PyLong_FromSize_t(fresh) : PyErr_Format(PyExc_ValueError, "the reports do not fit the table");
+/* A job's reports by shard, and their stamps. The two arrays belong to bytearrays that are never resized. */
+typedef struct { Row *rows; Stamp *stamps; size_t shards; } Table;
+
+static int as_table(PyObject *const *args, Table *table) {
+    if (!PyByteArray_Check(args[0]) || !PyByteArray_Check(args[1])) return 0;
+    *table = (Table){(Row *)PyByteArray_AS_STRING(args[0]), (Stamp *)PyByteArray_AS_STRING(args[1]),
+                     PyByteArray_GET_SIZE(args[0]) / sizeof(Row)};
+    return PyByteArray_GET_SIZE(args[1]) == table->shards * sizeof(Stamp);
 }
+
+static PyObject *misfit(void) { return PyErr_Format(PyExc_ValueError, "the reports do not fit the table"); }
+
+static PyObject *merge(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Table table;
+    if (count != 4 || !as_table(args, &table) || !PyBytes_Check(args[2]) || !PyBytes_Check(args[3])) return misfit();
+    const Row *rows = (const Row *)PyBytes_AS_STRING(args[2]);
+    const Stamp *stamps = (const Stamp *)PyBytes_AS_STRING(args[3]);
+    size_t reports = PyBytes_GET_SIZE(args[2]) / sizeof(Row), fresh = 0;
+    if (PyBytes_GET_SIZE(args[3]) != reports * sizeof(Stamp)) return misfit();
+    for (size_t i = 0; i < reports; i++) {
+        size_t shard = rows[i].values.shard;
+        if (shard >= table.shards) return misfit();
+        fresh += merge_row(table.rows + shard, table.stamps + shard, rows[i], stamps[i].value);
+    }
+    return PyLong_FromSize_t(fresh);
+}
+
+static PyObject *add_squeezed(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    Table table;
+    if (count != 4 || !as_table(args, &table) || !PyBytes_Check(args[2])) return misfit();
+    uint64_t stamp = PyLong_AsUnsignedLongLong(args[3]);
+    if (PyErr_Occurred()) return NULL;
+    const char *at = PyBytes_AS_STRING(args[2]), *end = at + PyBytes_GET_SIZE(args[2]);
+    Row row = {0}, ahead[LOOK_AHEAD];
+    size_t fresh = 0;
+    while (at < end) {
+        size_t taken = 0;
+        for (; at < end && taken < LOOK_AHEAD; ahead[taken++] = row) {
+            if (!(at = next_row(&row, at, end)))
+                return PyErr_Format(PyExc_ValueError, "the run ends in the middle of a report");
+            if (row.values.shard >= table.shards) return misfit();
+            /* Shards come in no order, so nearly every one misses the cache. */
+            __builtin_prefetch(table.rows + row.values.shard, 1), __builtin_prefetch(table.stamps + row.values.shard, 1);
+        }
+        for (size_t i = 0; i < taken; i++)
+            fresh += merge_row(table.rows + ahead[i].values.shard, table.stamps + ahead[i].values.shard, ahead[i], stamp++);
+    }
+    return PyLong_FromSize_t(fresh);
+}
+
+#define FAST(function) (PyCFunction)(void (*)(void))(function)
 
 static PyMethodDef methods[] = {
     {"split_by_job", split_by_job, METH_VARARGS, NULL},
-    {"keep_valid", keep_valid, METH_VARARGS, NULL},
+    {"keep_valid", FAST(keep_valid), METH_FASTCALL, NULL},
     {"squeeze", squeeze, METH_O, NULL},
-    {"expand", expand, METH_O, NULL},
-    {"merge", merge, METH_VARARGS, NULL},
+    {"add_squeezed", FAST(add_squeezed), METH_FASTCALL, NULL},
+    {"merge", FAST(merge), METH_FASTCALL, NULL},
     {NULL},
 };
 

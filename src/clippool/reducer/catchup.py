@@ -17,7 +17,6 @@ from clippool.ledger.membership import read_membership
 from clippool.ledger.records import Slot
 from clippool.model.cluster import Membership
 from clippool.model.errors import Unavailable
-from clippool.reducer.closing import Arrivals
 from clippool.reducer.directory import Directory
 from clippool.reducer.held import HeldJob
 from clippool.reducer.messages import CaughtUp, Copy, Holding, Peek, Peeked, Pull
@@ -110,7 +109,7 @@ class CatchUp:
         await self._replica.durable()
         if job.slot == slot and job.claimed:
             job.voter, job.blank, job.waiting_for = True, False, None
-            job.arrivals = Arrivals(job.spec.shards, self._now())
+            job.watch_arrivals(job.spec.shards, self._now())
             job.arrivals.resume(self._now(), job.table.count, self._now() - job.opened_at)
             del self._replica.behind[job.key]
             self._replica.review(job)

@@ -22,7 +22,7 @@ from clippool.reducer.outcome import iso_time
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.saver import Saver
-from clippool.reducer.table import CONFLICTING, ROW, from_bitmap, keep_valid, squeeze
+from clippool.reducer.table import CONFLICTING, ROW, from_bitmap, keep_valid, limits_of, squeeze
 
 QUORUM_TIMEOUT_S = 2.0
 RETRY_S = 0.05
@@ -106,7 +106,7 @@ class Desk:
             reports = await self.counted(entry.spec.from_job or "")
             rows = np.frombuffer(reports.rows, ROW).copy()
             rows["attempt"] &= CONFLICTING - 1
-            valid = keep_valid(rows.tobytes(), entry.spec)
+            valid = keep_valid(rows.tobytes(), limits_of(entry.spec))
             for at in range(0, len(valid), INHERIT_BYTES_AT_ONCE):
                 run = squeeze(valid[at : at + INHERIT_BYTES_AT_ONCE])
                 await self._saver.replicate(

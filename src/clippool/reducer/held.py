@@ -11,9 +11,16 @@ from clippool.reducer.closing import Arrivals
 from clippool.reducer.messages import ABSTAIN, Copy, Note, Reports
 from clippool.reducer.table import Table
 
+GATHER_S = 0.2  # far below any pause that the closing rule heeds
+
 
 class Contents:
     """What the log holds for a job."""
+
+    __slots__ = (
+        "caught_up_since", "chosen", "failures", "inherited", "key", "map_ended_at", "opened_at", "segment",
+        "spec", "table",
+    )  # fmt: skip
 
     def __init__(self, key: int, spec: Spec, now: float) -> None:
         self.key, self.spec = key, spec
@@ -65,6 +72,11 @@ def _failure_order(failure: Failure) -> tuple[int, int, str, str]:
 class HeldJob(Contents):
     """A seal lives in memory only. A restart changes the epoch, which voids whatever rested on it."""
 
+    __slots__ = (
+        "_arrivals", "_covered_at", "_gather_until", "_gathered", "blank", "changed_at", "claimed", "entry",
+        "min_shards", "sealed", "slot", "voter", "vouched", "waiting_for",
+    )  # fmt: skip
+
     def __init__(self, key: int, entry: Entry, now: float) -> None:
         super().__init__(key, entry.spec, now)
         self.entry = entry
@@ -78,7 +90,25 @@ class HeldJob(Contents):
         self.sealed: Cause | None = None
         self.changed_at = now
         self._covered_at = math.inf
-        self.arrivals = Arrivals(entry.spec.shards, now)
+        self.watch_arrivals(entry.spec.shards, now)
+
+    def watch_arrivals(self, shards: int, now: float) -> None:
+        self._arrivals, self._gathered, self._gather_until = Arrivals(shards, now), 0, -math.inf
+
+    @property
+    def arrivals(self) -> Arrivals:
+        self._arrivals.add(self.changed_at, self._gathered)
+        self._gathered = 0
+        return self._arrivals
+
+    def count(self, new_shards: int, now: float) -> None:
+        """Until the job could close, arrivals that come close together are noted as one."""
+        if now < self._gather_until and self.table.count < self.min_shards:
+            self._gathered += new_shards
+        else:
+            self.arrivals.add(now, new_shards)
+            self._gather_until = now + GATHER_S
+        self.changed_at = now
 
     @property
     def vote(self) -> int:
@@ -90,7 +120,7 @@ class HeldJob(Contents):
 
     def take_note(self, note: Note, now: float) -> None:
         if note.inherited and not self.inherited:  # inherited reports say nothing of this job's pace
-            self.arrivals = Arrivals(max(self.spec.shards - self.table.count, 1), now)
+            self.watch_arrivals(max(self.spec.shards - self.table.count, 1), now)
         super().take_note(note, now)
 
     def seal(self, cause: Cause, now: float) -> None:

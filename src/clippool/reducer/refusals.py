@@ -1,21 +1,37 @@
 """Which reports of a batch were not saved, and why."""
 
-from collections.abc import Iterator
-
-import numpy as np
+from collections.abc import Iterator, Mapping
 
 from clippool.ledger.jobs import Standing
 from clippool.ledger.records import Closed
 from clippool.model import limits
 from clippool.model.report import PACKED, Refusal, why_invalid
-from clippool.model.rows import REPORT
 from clippool.model.spec import Spec
+from clippool.reducer.table import ROW, keep_valid, limits_of
 
 
-def refusals(rows: bytes, key: int, job: Standing, assigned: bool) -> Iterator[Refusal]:
-    """The refusals among the packed reports of one job. If it is open, those that it may take are saved."""
-    for index in (np.frombuffer(rows, REPORT)["job"] == key).nonzero()[0].tolist():
-        if job is None:
+def jobs_in(rows: bytes) -> memoryview:
+    """The job of each packed report."""
+    return memoryview(rows).cast("Q")[:: PACKED.size // 8]
+
+
+def takes_all(job: Standing, run: bytes, assigned: bool) -> bool:
+    """A quick test that none of a job's run has a refusal, so that a resent batch need not be searched."""
+    if job is None:
+        return False
+    spec = (job.job if isinstance(job, Closed) else job).spec
+    if (spec.task and not assigned) or keep_valid(run, limits_of(spec)) is not run:
+        return False
+    shards = memoryview(run).cast("I")[:: ROW.itemsize // 4]
+    return not isinstance(job, Closed) or all(map(job.counted.__contains__, shards))
+
+
+def refusals(rows: bytes, jobs: Mapping[int, Standing], assigned: bool) -> Iterator[Refusal]:
+    """The refusals among the packed reports of these jobs. An open one has saved those that it may take."""
+    for index, key in enumerate(jobs_in(rows)):
+        if key not in jobs:
+            continue
+        if (job := jobs[key]) is None:
             yield Refusal(index, "unknown_job", "job: no job has this id")
             continue
         _, shard, attempt, *values = PACKED.unpack_from(rows, index * PACKED.size)

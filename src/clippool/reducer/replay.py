@@ -16,7 +16,6 @@ from clippool.reducer.messages import (
     decode_record,
 )
 from clippool.reducer.ports import Log
-from clippool.reducer.table import expand
 
 MAX_REMEMBERED_STARTS = 100
 
@@ -61,7 +60,7 @@ class Replayed:
             job.segment = self._segment
             match record:
                 case Append():
-                    job.table.add(expand(record.runs[0]), record.stamp)
+                    job.table.add(record.runs[0], record.stamp)
                 case Copy():
                     job.take_copy(record, now)
                 case Note():

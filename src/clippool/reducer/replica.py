@@ -29,7 +29,6 @@ from clippool.reducer.messages import (
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Ports
 from clippool.reducer.replay import Replayed
-from clippool.reducer.table import expand
 from clippool.reducer.tasks import resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20
@@ -122,7 +121,8 @@ class Replica:
             self.write(job, copy)
             if new_shards := job.take_copy(copy, now):
                 job.arrivals.disturb(now)
-                self._count(job, new_shards, now)
+                job.count(new_shards, now)
+                self.changed[job.key] = job
             self.review(job)
 
     def review(self, job: HeldJob) -> None:
@@ -130,32 +130,38 @@ class Replica:
             job.seal("all_shards", self._now())
         self.on_review(job)
 
-    def _count(self, job: HeldJob, new_shards: int, now: float) -> None:
-        job.arrivals.add(now, new_shards)
-        job.changed_at, self.changed[job.key] = now, job
-
     def _writable(self, key: int) -> HeldJob | None:
         job = self.jobs.get(key)
         if not job:
             if key not in self._directory.open:
                 self._directory.look_up_soon(key)
             return None
-        return job if job.claimed and self._log.backlog_bytes < MAX_LOG_BACKLOG_BYTES else None
+        return job if job.claimed and self._has_room() else None
+
+    def _has_room(self) -> bool:
+        return self._log.backlog_bytes < MAX_LOG_BACKLOG_BYTES
 
     def _on_append(self, _sender: str, append: Append, reply: Reply) -> None:
-        now, segment, votes, keys, runs = self._now(), self._log.segment, [], [], []
-        self.names.update(append.names)
-        for key, run in zip(append.keys, append.runs, strict=True):
-            job = self._writable(key)
-            if not job or job.sealed:
-                votes.append(SEALED if job or key in self._directory.closed else ABSTAIN)
+        now, segment, stamp, votes, keys, runs = self._now(), self._log.segment, append.stamp, [], [], []
+        if not append.names.keys() <= self.names.keys():
+            self.names.update(append.names)
+        jobs, changed, has_room = self.jobs, self.changed, self._has_room()
+        for key, run in zip(
+            append.keys, append.runs, strict=True
+        ):  # under load, once for nearly every report
+            job = jobs.get(key)
+            if not (job and job.claimed and has_room) or job.sealed:
+                is_sealed = self._writable(key) or key in self._directory.closed
+                votes.append(SEALED if is_sealed else ABSTAIN)
                 continue
             keys.append(key)
             runs.append(run)
             votes.append(job.vote)
-            job.segment = min(job.segment, segment)
-            if new_shards := job.table.add(expand(run), append.stamp):
-                self._count(job, new_shards, now)
+            if segment < job.segment:
+                job.segment = segment
+            if new_shards := job.table.add(run, stamp):
+                job.count(new_shards, now)
+                changed[key] = job
                 if job.table.count >= job.min_shards:
                     self.review(job)
         if keys:

@@ -6,26 +6,27 @@ answered together. Any other job is set aside and seen through alone, and holds 
 
 import asyncio
 import math
-from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from functools import partial
 from typing import NamedTuple
 
 from clippool.ledger.jobs import Standing
-from clippool.ledger.records import Entry
+from clippool.ledger.records import Closed, Entry
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.job import Failure
 from clippool.model.report import Refusal
 from clippool.model.rows import REPORT
-from clippool.model.spec import key_of
 from clippool.reducer.directory import Directory
-from clippool.reducer.messages import ABSTAIN, SEALED, Append, Message, Note, Votes
+from clippool.reducer.flight import Done, Flight, Request
+from clippool.reducer.messages import Append, Message, Note, Votes
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
-from clippool.reducer.refusals import refusals
-from clippool.reducer.table import keep_valid, split_by_job, squeeze
+from clippool.reducer.refusals import jobs_in, refusals, takes_all
+from clippool.reducer.table import keep_valid, limits_of, squeeze
 from clippool.reducer.tasks import Tasks, resolve
 
+FULL_FLIGHT_BYTES = 2 * 2**20  # a larger one would hold up the heartbeats behind it
 MAX_BACKLOG_BYTES = 64 * 2**20
 REQUEST_OVERHEAD_BYTES = 512
 PATIENCE_S = 0.25
@@ -38,30 +39,17 @@ FIRST_RETRY_S = 0.01
 
 # A flight costs about the same however few reports it carries. So each one draws on an allowance of time:
 # a burst goes out at once, and a steady trickle is gathered for up to `MAX_PAUSE_S`.
-MIN_PAUSE_S, MAX_PAUSE_S = 0.001, 0.02
-PAUSE_S_PER_FRAME, PAUSE_S_PER_JOB = 0.001, 0.0001
+MIN_PAUSE_S, MAX_PAUSE_S = 0.001, 0.035
+PAUSE_S_PER_FRAME, PAUSE_S_PER_JOB, MAX_PAUSE_FOR_JOBS_S = 0.001, 0.0001, 0.011
 ALLOWANCE_S = 0.2
 
-Done = Callable[[list[Refusal] | Unavailable], None]
 
+class Route(NamedTuple):
+    """All that the quick path needs of an open job."""
 
-class Request(NamedTuple):
-    worker: str
-    rows: bytes
-    done: Done
-
-
-class Flight:
-    def __init__(self, requests: list[Request], assigned: bool, stamp: int) -> None:
-        self.requests, self.assigned, self.stamp = requests, assigned, stamp
-        workers = [key_of(request.worker) if request.worker else 0 for request in requests]
-        self.names = dict(zip(workers, [request.worker for request in requests], strict=True))
-        self.runs = split_by_job([request.rows for request in requests], workers)
-        self.squeezed: dict[int, bytes] = {}
-        self.unsaved: dict[int, dict[str, int]] = {}  # each replica's latest vote, by job
-        self.awaited: set[str] = set()
-        self.aside: dict[int, asyncio.Future[Standing | Unavailable]] = {}
-        self.timer: asyncio.TimerHandle | None = None
+    reducers: list[str]
+    limits: bytes
+    needs_ticket: bool
 
 
 class Saver:
@@ -71,9 +59,18 @@ class Saver:
         self.reports_refused = 0
         self._directory, self._peers, self._clock, self._tasks = directory, peers, clock, tasks
         self._loop = asyncio.get_running_loop()
-        self._queues: tuple[list[Request], list[Request]] = [], []
+        self._queues: tuple[deque[Request], deque[Request]] = deque(), deque()
+        self._routes: dict[int, Route] = {}
         self._next_stamp = 1
         self._next_flush_at = self._paid_until = -math.inf
+        directory.on_entry.append(self._add_route)
+        directory.on_closed.append(self._drop_route)
+
+    def _add_route(self, key: int, entry: Entry) -> None:
+        self._routes[key] = Route(entry.reducers, limits_of(entry.spec), bool(entry.spec.task))
+
+    def _drop_route(self, key: int, _closed: Closed) -> None:
+        self._routes.pop(key, None)
 
     def submit(self, worker: str, rows: bytes, done: Done, assigned: bool = False) -> None:
         """Save packed reports. `assigned`: their tickets have been checked."""
@@ -83,7 +80,7 @@ class Saver:
         self.backlog_bytes += len(rows) + REQUEST_OVERHEAD_BYTES
         queue = self._queues[assigned]
         if not queue:
-            self._loop.call_later(self._next_flush_at - self._clock.now(), self._flush, assigned)
+            self._flush_in_turn(assigned)
         queue.append(Request(worker, rows, done))
 
     async def save(self, worker: str, rows: bytes, assigned: bool = False) -> list[Refusal]:
@@ -123,19 +120,27 @@ class Saver:
                 self._directory.look_up_soon(key)
         return entry
 
+    def _flush_in_turn(self, assigned: bool) -> None:
+        self._loop.call_later(self._next_flush_at - self._clock.now(), self._flush, assigned)
+
     def _flush(self, assigned: bool) -> None:
-        requests = self._queues[assigned].copy()
-        self._queues[assigned].clear()
-        count = sum([len(request.rows) for request in requests]) // REPORT.itemsize
-        self.reports_received += count
-        flight = Flight(requests, assigned, self.stamp(count))
+        queue, requests, size = self._queues[assigned], [], 0
+        while queue and size < FULL_FLIGHT_BYTES:
+            requests.append(request := queue.popleft())
+            size += len(request.rows)
+        is_more = bool(queue)
+        self.reports_received += (count := size // REPORT.itemsize)
+        flight, routes = Flight(requests, assigned, self.stamp(count)), self._routes
         for key, run in flight.runs.items():
-            entry = self._directory.open.get(key)
-            if entry and (assigned or not entry.spec.task) and keep_valid(run, entry.spec) is run:
-                flight.unsaved[key], flight.squeezed[key] = {}, squeeze(run)
+            route = routes.get(key)
+            if route and (assigned or not route.needs_ticket) and keep_valid(run, route.limits) is run:
+                flight.squeezed[key] = squeeze(run)
             else:
                 self._set_aside(flight, key)
+        flight.unsaved.update(flight.squeezed)
         self._pace(jobs=len(flight.unsaved), frames=self._send(flight, 0))
+        if is_more:
+            self._flush_in_turn(assigned)
 
     def _send(self, flight: Flight, patiences: int) -> int:
         """Send the unsaved jobs to those of their replicas that owe no answer. Returns how many frames."""
@@ -144,14 +149,17 @@ class Saver:
             return 0
         flight.timer = self._loop.call_later(PATIENCE_S, self._on_overdue, flight, patiences + 1)
         keys_by_reducer: dict[str, list[int]] = defaultdict(list)
-        for key, votes in flight.unsaved.items():
-            entry = self._directory.open[key]
-            for slot in entry.slots:
-                if slot.reducer not in flight.awaited and votes.get(slot.reducer) != entry.epoch:
-                    keys_by_reducer[slot.reducer].append(key)
+        routes, entries = self._routes, self._directory.open
+        for key in flight.unsaved:
+            for reducer in routes[key].reducers:
+                keys_by_reducer[reducer].append(key)
         for reducer in sorted(keys_by_reducer, key=self._peers.name.__eq__):  # its own share comes last
-            if flight.unsaved:
-                keys = keys_by_reducer[reducer]
+            if not flight.unsaved or reducer in flight.awaited:
+                continue
+            keys = keys_by_reducer[reducer]
+            if patiences:
+                keys = [key for key in keys if not flight.has_vote(key, reducer, entries[key].epoch)]
+            if keys:
                 flight.awaited.add(reducer)
                 append = Append(flight.stamp, keys, [flight.squeezed[key] for key in keys], flight.names)
                 self._peers.ask(reducer, append, partial(self._on_votes, flight, reducer, keys))
@@ -159,24 +167,16 @@ class Saver:
 
     def _pace(self, frames: int, jobs: int) -> None:
         now = self._clock.now()
-        cost_s = min(frames * PAUSE_S_PER_FRAME + jobs * PAUSE_S_PER_JOB, MAX_PAUSE_S)
-        self._paid_until = min(max(self._paid_until, now - ALLOWANCE_S), now) + cost_s
+        cost_s = frames * PAUSE_S_PER_FRAME + min(jobs * PAUSE_S_PER_JOB, MAX_PAUSE_FOR_JOBS_S)
+        self._paid_until = min(max(self._paid_until, now - ALLOWANCE_S), now) + min(cost_s, MAX_PAUSE_S)
         self._next_flush_at = max(self._paid_until, now + MIN_PAUSE_S)
 
     def _on_votes(self, flight: Flight, reducer: str, keys: list[int], answer: Votes | None) -> None:
         if not (unsaved := flight.unsaved):
             return
         flight.awaited.discard(reducer)
-        for key, vote in zip(keys, answer.votes if answer else [ABSTAIN] * len(keys), strict=True):
-            if (votes := unsaved.get(key)) is None:
-                continue
-            votes[reducer] = ABSTAIN  # a replica never seconds itself
-            if vote >= 0 and vote in votes.values():
-                del unsaved[key]
-            else:
-                votes[reducer] = vote
-                if vote == SEALED:
-                    self._set_aside(flight, key)
+        for key in flight.count_votes(reducer, keys, answer.votes) if answer else ():
+            self._set_aside(flight, key, is_closing=True)
         if len(unsaved) <= FEW_JOBS and not flight.awaited:
             for key in list(unsaved):
                 self._set_aside(flight, key)
@@ -189,63 +189,58 @@ class Saver:
             if are_few or key not in self._directory.open:
                 self._set_aside(flight, key)
             elif patiences == MAX_PATIENCES:
-                del flight.unsaved[key]
-                flight.aside[key] = self._loop.create_future()
-                flight.aside[key].set_result(_no_quorum(self._directory.open[key]))
+                flight.unsaved.remove(key)
+                flight.troubled[key] = _no_quorum(self._directory.open[key])
         if patiences % RESEND_EVERY_PATIENCES == 0:
             flight.awaited.clear()
         self._send(flight, patiences)
 
-    def _set_aside(self, flight: Flight, key: int) -> None:
-        fate = flight.aside[key] = self._loop.create_future()
-        is_closing = SEALED in flight.unsaved.pop(key, {}).values()
+    def _set_aside(self, flight: Flight, key: int, is_closing: bool = False) -> None:
+        flight.unsaved.discard(key)
         if closed := self._directory.closed.get(key):
-            fate.set_result(closed)
+            _note_fate(flight, key, flight.runs[key], closed)
         else:
-            append = Append(flight.stamp, [key], [flight.runs[key]], flight.names)
-            self._tasks.spawn(self._see_through(append, flight.assigned, is_closing, fate))
+            flight.aside[key] = self._loop.create_future()
+            self._tasks.spawn(self._see_through(flight, key, flight.runs[key], is_closing))
 
-    async def _see_through(
-        self, append: Append, assigned: bool, is_closing: bool, fate: "asyncio.Future[Standing | Unavailable]"
-    ) -> None:
-        [key] = append.keys
+    async def _see_through(self, flight: Flight, key: int, run: bytes, is_closing: bool) -> None:
         try:
             if is_closing:
                 await self._directory.wait_closed(key, CLOSING_WAIT_S)
             job = await self._directory.find(key)
-            if isinstance(job, Entry) and (assigned or not job.spec.task):
-                append.runs = [squeeze(keep_valid(append.runs[0], job.spec))]
-                job = await self.replicate(key, append) if append.runs[0] else job
-            fate.set_result(job)
+            if isinstance(job, Entry) and (flight.assigned or not job.spec.task):
+                valid = squeeze(keep_valid(run, limits_of(job.spec)))
+                append = Append(flight.stamp, [key], [valid], flight.names)
+                job = await self.replicate(key, append) if valid else job
+            _note_fate(flight, key, run, job)
         except Unavailable as error:
-            fate.set_result(error)
+            flight.troubled[key] = error
+        resolve(flight.aside.pop(key))
 
     def _land(self, flight: Flight) -> None:
         """Every job is saved or set aside."""
         if flight.timer:
             flight.timer.cancel()
-        aside, requests = flight.aside, flight.requests
-        # A silent third replica keeps the flight itself alive.
-        flight.requests, flight.runs, flight.squeezed, flight.aside = [], {}, {}, {}
-        for request in requests:
-            if aside and (keys := _jobs_among(request.rows, aside)):
-                self._tasks.spawn(
-                    self._answer_alone(request, flight.assigned, {key: aside[key] for key in keys})
-                )
+        unusual = {*flight.aside, *flight.troubled}
+        for request in flight.let_go():
+            if unusual and (keys := unusual.intersection(jobs_in(request.rows))):
+                self._tasks.spawn(self._answer_alone(flight, request, sorted(keys)))
             else:
                 self._answer(request, [])
 
-    async def _answer_alone(
-        self, request: Request, assigned: bool, fates: "dict[int, asyncio.Future[Standing | Unavailable]]"
-    ) -> None:
-        refused: list[Refusal] = []
-        for key, pending in fates.items():
-            if isinstance(fate := await pending, Unavailable):
-                self._answer(request, fate)
-                return
-            refused += refusals(request.rows, key, fate, assigned)
+    async def _answer_alone(self, flight: Flight, request: Request, keys: Iterable[int]) -> None:
+        jobs: dict[int, Standing] = {}
+        for key in keys:
+            if key in flight.aside:
+                await flight.aside[key]
+            if key in flight.troubled:
+                if isinstance(fate := flight.troubled[key], Unavailable):
+                    self._answer(request, fate)
+                    return
+                jobs[key] = fate
+        refused = list(refusals(request.rows, jobs, flight.assigned)) if jobs else []
         self.reports_refused += len(refused)
-        self._answer(request, sorted(refused, key=lambda refusal: refusal.index))
+        self._answer(request, refused)
 
     def _answer(self, request: Request, outcome: list[Refusal] | Unavailable) -> None:
         self.backlog_bytes -= len(request.rows) + REQUEST_OVERHEAD_BYTES
@@ -256,6 +251,6 @@ def _no_quorum(entry: Entry) -> Unavailable:
     return Unavailable(f"fewer than two replicas of job {entry.id} can save now")
 
 
-def _jobs_among(rows: bytes, keys: Collection[int]) -> list[int]:
-    """Those of the keys that the packed reports name."""
-    return sorted(set(memoryview(rows).cast("Q")[:: REPORT.itemsize // 8]).intersection(keys))
+def _note_fate(flight: Flight, key: int, run: bytes, job: Standing) -> None:
+    if not takes_all(job, run, flight.assigned):
+        flight.troubled[key] = job

@@ -7,7 +7,6 @@ once and the others a little later, so a death costs a short timer and no failov
 import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
-from functools import partial
 
 from clippool.ledger.records import Closed, Entry
 from clippool.model.errors import Unavailable
@@ -19,6 +18,7 @@ from clippool.reducer.held import HeldJob
 from clippool.reducer.messages import Choose, Reports, Seal, Sealed, Votes
 from clippool.reducer.outcome import conclude
 from clippool.reducer.peers import Peers
+from clippool.reducer.pooler import Pooler
 from clippool.reducer.ports import Ports
 from clippool.reducer.replica import Replica
 from clippool.reducer.table import Table
@@ -28,7 +28,6 @@ STAGGER_S = 0.4  # a death shortens this at once, so it only has to outlast a fi
 STAGGER_S_PER_SHARD = 2e-6
 RETRY_S = 0.02
 LAST_REPORTS_WAIT_S = 0.1  # reports that completed one replica are usually on their way to the others
-MAX_INLINE_SHARDS = 8_000  # larger jobs are pooled beside the event loop
 
 
 class Sealer:
@@ -43,6 +42,7 @@ class Sealer:
     ) -> None:
         self._replica, self._directory, self._catch_up = replica, directory, catch_up
         self._peers, self._ports, self._tasks, self._now = peers, ports, tasks, ports.clock.now
+        self._pooler = Pooler(ports.offload)
         self._timers: dict[int, tuple[float, asyncio.TimerHandle]] = {}
         self._awaiting_seal: dict[int, list[asyncio.Future[None]]] = {}
         replica.on_review = self.review
@@ -96,7 +96,6 @@ class Sealer:
         answers = self._peers.poll(job.others, seal, transfer_timeout_s(job.spec.shards))
         closed = None
         if job.sealed:  # the others most likely hold the same set, so pool it while they answer
-            await asyncio.sleep(0)
             closed = await self._conclude(job, entry, job.table.rows(), self._replica.names, cause, digest)
         async for other in answers:
             if isinstance(other, Sealed) and other.vote == entry.epoch:
@@ -130,17 +129,21 @@ class Sealer:
         chosen = table.reports(mine.names | theirs.names)
         choose = Choose(job.key, Reports(chosen.rows, chosen.names))
         votes = self._peers.poll(entry.reducers, choose, transfer_timeout_s(job.spec.shards))
-        await asyncio.sleep(0)
         closed = await self._conclude(job, entry, table.rows(), chosen.names, cause, table.digest())
         quorum: tuple[Votes, Votes] | None = await votes.quorum(lambda answer: answer.votes[0])
         return closed if quorum and quorum[0].votes == [entry.epoch] else None
 
     async def _conclude(
         self, job: HeldJob, entry: Entry, rows: Rows, names: Mapping[int, str], cause: Cause, digest: bytes
-    ) -> Closed:
-        closed_ms = self._ports.clock.wall_ns() // 10**6
-        work = partial(conclude, entry, rows, names, job.note().failures, cause, digest, closed_ms)
-        return work() if len(rows) <= MAX_INLINE_SHARDS else await self._ports.offload(work)
+    ) -> Closed | None:
+        failures, closed_ms = job.note().failures, self._ports.clock.wall_ns() // 10**6
+
+        def work() -> Closed | None:
+            if job.vote != entry.epoch:  # it closed, or moved on, while it waited for its turn
+                return None
+            return conclude(entry, rows, names, failures, cause, digest, closed_ms)
+
+        return await self._pooler.run(work, len(rows), self.rank(job) if job.voter else 0)
 
     async def _on_seal(self, sender: str, seal: Seal) -> Sealed | None:
         job = self._replica.in_epoch(seal.key, seal.entry)

@@ -6,6 +6,7 @@ idempotent, so replicas that have seen the same reports hold the same bytes, wha
 
 import hashlib
 import math
+import struct
 from collections.abc import Mapping
 
 import numpy as np
@@ -27,29 +28,18 @@ ROW = np.dtype(
     ]
 )
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
-_NO_RANGE = -math.inf, math.inf
+_LIMITS = struct.Struct("<Qdd")
+
+split_by_job, keep_valid, squeeze = _rows.split_by_job, _rows.keep_valid, _rows.squeeze
 
 
-def split_by_job(batches: list[bytes], workers: list[int]) -> dict[int, bytes]:
-    """Regroup workers' packed reports into a run of `ROW` for each job, keeping their order."""
-    return _rows.split_by_job(batches, workers)
-
-
-def keep_valid(run: bytes, spec: Spec) -> bytes:
-    """The reports of a run that are valid for the job: the very same object if all are."""
-    return _rows.keep_valid(run, spec.shards, *spec.value_range or _NO_RANGE)
-
-
-def squeeze(run: bytes) -> bytes:
-    """A run of valid reports as it is sent and logged, without the fields that repeat."""
-    return _rows.squeeze(run)
-
-
-def expand(squeezed: bytes) -> bytes:
-    return _rows.expand(squeezed)
+def limits_of(spec: Spec) -> bytes:
+    return _LIMITS.pack(spec.shards, *spec.value_range or (-math.inf, math.inf))
 
 
 class Table:
+    __slots__ = ("_digest", "_row_bytes", "_rows", "_stamp_bytes", "_stamps", "count")
+
     def __init__(self, shards: int) -> None:
         self._row_bytes, self._stamp_bytes = bytearray(shards * ROW.itemsize), bytearray(shards * 8)
         self._rows = np.frombuffer(self._row_bytes, ROW)
@@ -57,15 +47,18 @@ class Table:
         self._digest = b""
         self.count = 0
 
-    def add(self, run: bytes, first_stamp: int, stamps: bytes = b"") -> int:
+    def add(self, squeezed: bytes, first_stamp: int) -> int:
         """Merge a run of valid reports, stamped one by one from `first_stamp`. Returns how many are new."""
-        new_shards = _rows.merge(self._row_bytes, self._stamp_bytes, run, stamps, first_stamp)
+        new_shards = _rows.add_squeezed(self._row_bytes, self._stamp_bytes, squeezed, first_stamp)
         self._digest = b""
         self.count += new_shards
         return new_shards
 
     def merge(self, reports: Reports) -> int:
-        return self.add(reports.rows, 0, reports.stamps)
+        new_shards = _rows.merge(self._row_bytes, self._stamp_bytes, reports.rows, reports.stamps)
+        self._digest = b""
+        self.count += new_shards
+        return new_shards
 
     def seen(self) -> NDArray[np.bool_]:
         seen: NDArray[np.bool_] = self._stamps != 0
