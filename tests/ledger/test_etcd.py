@@ -9,7 +9,7 @@ from aetcd import rpc
 
 from clippool.ledger import batch, etcd, exchange, members
 from clippool.ledger.etcd import EtcdStore
-from clippool.ledger.store import Txn
+from clippool.ledger.store import Span, Txn
 from clippool.model.cluster import Node
 from clippool.model.errors import TooLarge, Unavailable
 
@@ -101,6 +101,21 @@ def test_a_refusal_carries_etcds_own_words_and_withdrawn_calls_leave_the_connect
     asyncio.run(test())
 
 
+def test_scans_together_cost_one_entry_of_the_log(run, monkeypatch):
+    async def test(store, at):
+        keys = [at + b"%d" % number for number in range(6)]
+        await store.commit(Txn({at: 0}, dict.fromkeys(keys, b"x")))
+        batches, add = [], batch.Batch.add
+        monkeypatch.setattr(batch.Batch, "add", lambda self, call: batches.append(self) or add(self, call))
+        found = await store.scan_together(
+            [Span(at, keys[3], 2), Span(at, keys[0], 9), Span(keys[4], at + b"z", 9)]
+        )
+        assert [[stored.key for stored in part] for part in found] == [keys[:2], [], keys[4:]]
+        assert len(batches) == 1
+
+    run(test)
+
+
 class SilentMember:
     """Says who leads, but never answers a transaction."""
 
@@ -119,6 +134,38 @@ class SilentMember:
 
     def close(self):
         pass
+
+
+class LaggingMember(SilentMember):
+    """A fence commits at revision 10, and ranges are then served at the revision in the view."""
+
+    def call(self, method, request):
+        if method.endswith("Range"):
+            response = rpc.RangeResponse(header={"revision": self._view["revision"]})
+        elif rpc.TxnRequest.FromString(request).success[0].HasField("request_range"):
+            response = rpc.TxnResponse(header={"revision": self._view["revision"]})
+        else:
+            response = rpc.TxnResponse(header={"revision": 10}, responses=[{}, {"response_txn": {}}])
+        answer = asyncio.Future()
+        answer.set_result(response.SerializeToString())
+        return answer
+
+
+@pytest.mark.parametrize(
+    "scan", [lambda store: store.scan(b"a", b"b"), lambda store: store.scan_together([Span(b"a", b"b", 1)])]
+)
+def test_a_scan_from_before_its_fence_is_refused(monkeypatch, scan):
+    view = {"leader": 1, "term": 2, "revision": 9}
+    monkeypatch.setattr(members, "Member", LaggingMember)
+
+    async def test():
+        store = EtcdStore([Node(name="n1", host="h", port=1, reducers=1, ledger=True)], view, "n1")
+        with pytest.raises(Unavailable, match="is behind"):
+            await scan(store)
+        view["revision"] = 10
+        assert await scan(store) == []
+
+    asyncio.run(test())
 
 
 def test_an_overdue_commit_is_sent_again_only_when_the_leader_changes(monkeypatch):

@@ -32,6 +32,12 @@ def test_a_clean_log_reads_as_etcd_said_even_before_a_new_segment(read, later):
     assert log == wal.Log(POSITION, MEMBER_ID)
 
 
+@pytest.mark.parametrize("read_bytes", [1, 7, 200])
+def test_frames_may_span_reads(read, monkeypatch, read_bytes):
+    monkeypatch.setattr(wal, "READ_BYTES", read_bytes)
+    assert read(WRITTEN + bytes(100)) == wal.Log(POSITION, MEMBER_ID)
+
+
 def test_a_log_cut_anywhere_is_torn_and_never_damaged(read):
     logs = [read(WRITTEN[:size] + bytes(1000)) for size in range(16, len(WRITTEN) + 7, 7)]
     positions = [log.position for log in logs]

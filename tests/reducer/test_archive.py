@@ -15,6 +15,15 @@ def test_only_reports_past_their_time_expire(tmp_path):
     assert asyncio.run(run()) == ([1], b"new")
 
 
+def test_lacking_keeps_the_order_of_more_keys_than_one_query_takes(tmp_path):
+    async def run():
+        archive = SqliteArchive(tmp_path / "archive.db")
+        await archive.put([(key, 0, b"") for key in range(0, 1200, 2)])
+        return await archive.lacking(range(1199, -1, -1))
+
+    assert asyncio.run(run()) == list(range(1199, 0, -2))
+
+
 @pytest.mark.parametrize("harm", [lambda path: path.write_bytes(b"?" * 70_000), lambda path: path.unlink()])
 def test_a_file_that_is_spoiled_or_taken_away_starts_afresh_and_asks_for_repair(tmp_path, harm):
     async def run():

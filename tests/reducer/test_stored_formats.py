@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from clippool.ledger.records import Closed, Entry, load
+from clippool.ledger.records import Closed, Entry
+from clippool.ledger.values import load
 from clippool.model.spec import key_of
 from clippool.reducer.archive import SqliteArchive
 from clippool.reducer.held import Contents

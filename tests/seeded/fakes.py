@@ -226,10 +226,15 @@ class Store:
         return await self._call(lambda: self._ledger.read(keys), is_fresh=True)
 
     async def scan(self, start, end, *, limit=0, keys_only=False):
-        random = self._world.random
+        [found] = await self.scan_together([(start, end, limit or None)])
+        return [stored._replace(value=b"") if keys_only else stored for stored in found]
+
+    async def scan_together(self, spans):
+        random, scan = self._world.random, self._ledger.scan
         stale_s = random.random() if random.random() < self._world.weather.stale_scans else 0
-        found = await self._call(lambda: self._ledger.scan(start, end, stale_s, self._seen_revision))
-        return [stored._replace(value=b"") if keys_only else stored for stored in found[: limit or None]]
+        return await self._call(
+            lambda: [scan(start, end, stale_s, self._seen_revision)[:limit] for start, end, limit in spans]
+        )
 
     async def size_bytes(self):
         return await self._call(lambda: 0)

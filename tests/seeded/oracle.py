@@ -8,7 +8,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import clippool
-from clippool.ledger.records import Closed, Entry, load
+from clippool.ledger.records import Closed, Entry
+from clippool.ledger.values import load
 from clippool.model.spec import Spec, key_of
 from clippool.reducer.table import CONFLICTING, ROW
 from tests.seeded.loop import Violation

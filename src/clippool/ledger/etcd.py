@@ -14,7 +14,7 @@ from aetcd import rpc
 from clippool.ledger.batch import MAX_CALL_BYTES, MAX_CALL_OPS, Batch, Found, size_bytes, stored
 from clippool.ledger.exchange import Exchange
 from clippool.ledger.members import Members
-from clippool.ledger.store import Stored, Txn
+from clippool.ledger.store import Span, Stored, Txn
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import ClippoolError, TooLarge, Unavailable
 
@@ -71,29 +71,45 @@ class EtcdStore:
     async def scan(
         self, start: bytes, end: bytes, *, limit: int = 0, keys_only: bool = False
     ) -> list[Stored]:
-        """Fenced by a read through the log, and then served from the member's own store.
-
-        On etcd 3.4, a linearizable range that meets an election blocks every later one for over 5 s.
-        """
-        await self.read([start])
-        fenced_revision = self._seen_revision
+        fence = await self._fence()
         request = rpc.RangeRequest(key=start, range_end=end, keys_only=keys_only, serializable=True)
         found: list[Stored] = []
         while True:
             request.limit = min(SCAN_PAGE_KEYS, limit - len(found)) if limit else SCAN_PAGE_KEYS
-            page = await self._ask(request)
-            if page.header.revision < fenced_revision:
-                raise Unavailable("the ledger's leader changed, and the member that answered is behind")
+            page = await self._ask_after(fence, request)
             found += map(stored, page.kvs)
             if not page.more or len(found) == limit:
                 return found
             request.key = found[-1].key + b"\0"
             request.revision = request.revision or page.header.revision
 
+    async def scan_together(self, spans: Sequence[Span]) -> list[list[Stored]]:
+        request = rpc.TxnRequest()
+        for start, end, limit in spans:
+            request.success.add(
+                request_range=rpc.RangeRequest(key=start, range_end=end, limit=limit, serializable=True)
+            )
+        answer = await self._ask_after(await self._fence(), request)
+        return [list(map(stored, part.response_range.kvs)) for part in answer.responses]
+
     async def size_bytes(self) -> int:
         """Free pages are left out: etcd fills them before it grows its file."""
         status = await self._ask(rpc.StatusRequest())
         return int(status.dbSizeInUse)
+
+    async def _fence(self) -> int:
+        """A scan is fenced by a read through the log, and then served from the member's own store.
+
+        On etcd 3.4, a linearizable range that meets an election blocks every later one for over 5 s.
+        """
+        await self.read([])
+        return self._seen_revision
+
+    async def _ask_after(self, fence: int, request: Any) -> Any:
+        answer = await self._ask(request)
+        if answer.header.revision < fence:
+            raise Unavailable("the ledger's leader changed, and the member that answered is behind")
+        return answer
 
     def _enqueue(self, request: Txn | Sequence[bytes]) -> asyncio.Future[Found]:
         if len(self._queue) >= MAX_QUEUED_CALLS:

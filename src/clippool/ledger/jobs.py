@@ -2,36 +2,27 @@
 
     open/KEY            the job's `Entry`, from acceptance until it closes
     closed/KEY          its `Closed`, written once
-    accepted/TIME KEY   an index for listing, newest first
-    done/TIME KEY       an index of the reducers that hold each closed job's reports, newest first
+    accepted/           an `Index` for listing
+    done/               an `Index` of the reducers that hold each closed job's reports
     reducer/NAME        rewritten at each start; the write's revision is the process's incarnation
 
 A job closes in one transaction that is guarded by the revision of its entry. So only one result is ever
 stored, and none that was sealed by replicas which have since been restarted or replaced.
 """
 
-from typing import NamedTuple
+from datetime import datetime
+from functools import lru_cache
 
 from msgspec.structs import replace
 
-from clippool.ledger.records import Closed, Entry, dump, load
-from clippool.ledger.store import Store, Stored, Txn
+from clippool.ledger.index import ACCEPTED, DONE
+from clippool.ledger.records import Closed, Entry
+from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
+from clippool.ledger.values import dump, load
 
-# Every key under these ends in the job's key, as 16 hex digits.
-OPEN, CLOSED, ACCEPTED, DONE = b"open/", b"closed/", b"accepted/", b"done/"
-PAST_ALL = b"\xff"  # after a prefix, it ends the range of that prefix's keys
-
-_END_OF_TIME_MS = 2**48 - 1
-_SPANS_MS = [4_000 * 8**step for step in range(7)]
+OPEN, CLOSED = b"open/", b"closed/"  # each is followed by the job's key, as 16 hex digits
 
 Standing = Entry | Closed | None
-
-
-class Indexed(NamedTuple):
-    cursor: str
-    key: int
-    at_ms: int
-    reducers: list[str]
 
 
 def _open(key: int) -> bytes:
@@ -42,8 +33,24 @@ def _closed(key: int) -> bytes:
     return b"%b%016x" % (CLOSED, key)
 
 
-def _indexed(index: bytes, at_ms: int, key: int) -> bytes:
-    return b"%b%012x%016x" % (index, _END_OF_TIME_MS - at_ms, key)
+def _accepted(key: int, accepted_ms: int) -> dict[bytes, bytes]:
+    return {ACCEPTED.key(accepted_ms, key): b""}
+
+
+def _done(key: int, closed: Closed) -> dict[bytes, bytes]:
+    return {DONE.key(closed.closed_ms, key): dump(closed.reducers)}
+
+
+@lru_cache(maxsize=4096)
+def sealed_by(value: bytes) -> tuple[str, ...]:
+    """The reducers in an entry of `DONE`."""
+    return load(value, tuple[str, ...])
+
+
+def index_entries(key: int, closed: Closed) -> dict[bytes, bytes]:
+    """What accepting and closing this job wrote to the indexes."""
+    accepted_ms = round(datetime.fromisoformat(closed.job.accepted_at).timestamp() * 1000)
+    return _accepted(key, accepted_ms) | _done(key, closed)
 
 
 def _standing(stored: list[Stored | None]) -> Standing:
@@ -63,7 +70,7 @@ class JobLedger:
         return _standing(await self.store.read([_open(key), _closed(key)]))
 
     async def accept(self, key: int, entry: Entry) -> Standing:
-        puts = {_open(key): dump(entry), _indexed(ACCEPTED, entry.accepted_ms, key): b""}
+        puts = {_open(key): dump(entry), **_accepted(key, entry.accepted_ms)}
         return await self._write(key, 0, puts)
 
     async def change(self, key: int, changed: Entry) -> Standing:
@@ -71,7 +78,7 @@ class JobLedger:
         return await self._write(key, changed.revision, {_open(key): dump(changed)})
 
     async def close(self, key: int, entry: Entry, closed: Closed) -> Standing:
-        puts = {_closed(key): dump(closed), _indexed(DONE, closed.closed_ms, key): dump(closed.reducers)}
+        puts = {_closed(key): dump(closed), **_done(key, closed)}
         return await self._write(key, entry.revision, puts, _open(key))
 
     async def _write(self, key: int, revision: int, puts: dict[bytes, bytes], *deletes: bytes) -> Standing:
@@ -81,28 +88,6 @@ class JobLedger:
         """A hint at the open jobs, to be confirmed with `look_up`."""
         found = await self.store.scan(OPEN, OPEN + PAST_ALL, keys_only=True)
         return {int(stored.key[len(OPEN) :], 16): stored.revision for stored in found}
-
-    async def newest(self, index: bytes, after: str, limit: int, now_ms: int) -> list[Indexed]:
-        """A page of the `ACCEPTED` or the `DONE` index.
-
-        etcd walks the whole of a range whatever the limit, so this asks for ever longer spans of time.
-        """
-        start, found = b"%b%b\0" % (index, after.encode()), list[Stored]()
-        from_ms = _END_OF_TIME_MS - int(after[:12], 16) if after else now_ms
-        ends = [_indexed(index, from_ms - span_ms, 0) for span_ms in _SPANS_MS if span_ms < from_ms]
-        for end in [*ends, index + PAST_ALL]:
-            found += await self.store.scan(start, end, limit=limit - len(found))
-            if len(found) == limit:
-                break
-            start = end
-        page = []
-        for stored in found:
-            cursor = stored.key[len(index) :].decode()
-            reducers = load(stored.value, list[str]) if stored.value else []
-            page.append(
-                Indexed(cursor, int(cursor[12:], 16), _END_OF_TIME_MS - int(cursor[:12], 16), reducers)
-            )
-        return page
 
     async def new_incarnation(self, reducer: str, nonce: int) -> int:
         """A number higher than that of any earlier start of this reducer."""

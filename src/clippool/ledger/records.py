@@ -1,8 +1,8 @@
-"""What the ledger stores for a job. Each stored value starts with a byte that gives its format's version."""
+"""What the ledger stores for a job."""
 
 import zlib
 from functools import cached_property
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -12,11 +12,8 @@ from clippool.model.job import Job
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 
-FORMAT = b"\x01"
 _BITMAP = 1  # msgpack extension type
 _MAX_PLAIN_RANGES = 64
-
-T = TypeVar("T")
 
 
 class Slot(msgspec.Struct, frozen=True, array_like=True):
@@ -86,13 +83,3 @@ def _unpack_shards(_code: int, data: memoryview) -> ShardSet:
 
 
 pack_job = msgspec.msgpack.Encoder(enc_hook=_pack_shards).encode
-
-
-def dump(value: object) -> bytes:
-    return FORMAT + msgspec.msgpack.encode(value)
-
-
-def load(stored: bytes, kind: type[T]) -> T:
-    if stored[:1] != FORMAT:
-        raise RuntimeError(f"stored data is in format {stored[0]}, which needs a later release of clippool")
-    return msgspec.msgpack.decode(memoryview(stored)[1:], type=kind)

@@ -8,12 +8,21 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 MEMBERSHIP_KEY = b"membership"  # holds `model.cluster.Membership` as JSON
+PAST_ALL = b"\xff"  # after a prefix, it ends the range of that prefix's keys
 
 
 class Stored(NamedTuple):
     key: bytes
     value: bytes
     revision: int  # of the last write to this key
+
+
+class Span(NamedTuple):
+    """The first `limit` keys from `start` up to but not including `end`."""
+
+    start: bytes
+    end: bytes
+    limit: int
 
 
 class Txn(NamedTuple):
@@ -35,6 +44,9 @@ class Store(Protocol):
         self, start: bytes, end: bytes, *, limit: int = 0, keys_only: bool = False
     ) -> list[Stored]:
         """The keys from `start` up to but not including `end`, ascending. May be slightly stale."""
+
+    async def scan_together(self, spans: Sequence[Span]) -> list[list[Stored]]:
+        """Several scans at one instant, for the cost of one."""
 
     async def size_bytes(self) -> int:
         """How much of its quota the store uses."""

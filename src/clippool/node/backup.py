@@ -11,13 +11,15 @@ import sqlite3
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
+from itertools import islice
 from pathlib import Path
 
 import msgspec
 
-from clippool.ledger.jobs import ACCEPTED, CLOSED, DONE, OPEN, PAST_ALL
-from clippool.ledger.records import Closed, Entry, load
-from clippool.ledger.store import Store, Stored, Txn
+from clippool.ledger.jobs import CLOSED, OPEN, index_entries
+from clippool.ledger.records import Closed, Entry
+from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
+from clippool.ledger.values import load
 from clippool.model.cluster import Node
 from clippool.model.errors import Conflict, Invalid, Unavailable
 from clippool.model.files import sync_folder
@@ -59,10 +61,6 @@ async def back_up(operator: Operator, path: Path) -> Summary:
             async for page in _pages(operator.ledger, OPEN):
                 summary.open += [load(found.value, Entry).id for found in page]
             await _copy_closed(operator, db, summary)
-            for index in (ACCEPTED, DONE):
-                async for page in _pages(operator.ledger, index):
-                    rows = [(found.key, found.value, found.key[-16:]) for found in page]
-                    db.executemany("INSERT INTO indexes SELECT job, ?, ? FROM jobs WHERE job = ?", rows)
             db.commit()
         partial.replace(path)
         sync_folder(path.parent)
@@ -83,8 +81,8 @@ async def restore(operator: Operator, path: Path) -> Summary:
             raise Invalid(f"{path} is not a clippool backup")
         if version > FORMAT:
             raise Invalid(f"{path} is in format {version}, which needs a later release of clippool")
-        jobs = db.execute("SELECT job, closed FROM jobs")
-        while page := dict(jobs.fetchmany(PAGE_KEYS)):
+        jobs = _in_order_of_time(db)
+        while page := dict(islice(jobs, PAGE_KEYS)):
             for group in _groups({job: _closed_in(path, value) for job, value in page.items()}):
                 writes = [_restore_result(operator.ledger, db, job, page[job]) for job in group]
                 agreed = dict(zip(group, await asyncio.gather(*writes), strict=True))
@@ -105,6 +103,9 @@ async def _copy_closed(operator: Operator, db: sqlite3.Connection, summary: Summ
             db.executemany(
                 "INSERT INTO jobs VALUES (?, ?, ?)", [(j, values[j], copies.get(j)) for j in group]
             )
+            for job, closed in group.items():
+                rows = [(job, *entry) for entry in index_entries(int(job, 16), closed).items()]
+                db.executemany("INSERT INTO indexes VALUES (?, ?, ?)", rows)
             summary.without_reports += [closed.job.id for job, closed in kept.items() if job not in copies]
             summary.jobs += len(group)
             still_open -= {closed.job.id for closed in group.values()}
@@ -156,6 +157,13 @@ async def _restore_reports(
         )
     )
     return lacking
+
+
+def _in_order_of_time(db: sqlite3.Connection) -> Iterator[tuple[bytes, bytes]]:
+    """In any other order, each job would cost the ledger's indexes the rewriting of a page."""
+    by_time = "SELECT job FROM jobs ORDER BY (SELECT max(key) FROM indexes WHERE job = jobs.job) DESC"
+    for (job,) in db.execute(by_time):
+        yield from db.execute("SELECT job, closed FROM jobs WHERE job = ?", [job])
 
 
 def _groups(jobs: dict[bytes, Closed]) -> Iterator[dict[bytes, Closed]]:

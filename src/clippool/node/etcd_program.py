@@ -77,6 +77,7 @@ def command(
         "max-request-bytes": MAX_REQUEST_BYTES,
         "quota-backend-bytes": tuning.ledger_quota_bytes,
         "snapshot-count": 10_000,
+        "max-wals": 2,  # a start reads every segment that is kept, and needs none before the last snapshot
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",

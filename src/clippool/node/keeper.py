@@ -7,18 +7,18 @@ import random
 import time
 from typing import Any, NamedTuple
 
+import msgspec
 from aetcd import rpc
 
 from clippool.ledger import admin
 from clippool.ledger.members import Member
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.node import etcd_program, guard, wal
+from clippool.node import etcd_program, guard, upkeep, wal
 from clippool.node.children import Backoff, relay, running
 from clippool.node.config import Config
 from clippool.node.folder import DataFolder
 from clippool.node.guard import Report, Roster, Start, Wait
-from clippool.node.history import compact_while_leading
 from clippool.node.link import Link
 
 log = logging.getLogger(__name__)
@@ -59,7 +59,7 @@ class Keeper:
         if self._serving:
             status = await self._serving.status()
             if status is None or status.leader:
-                return Report(roster=self._folder.known.roster, claimed=True, led=True)
+                return Report(roster=self._folder.known.roster, claimed=True, led=True, reads_pages=True)
         own = await self._read_log()
         return Report(
             roster=self._folder.known.roster,
@@ -67,6 +67,7 @@ class Keeper:
             position=own.position,
             damaged=own.damaged,
             failing=self._failed_runs >= FAILING_AFTER_RUNS,
+            reads_pages=True,
         )
 
     async def run(self) -> None:
@@ -167,7 +168,8 @@ class Keeper:
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
-            chores = [asyncio.create_task(chore(member)) for chore in (self._watch, compact_while_leading)]
+            work = self._watch, upkeep.compact_while_leading, self._fold
+            chores = [asyncio.create_task(chore(member)) for chore in work]
             try:
                 await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
                 code = await child.wait()
@@ -199,6 +201,14 @@ class Keeper:
                         log.info("the ledger member is serving")
             await asyncio.sleep(WATCH_EVERY_S if caught_up else FIRST_POLL_S)
 
+    async def _fold(self, member: Member) -> None:
+        async with admin.connect([msgspec.structs.replace(self._node, ledger=True)], self._tls) as ledger:
+            await upkeep.fold_while_leading(member, ledger, self._all_read_pages)
+
+    async def _all_read_pages(self) -> bool:
+        nodes = self._folder.known.nodes
+        return sum(report.reads_pages for report in (await self._link.reports(nodes)).values()) == len(nodes)
+
     async def _tend(self, member: Member, status: Any) -> None:
         own_id = status.header.member_id
         if status.isLearner:
@@ -219,7 +229,7 @@ class Keeper:
             wal.cut_bad_tail(own)
 
     async def _read_log(self) -> wal.Log:
-        """A full segment takes a second or so to read, so it is read again only once it has changed."""
+        """A segment has up to 64 MB, so it is read again only once it has changed."""
         async with self._log_lock:
             version = wal.version(self._folder.ledger)
             if version is None or version != self._log[0]:

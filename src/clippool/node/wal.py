@@ -8,17 +8,18 @@ import errno
 import os
 import re
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import google_crc32c
 from google.protobuf.empty_pb2 import Empty
-from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
+
+from clippool.node import _frames
 
 METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
 SECTOR_BYTES = 512
+READ_BYTES = 2**18
 FILE_TIME_STEP_S = 1
 NOTHING = (0, 0)
 
@@ -75,11 +76,11 @@ def cut_bad_tail(log: Log) -> None:
 
 
 def _read_segment(path: Path) -> tuple[Log, bool]:
-    entry, member_id, end = b"", 0, 0
+    entry, member_id = b"", 0
     snapshot = received = NOTHING
     with open(path, "rb") as file:
-        for record in _records(file):
-            kind, data, end = record
+        records, end = _records(file)
+        for kind, data in records:
             if kind == ENTRY:
                 entry = data
             elif kind == METADATA:
@@ -95,27 +96,20 @@ def _read_segment(path: Path) -> tuple[Log, bool]:
     return log._replace(damaged=_is_damaged(rest, end), bad_tail=(path, end)) if rest else log, bool(entry)
 
 
-def _records(file: BinaryIO) -> Iterator[tuple[int, bytes, int]]:
-    """Each record's type, data and end, up to the first frame that fails its checks."""
-    at = crc = 0
-    file_bytes = os.fstat(file.fileno()).st_size
-    while length := int.from_bytes(file.read(8), "little"):
-        size, padding = length % 2**56, length >> 56 & 7
-        end = at + 8 + size + padding
-        if end % 8 or end > file_bytes:
-            return
-        try:
-            fields = _fields(file.read(size + padding)[:size])
-        except DecodeError:
-            return
-        kind, claimed, data = fields.get(1, 0), fields.get(2, 0), fields.get(3, b"")
-        if kind not in range(METADATA, SNAPSHOT + 1) or not isinstance(data, bytes):
-            return
-        crc = claimed if kind == CRC and not at else google_crc32c.extend(crc, data)
-        if crc != claimed:
-            return
-        yield kind, data, end
-        at = end
+def _records(file: BinaryIO) -> tuple[list[tuple[int, bytes]], int]:
+    """The type and data of the records before the first frame that fails its checks, and where that starts.
+
+    All are checked, but an entry or a state is left out if a later one stands for it.
+    """
+    records: list[tuple[int, bytes]] = []
+    unread, end, crc, failed = bytearray(), 0, -1, False  # a segment's first record gives the CRC so far
+    while not failed and (chunk := file.read(READ_BYTES)):
+        unread += chunk
+        found, used, crc, failed = _frames.walk(unread, crc, google_crc32c.extend)
+        records += found
+        end += used
+        del unread[:used]
+    return records, end
 
 
 def _written_after(file: BinaryIO, offset: int) -> bytes:

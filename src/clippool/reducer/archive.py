@@ -10,6 +10,7 @@ from typing import TypeVar
 
 FORMAT = 1
 MAX_EXPIRED_AT_ONCE = 5_000
+MAX_KEYS_PER_QUERY = 500
 _SCHEMA = f"""
 PRAGMA page_size = 16384;
 PRAGMA journal_mode = TRUNCATE;
@@ -49,10 +50,17 @@ class SqliteArchive:
         return bytes(found[0]) if found else None
 
     async def lacking(self, keys: Sequence[int]) -> list[int]:
-        query = "SELECT 1 FROM counted WHERE key = ?"
-        return await self._run(
-            lambda db: [key for key in keys if not db.execute(query, [_id(key)]).fetchone()]
-        )
+        def present(db: sqlite3.Connection) -> set[bytes]:
+            found: set[bytes] = set()
+            for at in range(0, len(ids), MAX_KEYS_PER_QUERY):
+                some = ids[at : at + MAX_KEYS_PER_QUERY]
+                query = f"SELECT key FROM counted WHERE key IN ({','.join('?' * len(some))})"
+                found.update(key for (key,) in db.execute(query, some))
+            return found
+
+        ids = list(map(_id, keys))
+        found = await self._run(present)
+        return [key for key in keys if _id(key) not in found]
 
     async def expire(self, before_ms: int) -> None:
         query = "DELETE FROM counted WHERE rowid IN (SELECT rowid FROM counted WHERE closed_ms < ? LIMIT ?)"

@@ -7,7 +7,7 @@ from contextlib import suppress
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.ledger.jobs import ACCEPTED
+from clippool.ledger.index import ACCEPTED
 from clippool.ledger.records import Closed, Entry
 from clippool.model import limits
 from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Unavailable
@@ -177,8 +177,7 @@ class Desk:
         return await self._keeper.counted(key_of(job_id), standing)
 
     async def page(self, cursor: str, limit: int) -> JobPage:
-        now_ms = self._clock.wall_ns() // 10**6
-        listed = await self._directory.ledger.newest(ACCEPTED, cursor, limit + 1, now_ms)
+        listed = await ACCEPTED.newest(self._directory.ledger.store, cursor, limit + 1)
         found = await self._directory.look_up_all(job.key for job in listed[:limit])
         jobs = await asyncio.gather(*(self._summary(key, job) for key, job in found.items() if job))
         return JobPage(jobs, listed[limit - 1].cursor if len(listed) > limit else None)

@@ -5,12 +5,15 @@ Reports are served only if they match the digest in the ledger, so any reducer's
 
 import asyncio
 import logging
+from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
 
-from clippool.ledger.jobs import DONE
-from clippool.ledger.records import Closed, dump, load
+from clippool.ledger.index import DONE
+from clippool.ledger.jobs import sealed_by
+from clippool.ledger.records import Closed
+from clippool.ledger.values import dump, load
 from clippool.model.errors import Expired, Unavailable
 from clippool.model.spec import key_of
 from clippool.reducer.catchup import transfer_timeout_s
@@ -27,6 +30,7 @@ ARCHIVE_AFTER_S = 0.5  # jobs tend to close together, and their results come fir
 MAX_ARCHIVE_BYTES = 4 * 2**20
 MAX_UNARCHIVED_SHARDS = 5_000_000
 REPAIR_PAGE = 1_000
+REST_PER_WHOLE_PAGE_S = 0.1
 REPAIRS_AT_ONCE = 50
 VERIFIED_AT_START = 100  # the newest jobs may have only two copies yet, so neither may rot unseen
 
@@ -155,14 +159,11 @@ class Keeper:
     async def repair(self, thorough: bool, at_start: bool = False) -> None:
         """Fetch the copies that are lacking here, newest first. Unless thorough, stop at a whole page."""
         cursor, lacking, sought = "", 0, self.owed - self.finished.keys()
-        now_ms = self._clock.wall_ns() // 10**6
-        while page := await self._directory.ledger.newest(DONE, cursor, REPAIR_PAGE, now_ms):
-            kept = [job for job in page if job.at_ms >= self._keep_since_ms()]
-            mine = [job.key for job in kept if self.should_fetch(job.key, job.reducers)]
-            try:
-                keys = await self._archive.lacking(mine)
-            except OSError as error:
-                raise Unavailable(str(error)) from error
+        since_ms = self._keep_since_ms()
+        while page := await DONE.newest(self._directory.ledger.store, cursor, REPAIR_PAGE):
+            kept = [job for job in page if job.at_ms >= since_ms]
+            mine = [job.key for job in kept if self.should_fetch(job.key, sealed_by(job.value))]
+            keys = await self._lacking(mine)
             if at_start and not cursor:
                 keys += await self._spoiled([key for key in mine[:VERIFIED_AT_START] if key not in keys])
             for at in range(0, len(keys), REPAIRS_AT_ONCE):
@@ -170,26 +171,42 @@ class Keeper:
             if len(kept) < REPAIR_PAGE or (mine and not keys and not thorough):
                 break
             cursor = page[-1].cursor
-            await asyncio.sleep(0.02 if thorough else 0)
+            await asyncio.sleep(REST_PER_WHOLE_PAGE_S if thorough and not keys else 0)
         self.lacking = lacking
         if not lacking:
             self.owed -= sought
 
+    async def _lacking(self, keys: list[int]) -> list[int]:
+        try:
+            return await self._archive.lacking(keys)
+        except OSError as error:
+            raise Unavailable(str(error)) from error
+
+    async def worth_replaying(self, logged: list[int]) -> list[int]:
+        """Of the jobs in the log, oldest first, those that may not be archived. The newest are made again."""
+        older, newest = logged[:-VERIFIED_AT_START], logged[-VERIFIED_AT_START:]
+        with suppress(Unavailable):
+            older = await self._lacking(older)
+        return older + newest
+
+    async def _look_up_closed(self, keys: list[int]) -> dict[int, Closed]:
+        """Leaves out those that are on their way to the archive."""
+        found = await self._directory.look_up_all(keys)
+        return {
+            key: job for key, job in found.items() if isinstance(job, Closed) and key not in self.finished
+        }
+
     async def _spoiled(self, keys: list[int]) -> list[int]:
         """Those whose copy here does not match its digest."""
-        found = await self._directory.look_up_all(keys)
-        closed = {key: job for key, job in found.items() if isinstance(job, Closed)}
+        closed = await self._look_up_closed(keys)
         return [key for key, job in closed.items() if not await self._own_copy(key, job.digest)]
 
-    def should_fetch(self, key: int, sealed_by: list[str]) -> bool:
-        return key not in self.finished and self._peers.name in holders(key, sealed_by, self._peers.nodes)
+    def should_fetch(self, key: int, sealers: Sequence[str]) -> bool:
+        return key not in self.finished and self._peers.name in holders(key, sealers, self._peers.nodes)
 
     async def _fetch_all(self, keys: list[int]) -> int:
         """Returns how many may still be had later."""
-        found = await self._directory.look_up_all(keys)
-        closed = {
-            key: job for key, job in found.items() if isinstance(job, Closed) and key not in self.finished
-        }
+        closed = await self._look_up_closed(keys)
         copies = await asyncio.gather(*map(self._peers_copy, closed, closed.values()), return_exceptions=True)
         items, later = [], 0
         for (key, job), copy in zip(closed.items(), copies, strict=True):

@@ -85,11 +85,12 @@ class Reducer:
 
     async def _start(self) -> None:
         replica, nonce = self.replica, self.ports.random.getrandbits(63)
+        logged = await self.keeper.worth_replaying(list(replica.past.records))
         while True:
             try:
                 incarnation = await self.directory.ledger.new_incarnation(self.name, nonce)
                 await self._rescan()
-                found = await self.directory.look_up_all(list(replica.past.records))
+                found = await self.directory.look_up_all(logged)
                 break
             except Unavailable:
                 await asyncio.sleep(REJOIN_S)
