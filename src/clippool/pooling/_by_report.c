@@ -11,50 +11,52 @@ static uint64_t index_mask(Call *c) {
     return mask;
 }
 
-static inline uint64_t mix(uint64_t hash, double value) {
-    uint64_t bits;
-    memcpy(&bits, &value, sizeof bits);
-    hash ^= bits;
-    return (hash ^ hash >> 32) * MIXER;
-}
+static inline uint64_t mix(uint64_t hash, uint64_t bits) { return hash ^= bits, (hash ^ hash >> 32) * MIXER; }
 
 KERNEL(hashes) {
-    const double *x = floats(c, REPORTS), *p = floats(c, REPORTS), *n = floats(c, REPORTS);
-    const uint64_t *keys = array(c, REPORTS, HASH);
+    Column x = column(c, 8), p = column(c, 8), n = column(c, 8), keys = column(c, 8);
     uint64_t *hashes = new_array(c, REPORTS, HASH);
     START;
     uint64_t mask = index_mask(c);
-    EACH(i, REPORTS) hashes[i] = (mix(mix(mix(keys[i] * MIXER, x[i]), p[i]), n[i]) & ~mask) | i;
+    EACH(i, REPORTS) {
+        uint64_t hash = mix(AT(uint64_t, keys, i) * MIXER, AT(uint64_t, x, i));
+        hashes[i] = (mix(mix(hash, AT(uint64_t, p, i)), AT(uint64_t, n, i)) & ~mask) | i;
+    }
 }
 
 KERNEL(arrange) {
     const uint64_t *hashes = array(c, REPORTS, HASH);
-    const double *x = floats(c, REPORTS), *p = floats(c, REPORTS), *n = floats(c, REPORTS);
-    const uint64_t *keys = array(c, REPORTS, HASH);
+    Column x = column(c, 8), p = column(c, 8), n = column(c, 8), keys = column(c, 8);
     double max_n = number(c);
     Py_ssize_t *places = new_array(c, REPORTS, INDEX);
     double *new_x = new_floats(c, REPORTS), *new_p = new_floats(c, REPORTS), *new_n = new_floats(c, REPORTS);
     uint64_t *new_keys = new_array(c, REPORTS, HASH);
     START;
     uint64_t mask = index_mask(c), named = 0;
-    EACH(i, REPORTS) places[i] = hashes[i] & mask;
+    EACH(i, REPORTS) places[i] = hashes[i] & mask, named |= AT(uint64_t, keys, i);
     check_indexes(c, places, REPORTS);
     if (c->failed) return;
-    /* One column at a time, so that a large one can stay in the cache. */
-    EACH(i, REPORTS) new_x[i] = x[places[i]] + 0.0;
-    EACH(i, REPORTS) new_p[i] = p[places[i]];
-    EACH(i, REPORTS) new_n[i] = min(n[places[i]], max_n);
-    EACH(i, REPORTS) named |= keys[i];
-    EACH(i, REPORTS) new_keys[i] = named ? keys[places[i]] : 0;
+    EACH(i, REPORTS) {
+        Py_ssize_t at = places[i];
+        new_x[i] = AT(double, x, at) + 0.0, new_p[i] = AT(double, p, at), new_n[i] = min(AT(double, n, at), max_n);
+        new_keys[i] = named ? AT(uint64_t, keys, at) : 0;
+    }
     give_count(c, named != 0);
 }
 
 KERNEL(plain_terms) {
-    const double *x = floats(c, REPORTS), *n = floats(c, REPORTS);
+    Column x = column(c, 8), n = column(c, 8);
     double *terms = new_floats(c, REPORTS), *shares = new_floats(c, REPORTS), largest = 0;
     START;
-    EACH(i, REPORTS) largest = max(n[i], largest);
-    EACH(i, REPORTS) shares[i] = n[i] / largest, terms[i] = shares[i] * x[i];
+    EACH(i, REPORTS) largest = max(AT(double, n, i), largest);
+    EACH(i, REPORTS) shares[i] = AT(double, n, i) / largest, terms[i] = shares[i] * AT(double, x, i);
+}
+
+KERNEL(scaled) {
+    const double *values = floats(c, REPORTS);
+    double factor = number(c), *products = new_floats(c, REPORTS);
+    START;
+    EACH(i, REPORTS) products[i] = values[i] * factor;
 }
 
 KERNEL(total) {
@@ -234,12 +236,74 @@ KERNEL(claimed_squares) {
     give_sum(c, squares, REPORTS);
 }
 
+/* Sets of reports */
+
+KERNEL(set_of) {
+    const bool *mask = array(c, REPORTS, FLAG);
+    bool *set = new_set(c);
+    START;
+    memcpy(set, mask, c->length[REPORTS]);
+}
+
+KERNEL(members_of) {
+    double count = number(c);
+    REQUIRE(count >= 0 && count < 0x1p53, "the count is out of range");
+    c->length[REPORTS] = count;
+    members(c, true);
+    START;
+}
+
+KERNEL(above) {
+    const double *values = floats(c, REPORTS);
+    double limit = number(c);
+    bool *set = new_set(c);
+    START;
+    EACH(i, REPORTS) set[i] = values[i] > limit;
+}
+
+KERNEL(between) {
+    const double *values = floats(c, REPORTS);
+    double low = number(c), high = number(c);
+    bool *set = new_set(c);
+    START;
+    EACH(i, REPORTS) set[i] = (values[i] >= low) & (values[i] <= high);
+}
+
+KERNEL(kept_under) {
+    const double *weights = floats(c, REPORTS), *sizes = floats(c, REPORTS);
+    double share = number(c);
+    bool *set = new_set(c);
+    START;
+    EACH(i, REPORTS) set[i] = weights[i] / sizes[i] < share;
+}
+
+KERNEL(shard_ranges) {
+    Column shards = column(c, 4);
+    const Py_ssize_t *places = array(c, REPORTS, INDEX), *chosen = members(c, false);
+    uint64_t *firsts = new_array(c, MEMBERS, HASH), *lasts = new_array(c, MEMBERS, HASH);
+    bool *is_chosen = scratch(c, REPORTS, FLAG);
+    START;
+    Py_ssize_t count = 0, reports = c->length[REPORTS];
+    memset(is_chosen, 0, reports);
+    EACH(i, MEMBERS) {
+        REQUIRE((size_t)places[chosen[i]] < (size_t)reports, "an index is out of range");
+        is_chosen[places[chosen[i]]] = true;
+    }
+    for (const bool *at = is_chosen; (at = memchr(at, true, is_chosen + reports - at)); at++) {
+        Py_ssize_t place = at - is_chosen;
+        uint64_t shard = shards.size == 4 ? AT(uint32_t, shards, place) : AT(uint64_t, shards, place);
+        if (!count || shard != lasts[count - 1] + 1) firsts[count++] = shard;
+        lasts[count - 1] = shard;
+    }
+    give_count(c, count);
+}
+
 static PyMethodDef methods[] = {
-    METHOD(hashes),        METHOD(arrange),        METHOD(plain_terms),   METHOD(total),
-    METHOD(fade_one),      METHOD(fade_each),      METHOD(measure_pulls), METHOD(measure_claims),
-    METHOD(within_errors), METHOD(credible),       METHOD(keep_shares),   METHOD(weighted_sum),
-    METHOD(worst_pulls),   METHOD(clipped_sums),   METHOD(count_noisy),   METHOD(scatter_about),
-    METHOD(claimed_squares), {NULL},
+    METHOD(hashes), METHOD(arrange), METHOD(plain_terms), METHOD(scaled), METHOD(total), METHOD(fade_one),
+    METHOD(fade_each), METHOD(measure_pulls), METHOD(measure_claims), METHOD(within_errors), METHOD(credible),
+    METHOD(keep_shares), METHOD(weighted_sum), METHOD(worst_pulls), METHOD(clipped_sums), METHOD(count_noisy),
+    METHOD(scatter_about), METHOD(claimed_squares), METHOD(set_of), METHOD(members_of), METHOD(above),
+    METHOD(between), METHOD(kept_under), METHOD(shard_ranges), {NULL},
 };
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_by_report", NULL, 0, methods};

@@ -2,10 +2,14 @@
 
 A formula that names a span holds side by side. fade(v, a, e) is 1 up to a, 0 from e a on, and linear between.
 A *worst-first* value is value + slack, value, value - slack: the one that gives each side of a weight.
-Arrays that are not contiguous, or differ in length, raise `ValueError`.
+Arrays must be contiguous, except the columns of reports as given. A wrong size or index raises `ValueError`.
 """
 
-from clippool.pooling.spans import Floats, Hashes, Indexes, Mask, Span
+from typing import Any
+
+from numpy.typing import NDArray
+
+from clippool.pooling.spans import Floats, Hashes, Indexes, Mask, ReportSet, Span
 
 def hashes(x: Floats, p: Floats, n: Floats, keys: Hashes, /) -> Hashes:
     """A hash of each report, with its index in the low bits."""
@@ -18,8 +22,11 @@ def arrange(
 def plain_terms(x: Floats, n: Floats, /) -> tuple[Floats, Floats]:
     """x n / max(n), and n / max(n)."""
 
+def scaled(values: Floats, factor: float, /) -> Floats:
+    """values factor."""
+
 def total(terms: Floats, /) -> float:
-    """The pairwise sum, as numpy's. Every sum below is one."""
+    """The pairwise sum: by halves down to blocks of 128, each in eight lanes. Every other sum is one too."""
 
 def weighted_sum(weights: Floats, values: Floats, /) -> float:
     """sum(weights values)."""
@@ -95,3 +102,24 @@ def scatter_about(x: Floats, mean: float, weights: Floats, /) -> tuple[Floats, F
 
 def claimed_squares(errors: Floats, limit: float, weights: Floats, sizes: Floats, /) -> float:
     """sum((min(errors, limit) weights / sizes)^2)."""
+
+def set_of(mask: Mask, /) -> ReportSet:
+    """The reports where the mask is true."""
+
+def members_of(report_count: int, chosen: ReportSet, /) -> Indexes:
+    """The set's members, in order."""
+
+def above(values: Floats, limit: float, /) -> ReportSet:
+    """values > limit."""
+
+def between(values: Floats, low: float, high: float, /) -> ReportSet:
+    """low <= values <= high."""
+
+def kept_under(weights: Floats, sizes: Floats, share: float, /) -> ReportSet:
+    """weights / sizes < share."""
+
+def shard_ranges(shards: NDArray[Any], places: Indexes, chosen: ReportSet, /) -> tuple[Hashes, Hashes, int]:
+    """The first and last id of each range in shards[places[chosen]], both padded; and how many ranges.
+
+    `shards` are ascending integers of 4 or 8 bytes.
+    """

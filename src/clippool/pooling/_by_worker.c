@@ -298,39 +298,58 @@ KERNEL(touched_pulls) {
 
 /* Verdicts */
 
-KERNEL(sent_only) {
+KERNEL(sent_by_at_most) {
     Workers by = workers(c);
-    const bool *chosen = array(c, REPORTS, FLAG);
-    bool *only = new_array(c, WORKERS, FLAG);
+    const double *values = floats(c, WORKERS);
+    double limit = number(c);
+    bool *set = new_set(c);
     START;
-    EACH(w, WORKERS) only[w] = by.sent[w] > 1;
-    EACH(i, REPORTS) only[by.of_report[i]] &= chosen[i];
+    EACH(i, REPORTS) set[i] = values[by.of_report[i]] <= limit;
 }
 
-KERNEL(count_runs) {
+KERNEL(sent_by_wholly) {
     Workers by = workers(c);
-    const bool *chosen = array(c, REPORTS, FLAG);
-    const Py_ssize_t *places = array(c, REPORTS, INDEX);
-    check_indexes(c, places, REPORTS);
-    double *runs = new_floats(c, WORKERS);
+    const Py_ssize_t *chosen = members(c, false);
+    double *counts = scratch(c, WORKERS, FLOAT);
+    bool *set = new_set(c);
+    START;
+    Py_ssize_t senders = 0;
+    clear(c, counts, WORKERS), memset(set, 0, c->length[REPORTS]);
+    EACH(i, MEMBERS) counts[by.of_report[chosen[i]]]++;
+    EACH(w, WORKERS) senders += (counts[w] > 1) & (counts[w] == by.sent[w]);
+    EACH(i, MEMBERS) {
+        Py_ssize_t w = by.of_report[chosen[i]];
+        set[chosen[i]] = counts[w] > 1 && counts[w] == by.sent[w];
+    }
+    give_count(c, senders);
+}
+
+KERNEL(sent_in_runs) {
+    Workers by = workers(c);
+    const Py_ssize_t *chosen = members(c, false), *places = array(c, REPORTS, INDEX);
+    double per_run = number(c), *runs = scratch(c, WORKERS, FLOAT);
     Py_ssize_t *sender_at = scratch(c, REPORTS, INDEX), *last_run = scratch(c, WORKERS, INDEX), run = 0;
+    bool *set = new_set(c);
     START;
     EACH(place, REPORTS) sender_at[place] = -1;
     EACH(w, WORKERS) runs[w] = 0, last_run[w] = -1;
-    EACH(i, REPORTS) if (chosen[i]) sender_at[places[i]] = by.of_report[i];
+    EACH(i, MEMBERS) {
+        REQUIRE((size_t)places[chosen[i]] < (size_t)c->length[REPORTS], "an index is out of range");
+        sender_at[places[chosen[i]]] = by.of_report[chosen[i]];
+    }
     EACH(place, REPORTS) {
         Py_ssize_t w = sender_at[place];
         if (w < 0) run++;
         else runs[w] += last_run[w] != run, last_run[w] = run;
     }
+    EACH(i, REPORTS) set[i] = per_run * runs[by.of_report[i]] <= by.sent[by.of_report[i]];
 }
 
 static PyMethodDef methods[] = {
-    METHOD(tag_keys),      METHOD(number_workers), METHOD(totals),       METHOD(largest_chosen),
-    METHOD(largest_up_to), METHOD(count_near),     METHOD(fade_nearest), METHOD(clip_pulls),
-    METHOD(squares_within), METHOD(mean_offsets),  METHOD(excesses),     METHOD(fade_excesses),
-    METHOD(lesser_trust),  METHOD(times_trust),    METHOD(touched_pulls), METHOD(sent_only),
-    METHOD(count_runs),    {NULL},
+    METHOD(tag_keys), METHOD(number_workers), METHOD(totals), METHOD(largest_chosen), METHOD(largest_up_to),
+    METHOD(count_near), METHOD(fade_nearest), METHOD(clip_pulls), METHOD(squares_within), METHOD(mean_offsets),
+    METHOD(excesses), METHOD(fade_excesses), METHOD(lesser_trust), METHOD(times_trust), METHOD(touched_pulls),
+    METHOD(sent_by_at_most), METHOD(sent_by_wholly), METHOD(sent_in_runs), {NULL},
 };
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_by_worker", NULL, 0, methods};

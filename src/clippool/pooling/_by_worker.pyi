@@ -3,7 +3,7 @@
 A worker's total adds its reports in the order given. `sent` is how many reports each worker has.
 """
 
-from clippool.pooling.spans import Floats, Hashes, Indexes, Mask, Span
+from clippool.pooling.spans import Floats, Hashes, Indexes, Mask, ReportSet, Span
 from clippool.pooling.workers import Workers
 
 def tag_keys(keys: Hashes, /) -> Hashes:
@@ -140,8 +140,14 @@ def touched_pulls(
         B = max(helped + (level.lo - gaining) opposing)
     """
 
-def sent_only(workers: Workers, chosen: Mask, /) -> Mask:
-    """The workers with several reports, all of them chosen."""
+def sent_by_at_most(workers: Workers, values: Floats, limit: float, /) -> ReportSet:
+    """The reports of the workers whose value <= limit."""
 
-def count_runs(workers: Workers, chosen: Mask, places: Indexes, /) -> Floats:
-    """How many runs each worker appears in. A run is a stretch of chosen reports at consecutive places."""
+def sent_by_wholly(workers: Workers, chosen: ReportSet, /) -> tuple[ReportSet, int]:
+    """The reports of the workers with several, all of them chosen; and how many such workers there are."""
+
+def sent_in_runs(workers: Workers, chosen: ReportSet, places: Indexes, per_run: float, /) -> ReportSet:
+    """The reports of the workers with sent >= per_run x the number of runs that they appear in.
+
+    A run is a stretch of chosen reports at consecutive places.
+    """

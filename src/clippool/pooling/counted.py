@@ -1,7 +1,8 @@
 """Turn a job's counted reports into its result.
 
 The result's bits depend on neither the order of the reports nor the processor: sums run in an order that
-the values themselves fix, and use only operations that IEEE 754 rounds exactly.
+the values themselves fix, and use only operations that IEEE 754 rounds exactly. Add with `total`, since
+the order of numpy's own long sums differs between its releases.
 """
 
 from collections.abc import Callable
@@ -13,11 +14,27 @@ from numpy.typing import NDArray
 from clippool.model.job import Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Weighting
-from clippool.pooling._by_report import arrange, hashes, plain_terms, total
+from clippool.pooling._by_report import (
+    above,
+    arrange,
+    hashes,
+    members_of,
+    plain_terms,
+    set_of,
+    shard_ranges,
+    total,
+)
 from clippool.pooling.estimator import Evidence, Fit, fit_with_bound
-from clippool.pooling.spans import Floats, Mask
+from clippool.pooling.spans import Floats, ReportSet
 from clippool.pooling.uncertainty import uncertainty
-from clippool.pooling.verdicts import Verdicts, outlying, precision_cap, surprising_certainty, verdicts
+from clippool.pooling.verdicts import (
+    Verdicts,
+    no_spread,
+    outlying,
+    precision_cap,
+    surprising_certainty,
+    verdicts,
+)
 from clippool.pooling.workers import Workers
 
 # Raise it with any change that alters a result's bits: `clippool verify` recomputes stored results.
@@ -25,6 +42,7 @@ ESTIMATOR_VERSION = 1
 
 MAX_N = 2.0**40
 MAX_SUSPECTS = 1000
+FLOAT = np.dtype(np.float64)
 
 
 def pool_counted(
@@ -47,11 +65,10 @@ def pool_counted(
     if not len(shards):
         return Result(coverage=coverage, counted=counted, missing=missing)
 
-    x, p, n = estimates.astype(np.float64), precisions.astype(np.float64), ns.astype(np.float64)
-    given = x, p, n, worker_keys.astype(np.uint64)
-    by_hash = hashes(*given)  # then by shard. The index rides in the low bits: `argsort` is slower.
+    x, p, n = np.asarray(estimates, FLOAT), np.asarray(precisions, FLOAT), np.asarray(ns, FLOAT)
+    by_hash = hashes(x, p, n, worker_keys)  # ties go by shard, and `argsort` would be slower
     by_hash.sort()
-    order, estimates, precisions, ns, keys, any_named = arrange(by_hash, *given, MAX_N)
+    order, estimates, precisions, ns, keys, any_named = arrange(by_hash, x, p, n, worker_keys, MAX_N)
     workers, forced = Workers.group(keys) if any_named else None, weighting == "precision"
     evidence = Evidence(estimates, precisions, ns, workers, rollouts_per_shard, value_range, forced)
     with np.errstate(over="ignore", under="ignore"):
@@ -61,12 +78,11 @@ def pool_counted(
         share = 1.0 if forced else _precision_share(fit)
         flags = _flags(fit, judged, share) | {"undecided": spread.undecided}
 
-    def shards_of(flagged: Mask) -> ShardSet:
-        if not np.count_nonzero(flagged):
+    def shards_of(flagged: ReportSet) -> ShardSet:
+        if not flagged:
             return ShardSet()
-        at = order[flagged]
-        at.sort()
-        return ShardSet.of_sorted(shards[at])
+        firsts, lasts, count = shard_ranges(shards, order, flagged)
+        return ShardSet(map(list, zip(firsts[:count].tolist(), lasts[:count].tolist(), strict=True)))
 
     low, high = value_range or (-np.inf, np.inf)
     interval = max(spread.interval[0], low), min(spread.interval[1], high)
@@ -89,7 +105,7 @@ def pool_counted(
         missing=missing,
         flags={name: shards_of(flagged) for name, flagged in flags.items()}
         | {"conflicting": conflicting, "invalid": ShardSet()},
-        suspect_workers=_suspects(keys[judged.lies], name_of),
+        suspect_workers=_suspects(keys, judged.lies, name_of),
     )
 
 
@@ -109,18 +125,18 @@ def _precision_share(fit: Fit) -> float:
     return min(abs((fit.estimate.mid - by_size) / (fit.precise.mean.value.mid - by_size)), 1.0)
 
 
-def _flags(fit: Fit, judged: Verdicts, precision_share: float) -> dict[str, Mask]:
+def _flags(fit: Fit, judged: Verdicts, precision_share: float) -> dict[str, ReportSet]:
     evidence, reports, cap, downweighted = fit.evidence, fit.reports, precision_cap(fit), judged.downweighted
     if fit.precise and precision_share:
-        downweighted = downweighted | (fit.precise.keep < 1)
+        downweighted |= set_of(fit.precise.keep < 1)
     if evidence.force_precision:
-        clipped = (reports.claims == 0) | (reports.claims > (cap or 0.0))
+        clipped = no_spread(fit) | above(reports.claims, cap or 0.0)
     else:
         clipped = surprising_certainty(fit, downweighted, evidence.value_range or (0.0, 1.0))
-        clipped |= reports.claims > min(cap or np.inf, reports.absurd_claim.mid)
+        clipped |= above(reports.claims, min(cap or np.inf, reports.absurd_claim.mid))
     return {
         "precision_clipped": clipped,
-        "n_clipped": evidence.ns > reports.sizes,
+        "n_clipped": above(evidence.ns, reports.size_cap),
         "downweighted": downweighted,
         "outlying": outlying(fit, judged.explained),
     }
@@ -139,5 +155,6 @@ def _with_missing(
     return low, high
 
 
-def _suspects(keys: NDArray[np.uint64], name_of: Callable[[int], str]) -> list[str]:
-    return sorted(name_of(key) for key in set(keys.tolist()) if key)[:MAX_SUSPECTS]
+def _suspects(keys: NDArray[np.uint64], lies: ReportSet, name_of: Callable[[int], str]) -> list[str]:
+    liars = set(keys.take(members_of(len(keys), lies)).tolist()) - {0} if lies else ()
+    return sorted(map(name_of, liars))[:MAX_SUSPECTS]

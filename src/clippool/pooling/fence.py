@@ -77,7 +77,7 @@ class Votes(Struct, frozen=True):
         return cls(each(ordered, votes), distances.slack, 2 if voters else 1)
 
     def at_rank(self, rank: Span[int]) -> Span[float]:
-        lo, mid, hi = self.descending
+        lo, mid, hi = self.descending.lo, self.descending.mid, self.descending.hi
         return widened(
             Span(nth(lo, rank.hi + self.can_fall), nth(mid, rank.mid), nth(hi, rank.lo - 1)), self.slack
         )

@@ -53,8 +53,7 @@ def weighted_mean(
         sure_weight = max(sure_weight, trust.least_total(fenced_weights.lo) if trust else least_weight)
     if not sure_weight > MIN_SURE_WEIGHT * weight:
         return Mean(Span(-math.inf, mean, math.inf), mid, weight)
-    new_up = max_pull + max_weight * max(centre.hi - mean, 0.0)
-    new_down = max_pull + max_weight * max(mean - centre.lo, 0.0)
+    new_up, new_down = (max_pull + max_weight * max(gap, 0.0) for gap in (centre.hi - mean, mean - centre.lo))
     rise, fall = max(upward + gone_down + new_up, 0.0), max(-downward + gone_up + new_down, 0.0)
     return Mean(Span(mean - fall / sure_weight, mean, mean + rise / sure_weight), mid, weight)
 

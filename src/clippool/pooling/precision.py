@@ -9,11 +9,12 @@ import math
 import numpy as np
 from msgspec import Struct
 
-from clippool.pooling._by_report import fade_each, fade_one
+from clippool.pooling._by_report import fade_each, fade_one, total
 from clippool.pooling._by_worker import largest_up_to
 from clippool.pooling.fence import FENCE_END, Fence
 from clippool.pooling.mean import Mean, weighted_mean
 from clippool.pooling.spans import (
+    ROUNDING,
     SIDES,
     Floats,
     Mask,
@@ -28,7 +29,6 @@ from clippool.pooling.spans import (
     ordered,
     product,
     ratio,
-    sum_of,
     sum_of_two_largest,
     times,
     upper_quartile_rank,
@@ -133,10 +133,16 @@ def blend(
     return Span(lo, toward_p(1, shift.mid, share.mid), hi)
 
 
+def _sum_of(terms: Span[Floats], largest_new_term: float) -> Span[float]:
+    """Of one term per report, never negative."""
+    lo, mid, hi = each(total, terms)
+    return Span(max(lo * (1 - ROUNDING) - float(terms.lo.max()), 0.0), mid, hi + largest_new_term)
+
+
 def _trusted_sum(terms: Span[Floats], largest_new_term: float, trust: Trust | None) -> Span[float]:
     if trust:
-        return widened(sum_of(trust.of_reports(terms), largest_new_term), trust.touched_share(terms.hi))
-    return sum_of(terms, largest_new_term)
+        return widened(_sum_of(trust.of_reports(terms), largest_new_term), trust.touched_share(terms.hi))
+    return _sum_of(terms, largest_new_term)
 
 
 def _trusted_norm(terms: Span[Floats], largest_new_term: float, trust: Trust | None) -> Span[float]:
@@ -163,7 +169,7 @@ def _error_by_size(reports: Survey, fenced: Fence, trust: Trust | None) -> Span[
         _trusted_norm(product(seen, fenced.keep), limit.hi, trust),
         _trusted_norm(product(claimed, fenced.keep), most.hi, trust),
     )
-    return ratio(noise, sum_of(exactly(reports.sizes), reports.size_cap))
+    return ratio(noise, _sum_of(exactly(reports.sizes), reports.size_cap))
 
 
 def _skew_shift(reports: Survey, trust: Trust | None, p: Span[float], error_p: Span[float]) -> Span[float]:
@@ -209,12 +215,12 @@ def _sum_of_errors(reports: Survey, trust: Trust | None, p: Span[float], members
     errors = (reports.estimates[chosen] - p.mid) * per_unit
     terms = np.copysign(np.minimum(np.abs(errors), 6 - np.abs(errors)).clip(0.0, 2.0), errors)
     plays = np.minimum(max(p.hi - p.mid, p.mid - p.lo) * per_unit, 4.0) + 2.0 * ~members.lo[chosen]
-    play = float(plays.sum())
+    play = total(plays)
     if trust:
         owners, level = trust.workers.of_report[chosen], trust.level
         at_stake = np.bincount(owners, np.abs(terms), len(level.mid))
-        play += float((at_stake * (level.hi - level.lo)).sum())
+        play += total(at_stake * (level.hi - level.lo))
         play += sum_of_two_largest(at_stake * (trust.most_if_touched - trust.least_if_losing))
         terms *= level.mid[owners]
-    total = float(terms[members.mid[chosen]].sum())
-    return Span(total - play, total, total + play)
+    here = total(terms[members.mid[chosen]])
+    return Span(here - play, here, here + play)

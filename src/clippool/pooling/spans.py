@@ -7,16 +7,18 @@ that the change leaves alone.
 """
 
 import math
-from collections.abc import Callable
-from typing import Generic, NamedTuple, TypeVar
+from collections.abc import Callable, Iterator
+from typing import Generic, TypeVar
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 Floats = NDArray[np.float64]
 Mask = NDArray[np.bool_]
 Indexes = NDArray[np.intp]
 Hashes = NDArray[np.uint64]
+ReportSet = int  # bit i stands for report i: on an int, `&`, `|` and `~` cost far less than on a mask
 T = TypeVar("T")
 U = TypeVar("U")
 
@@ -24,10 +26,21 @@ LO, MID, HI = SIDES = range(3)
 ROUNDING = 1e-12
 
 
-class Span(NamedTuple, Generic[T]):
+class Span(Struct, Generic[T], frozen=True, gc=False):
+    """A fit makes about a hundred, and a `Struct` is quicker to make than a named tuple."""
+
     lo: T
     mid: T
     hi: T
+
+    def __len__(self) -> int:
+        return len(SIDES)
+
+    def __iter__(self) -> Iterator[T]:
+        return iter((self.lo, self.mid, self.hi))
+
+    def __getitem__(self, side: int) -> T:
+        return (self.lo, self.mid, self.hi)[side]
 
     @property
     def flipped(self) -> "Span[T]":
@@ -41,7 +54,7 @@ def exactly(value: T) -> Span[T]:
 
 def each(function: Callable[[T], U], span: Span[T]) -> Span[U]:
     """Apply a function that never falls as its argument rises."""
-    lo, mid, hi = span
+    lo, mid, hi = span.lo, span.mid, span.hi
     value = function(mid)
     return Span(value if lo is mid else function(lo), value, value if hi is mid else function(hi))
 
@@ -78,12 +91,12 @@ def magnitude(span: Span[float]) -> Span[float]:
 
 
 def greatest(one: Span[float], other: Span[float]) -> Span[float]:
-    (a, b, c), (x, y, z) = one, other
+    a, b, c, x, y, z = one.lo, one.mid, one.hi, other.lo, other.mid, other.hi
     return Span(x if x > a else a, y if y > b else b, z if z > c else c)
 
 
 def least(one: Span[float], other: Span[float]) -> Span[float]:
-    (a, b, c), (x, y, z) = one, other
+    a, b, c, x, y, z = one.lo, one.mid, one.hi, other.lo, other.mid, other.hi
     return Span(x if x < a else a, y if y < b else b, z if z < c else c)
 
 
@@ -115,7 +128,7 @@ def at_rank(descending: Floats, rank: int, past_end: float = 0.0) -> Span[float]
 
 def at_rank_of(descending: Span[Floats], rank: int, changes: int, past_end: float = 0.0) -> Span[float]:
     """`at_rank` for several changes, where the unchanged values have spans of their own."""
-    lo, mid, hi = descending
+    lo, mid, hi = descending.lo, descending.mid, descending.hi
     return Span(
         nth(lo, rank + changes, past_end), nth(mid, rank, past_end), nth(hi, rank - changes, past_end)
     )
@@ -124,12 +137,6 @@ def at_rank_of(descending: Span[Floats], rank: int, changes: int, past_end: floa
 def upper_quartile_rank(count: int) -> int:
     """Never the largest, which one report could set."""
     return max(count // 4 + 1, 2)
-
-
-def sum_of(terms: Span[Floats], largest_new_term: float) -> Span[float]:
-    """Of one term per report, never negative."""
-    lo, mid, hi = each(lambda row: float(row.sum()), terms)
-    return Span(max(lo * (1 - ROUNDING) - float(terms.lo.max()), 0.0), mid, hi + largest_new_term)
 
 
 def sum_of_two_largest(values: Floats) -> float:

@@ -10,7 +10,7 @@ import operator
 import numpy as np
 from msgspec import Struct
 
-from clippool.pooling._by_report import total
+from clippool.pooling._by_report import scaled, total
 from clippool.pooling._by_worker import (
     clip_pulls,
     excesses,
@@ -72,7 +72,7 @@ class Trust(Struct, frozen=True):
     def least_total(self, terms: Floats) -> float:
         """A floor on a neighbour's trusted sum: over half of its workers do not lean. Two are touched."""
         sums = np.sort(totals(self.workers, terms) * self.least_unless_leaning)
-        return float(sums[: (len(sums) - 1) // 2 - 1].sum())
+        return total(sums[: (len(sums) - 1) // 2 - 1])
 
     def touched_share(self, terms: Floats) -> float:
         """A limit to how much the two touched workers' trust can change the sum of these terms."""
@@ -101,7 +101,7 @@ class ClippedPulls(Struct, frozen=True):
             workers, reports.sizes, reports.offsets, limit, reports.pulls.slack
         )
         root_play, (smallest, largest) = math.sqrt(play_squares), reports.size_range
-        sizes = workers.reports * largest if smallest == largest else totals(workers, reports.sizes)
+        sizes = scaled(workers.reports, largest) if smallest == largest else totals(workers, reports.sizes)
         if reports.drift and smallest < largest:  # uneven sizes move unevenly with the centre
             root_play += reports.drift * math.sqrt(squares_within(workers, reports.sizes, sizes))
         squares = squares_within(workers, pulls, sums)

@@ -5,11 +5,20 @@ import math
 import numpy as np
 from msgspec import Struct
 
-from clippool.pooling._by_report import claimed_squares, scatter_about, weighted_sum
+from clippool.pooling._by_report import (
+    above,
+    between,
+    claimed_squares,
+    members_of,
+    scatter_about,
+    set_of,
+    total,
+    weighted_sum,
+)
 from clippool.pooling._by_worker import totals
 from clippool.pooling.estimator import Fit
 from clippool.pooling.precision import NO_CLAIM
-from clippool.pooling.spans import MID, Floats, Mask, ordered
+from clippool.pooling.spans import Floats, ReportSet, ordered
 from clippool.pooling.survey import WITNESSES
 from clippool.pooling.verdicts import MAX_HONEST_CAPS, Verdicts
 from clippool.pooling.workers import Workers
@@ -23,7 +32,7 @@ LYING_SHARE = 0.1
 class Uncertainty(Struct, frozen=True):
     stderr: float
     interval: tuple[float, float]
-    undecided: Mask  # reports that could as well be lies as honest extremes
+    undecided: ReportSet  # reports that could as well be lies as honest extremes
 
 
 def uncertainty(fit: Fit, verdicts: Verdicts) -> Uncertainty:
@@ -37,10 +46,11 @@ def uncertainty(fit: Fit, verdicts: Verdicts) -> Uncertainty:
     shifts, undecided = [-lean, lean, *_if_restored(fit, residuals, verdicts.undecided)], verdicts.undecided
     shifts.append(_if_unclipped(fit, residuals))
     for group in _accomplices(fit, verdicts) if fit.trust else _separate_groups(fit, verdicts):
-        weights = fit.by_size.weights[group]
-        if (rest := fit.by_size.total_weight - float(weights.sum())) > 0:
-            shifts.append(-float((weights * residuals[group]).sum()) / rest)
-            undecided = undecided | group
+        chosen = members_of(fit.reports.count, group)
+        weights = fit.by_size.weights[chosen]
+        if (rest := fit.by_size.total_weight - total(weights)) > 0:
+            shifts.append(-weighted_sum(weights, residuals[chosen]) / rest)
+            undecided |= group
     # No test can rule out a bias in P about as large as N's error, so P earns no narrower interval.
     moved, doubt = estimate - plain, max(map(abs, shifts))
     low, high = min(estimate, plain + min(shifts)), max(estimate, plain + max(shifts))
@@ -61,16 +71,17 @@ def _chance(
     fit: Fit, residuals: Floats, pulls: Floats, squares: float, largest_square: float, verdicts: Verdicts
 ) -> tuple[float, float, float]:
     """N's standard error, half of its interval, and the bias that differences among workers could hide."""
-    reports, fenced, weights, total = fit.reports, fit.fenced, fit.by_size.weights, fit.by_size.total_weight
+    reports, fenced, weights, weight = fit.reports, fit.fenced, fit.by_size.weights, fit.by_size.total_weight
     weight_squares = weighted_sum(weights, weights)
-    shards = total * total / weight_squares  # Kish's effective number
+    shards = weight * weight / weight_squares  # Kish's effective number
     scatter, freedom, lean = squares * shards / max(shards - 1, 0.5), shards - 1, 0.0
 
     # A sum that one shard dominates is skewed, and one of rare events may have missed them all.
     tails = 2 * max(largest_square - 9 * scatter / shards, 0.0)
-    if np.count_nonzero(verdicts.undecided):
-        events = verdicts.undecided & verdicts.explained
-        tails += 2 * float(np.square(((reports.sizes - weights) * residuals)[events]).sum())
+    if events := verdicts.undecided & verdicts.explained:
+        chosen = members_of(reports.count, events)
+        lost_pulls = (reports.sizes[chosen] - weights[chosen]) * residuals[chosen]
+        tails += 2 * weighted_sum(lost_pulls, lost_pulls)
     if reports.pulls.typical.mid <= reports.noise.mid:
         tails = max(tails, 4 * fenced.unit * fenced.unit - scatter)
 
@@ -85,9 +96,9 @@ def _chance(
         scatter = max(scatter, by_worker)
 
     claimed = claimed_squares(reports.errors, fenced.limit.mid, weights, reports.sizes)
-    stderr = math.sqrt(max(scatter, claimed) + tails) / total
-    seen = t_975(freedom) * math.sqrt(scatter + tails) / total if reports.count > 1 else 0.0
-    return stderr, max(seen, t_975(max(total - reports.count, freedom)) * stderr), lean
+    stderr = math.sqrt(max(scatter, claimed) + tails) / weight
+    seen = t_975(freedom) * math.sqrt(scatter + tails) / weight if reports.count > 1 else 0.0
+    return stderr, max(seen, t_975(max(weight - reports.count, freedom)) * stderr), lean
 
 
 def _squared_totals(workers: Workers, values: Floats) -> float:
@@ -95,18 +106,19 @@ def _squared_totals(workers: Workers, values: Floats) -> float:
     return weighted_sum(sums, sums)
 
 
-def _if_restored(fit: Fit, residuals: Floats, undecided: Mask) -> list[float]:
+def _if_restored(fit: Fit, residuals: Floats, undecided: ReportSet) -> list[float]:
     """How N would move if the undecided reports above it had their full weight, and if those below did.
 
     They bring chance of their own, which the margin leaves out.
     """
-    chosen, shifts = undecided.nonzero()[0], []
-    if len(chosen):
+    shifts = []
+    if undecided:
+        chosen = members_of(fit.reports.count, undecided)
         lost, residuals = fit.reports.sizes[chosen] - fit.by_size.weights[chosen], residuals[chosen]
         for side in filter(np.any, (residuals > 0, residuals < 0)):
             weights, distances = lost[side], residuals[side]
-            weight, pull = float(weights.sum()), float((weights * distances).sum())
-            chance = Z_975 * math.sqrt(np.square(weights * (distances - pull / weight)).sum())
+            weight, pull = total(weights), weighted_sum(weights, distances)
+            chance = Z_975 * math.sqrt(total(np.square(weights * (distances - pull / weight))))
             shifts.append((pull + math.copysign(chance, pull)) / (fit.by_size.total_weight + weight))
     return shifts
 
@@ -117,38 +129,38 @@ def _if_unclipped(fit: Fit, residuals: Floats) -> float:
     if fit.evidence.planned_n or fit.reports.size_range[1] < cap:
         return 0.0
     lost = (ns / cap - 1) * fit.by_size.weights * ((ns > cap) & (ns <= MAX_HONEST_CAPS * cap))
-    return float((lost * residuals).sum()) / (fit.by_size.total_weight + float(lost.sum()))
+    return weighted_sum(lost, residuals) / (fit.by_size.total_weight + total(lost))
 
 
-def _accomplices(fit: Fit, verdicts: Verdicts) -> list[Mask]:
+def _accomplices(fit: Fit, verdicts: Verdicts) -> list[ReportSet]:
     """Those on the side where most of the lies are."""
-    if verdicts.accomplices is None or not np.count_nonzero(verdicts.accomplices):
+    if not verdicts.accomplices:
         return []
     signs = np.sign(fit.reports.offsets)
-    return [verdicts.accomplices & (signs == np.sign(signs[verdicts.lies].sum()))]
+    side = np.sign(signs[members_of(len(signs), verdicts.lies)].sum())
+    return [verdicts.accomplices & set_of(signs == side)]
 
 
-def _separate_groups(fit: Fit, verdicts: Verdicts) -> list[Mask]:
+def _separate_groups(fit: Fit, verdicts: Verdicts) -> list[ReportSet]:
     """Counted reports that stand apart on one side, past a gap: hard tasks or liars, with no telling which.
 
     A heavy tail has no gap: more of it lies from L/2 to L than beyond L.
     """
-    reports = fit.reports
-    pulls = reports.pulls
-    far = (
-        (pulls.values > GROUP_TYPICALS * pulls.typical.mid)
-        & ~verdicts.explained
-        & (fit.fenced.keep[MID] > 0.5)
-    )
+    reports, pulls = fit.reports, fit.reports.pulls
+    far = above(pulls.values, GROUP_TYPICALS * pulls.typical.mid) & ~verdicts.explained
+    if far.bit_count() < WITNESSES:
+        return []
+    far &= above(fit.fenced.keep.mid, 0.5)
     if pulls.typical.mid <= reports.noise.mid:
-        far &= reports.sizes > 1  # a shard of one rollout cannot claim the error that would explain it
+        far &= above(reports.sizes, 1)  # a shard of one rollout cannot claim the error that would explain it
     groups = []
     for side in (reports.offsets > 0, reports.offsets < 0):
-        levels = ordered(pulls.values[far & side])
-        if WITNESSES <= len(levels) <= MAX_GROUP_SHARE * reports.count:
-            ascending = np.sort(pulls.values[side])
+        candidates = far & set_of(side)
+        if WITNESSES <= candidates.bit_count() <= MAX_GROUP_SHARE * reports.count:
+            levels = ordered(pulls.values.take(members_of(reports.count, candidates)))
+            ascending = np.sort(pulls.values.compress(side))
             in_gap = ascending.searchsorted(levels) - ascending.searchsorted(levels / 2)
             apart = (3 * in_gap <= np.arange(len(levels))).nonzero()[0]
             if len(apart) and apart[-1] + 1 >= WITNESSES:
-                groups.append(far & side & (pulls.values >= levels[apart[-1]]))
+                groups.append(candidates & between(pulls.values, levels[apart[-1]], math.inf))
     return groups
