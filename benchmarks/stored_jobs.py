@@ -20,7 +20,7 @@ from clippool.reducer.admission import MAX_LEDGER_SHARE
 SIZED_JOBS = 2000
 AT_ONCE = 200
 CLIENTS = 12
-LEDGER_SIZE_REFRESH_S = 6
+SETTLE_S = 20  # the ledger drops the history of the fill, and reducers read its new size
 
 
 async def run_job(client, name, shards):
@@ -41,10 +41,13 @@ async def fill(cluster, prefix, jobs, shards):
             await run_job(clients[first % CLIENTS], f"{prefix}-{job}", shards)
 
     await asyncio.gather(*map(lane, range(AT_ONCE)))
-    await asyncio.sleep(LEDGER_SIZE_REFRESH_S)
-    ledger_bytes = (await clients[0].cluster()).ledger_bytes
     await asyncio.gather(*(client.close() for client in clients))
-    return ledger_bytes
+
+
+def settled_ledger_bytes(cluster):
+    time.sleep(SETTLE_S)
+    with clippool.Client(cluster.urls, cluster.token) as client:
+        return client.cluster().ledger_bytes
 
 
 async def time_calls(cluster):
@@ -70,23 +73,26 @@ def measure(cluster, stored):
     for name, times in ({"restart all nodes": starts_s} | uvloop.run(time_calls(cluster))).items():
         spread = f"{min(times) * 1e3:,.1f} to {max(times) * 1e3:,.1f}"
         print(
-            f"{stored:>7,} stored  {name:<40}{statistics.median(times) * 1e3:>8,.1f} ms  ({spread})",
+            f"{stored:<24}{name:<40}{statistics.median(times) * 1e3:>8,.1f} ms  ({spread})",
             flush=True,
         )
 
 
 def main(jobs):
     with tempfile.TemporaryDirectory() as folder, LocalCluster(folder) as cluster:
-        each = uvloop.run(fill(cluster, "sized", SIZED_JOBS, 2000)) / SIZED_JOBS
+        uvloop.run(fill(cluster, "sized", SIZED_JOBS, 2000))
+        each = settled_ledger_bytes(cluster) / SIZED_JOBS
         room = MAX_LEDGER_SHARE * Tuning().ledger_quota_bytes / each
         print(
             f"a job of 2,000 shards takes {each:,.0f} bytes of ledger, so the default quota holds {room:,.0f}"
         )
-        measure(cluster, SIZED_JOBS)
+        measure(cluster, f"{SIZED_JOBS:,} stored")
         started = time.perf_counter()
         uvloop.run(fill(cluster, "small", jobs - SIZED_JOBS, 20))
         print(f"filled in {time.perf_counter() - started:.0f} s")
-        measure(cluster, jobs)
+        measure(cluster, f"{jobs:,} just written")
+        print(f"the ledger holds {settled_ledger_bytes(cluster) / 1e6:,.0f} MB")
+        measure(cluster, f"{jobs:,} stored")
 
 
 if __name__ == "__main__":

@@ -1,8 +1,9 @@
 """What the ledger stores for a job."""
 
 import zlib
+from collections.abc import Iterator
 from functools import cached_property
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -14,6 +15,8 @@ from clippool.model.spec import Spec
 
 _BITMAP = 1  # msgpack extension type
 _MAX_PLAIN_RANGES = 64
+
+Key = TypeVar("Key")
 
 
 class Slot(msgspec.Struct, frozen=True, array_like=True):
@@ -67,6 +70,19 @@ class Closed(msgspec.Struct, frozen=True, dict=True):
     @property
     def counted(self) -> ShardSet:
         return self.job.result.counted if self.job.result else ShardSet()
+
+
+def in_groups(jobs: dict[Key, Closed], max_jobs: int, max_shards: int) -> Iterator[dict[Key, Closed]]:
+    """For moving their reports. A group ends with the job that takes it to either limit."""
+    group, shards = {}, 0
+    for key, closed in jobs.items():
+        group[key] = closed
+        shards += closed.job.spec.shards
+        if len(group) >= max_jobs or shards >= max_shards:
+            yield group
+            group, shards = {}, 0
+    if group:
+        yield group
 
 
 def _pack_shards(shards: ShardSet) -> Any:

@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from clippool.ledger.jobs import CLOSED, OPEN, index_entries
-from clippool.ledger.records import Closed, Entry
+from clippool.ledger.records import Closed, Entry, in_groups
 from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
 from clippool.ledger.values import load
 from clippool.model.cluster import Node
@@ -167,15 +167,7 @@ def _in_order_of_time(db: sqlite3.Connection) -> Iterator[tuple[bytes, bytes]]:
 
 
 def _groups(jobs: dict[bytes, Closed]) -> Iterator[dict[bytes, Closed]]:
-    group, shards = {}, 0
-    for job, closed in jobs.items():
-        group[job] = closed
-        shards += closed.job.spec.shards
-        if shards >= MAX_SHARDS_AT_ONCE:
-            yield group
-            group, shards = {}, 0
-    if group:
-        yield group
+    return in_groups(jobs, PAGE_KEYS, MAX_SHARDS_AT_ONCE)
 
 
 async def _pages(ledger: Store, prefix: bytes) -> AsyncIterator[list[Stored]]:

@@ -12,7 +12,7 @@ import msgspec
 
 from clippool.ledger.index import DONE
 from clippool.ledger.jobs import sealed_by
-from clippool.ledger.records import Closed
+from clippool.ledger.records import Closed, in_groups
 from clippool.ledger.values import dump, load
 from clippool.model.errors import Expired, Unavailable
 from clippool.model.spec import key_of
@@ -31,7 +31,10 @@ MAX_ARCHIVE_BYTES = 4 * 2**20
 MAX_UNARCHIVED_SHARDS = 5_000_000
 REPAIR_PAGE = 1_000
 REST_PER_WHOLE_PAGE_S = 0.1
-REPAIRS_AT_ONCE = 50
+REPAIR_LANES = 2  # one fetches while the other writes
+MAX_JOBS_PER_FETCH = 128
+MAX_SHARDS_PER_FETCH = 128_000
+PAST_ALL_CURSORS = "~"
 VERIFIED_AT_START = 100  # the newest jobs may have only two copies yet, so neither may rot unseen
 
 logger = logging.getLogger(__name__)
@@ -47,6 +50,7 @@ class Keeper:
         self.lacking = 0  # copies that the last repair could not get
         self._replica, self._directory, self._peers, self._keep_s = replica, directory, peers, keep_s
         self._archive, self._clock = ports.archive, ports.clock
+        self._gap_until = ""  # the cursor that an unfinished repair had reached
         replica.on_finished = self._on_finished
         peers.answer(Fetch, lambda _sender, fetch: self._own_copy(fetch.key, fetch.digest))
 
@@ -157,36 +161,44 @@ class Keeper:
             await self._archive.expire(self._keep_since_ms())
 
     async def repair(self, thorough: bool, at_start: bool = False) -> None:
-        """Fetch the copies that are lacking here, newest first. Unless thorough, stop at a whole page."""
-        cursor, lacking, sought = "", 0, self.owed - self.finished.keys()
-        since_ms = self._keep_since_ms()
+        """Fetch the copies that are lacking here, newest first."""
+        sought = self.owed - self.finished.keys()
+        try:
+            if not self._gap_until and await self._archive.has_gap():
+                self._gap_until = PAST_ALL_CURSORS
+            self.lacking = await self._repair_pages(thorough, at_start)
+            if not self.lacking:
+                self.owed -= sought
+                await self._archive.set_gap(False)
+                self._gap_until = ""
+        except OSError as error:
+            raise Unavailable(str(error)) from error
+
+    async def _repair_pages(self, thorough: bool, at_start: bool) -> int:
+        """Unless thorough, stop at a whole page that no unfinished repair has made so."""
+        cursor, lacking, since_ms = "", 0, self._keep_since_ms()
         while page := await DONE.newest(self._directory.ledger.store, cursor, REPAIR_PAGE):
             kept = [job for job in page if job.at_ms >= since_ms]
             mine = [job.key for job in kept if self.should_fetch(job.key, sealed_by(job.value))]
-            keys = await self._lacking(mine)
+            keys, is_last = await self._archive.lacking(mine), len(kept) < REPAIR_PAGE
             if at_start and not cursor:
                 keys += await self._spoiled([key for key in mine[:VERIFIED_AT_START] if key not in keys])
-            for at in range(0, len(keys), REPAIRS_AT_ONCE):
-                lacking += await self._fetch_all(keys[at : at + REPAIRS_AT_ONCE])
-            if len(kept) < REPAIR_PAGE or (mine and not keys and not thorough):
-                break
             cursor = page[-1].cursor
+            if keys and not is_last:
+                if not self._gap_until:
+                    await self._archive.set_gap(True)
+                self._gap_until = max(self._gap_until, cursor)
+            lacking += await self._fetch_all(keys)
+            if is_last or (mine and not keys and not thorough and page[0].cursor > self._gap_until):
+                break
             await asyncio.sleep(REST_PER_WHOLE_PAGE_S if thorough and not keys else 0)
-        self.lacking = lacking
-        if not lacking:
-            self.owed -= sought
-
-    async def _lacking(self, keys: list[int]) -> list[int]:
-        try:
-            return await self._archive.lacking(keys)
-        except OSError as error:
-            raise Unavailable(str(error)) from error
+        return lacking
 
     async def worth_replaying(self, logged: list[int]) -> list[int]:
         """Of the jobs in the log, oldest first, those that may not be archived. The newest are made again."""
         older, newest = logged[:-VERIFIED_AT_START], logged[-VERIFIED_AT_START:]
-        with suppress(Unavailable):
-            older = await self._lacking(older)
+        with suppress(OSError):
+            older = await self._archive.lacking(older)
         return older + newest
 
     async def _look_up_closed(self, keys: list[int]) -> dict[int, Closed]:
@@ -206,7 +218,14 @@ class Keeper:
 
     async def _fetch_all(self, keys: list[int]) -> int:
         """Returns how many may still be had later."""
-        closed = await self._look_up_closed(keys)
+        groups = in_groups(await self._look_up_closed(keys), MAX_JOBS_PER_FETCH, MAX_SHARDS_PER_FETCH)
+
+        async def lane() -> int:
+            return sum([await self._fetch(group) for group in groups])
+
+        return sum(await asyncio.gather(*(lane() for _ in range(REPAIR_LANES))))
+
+    async def _fetch(self, closed: dict[int, Closed]) -> int:
         copies = await asyncio.gather(*map(self._peers_copy, closed, closed.values()), return_exceptions=True)
         items, later = [], 0
         for (key, job), copy in zip(closed.items(), copies, strict=True):

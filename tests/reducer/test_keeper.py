@@ -1,0 +1,93 @@
+"""Copies of closed jobs, on the seeded simulation's reducers, with no faults but those that a test stages."""
+
+import asyncio
+
+import pytest
+
+from clippool.ledger.jobs import JobLedger
+from clippool.model.errors import Unavailable
+from clippool.model.spec import Spec, key_of
+from clippool.reducer import keeper
+from tests.seeded import fakes
+from tests.seeded.world import World
+
+JOBS, NAME = 20, "n0/0"
+KEYS = [key_of(f"job-{number}") for number in range(JOBS)]
+
+
+def run(scenario):
+    """Three reducers have archived every job by the time that the scenario starts."""
+    world = next(world for world in map(World, range(100)) if len(world.waiting()) == 3)
+    world.segment_turnover = 0
+
+    async def close(desk, job_id):
+        await desk.submit(job_id, Spec(shards=1, deadline_s=600))
+        await desk.end_map(job_id)  # so that the logs know of it
+        await desk.cancel(job_id)
+
+    async def main():
+        for machine in world.machines.values():
+            world.boot(machine)
+        await asyncio.sleep(3)
+        for number in range(JOBS):
+            await world.call(lambda reducer, number=number: close(reducer.desk, f"job-{number}"))
+        await asyncio.sleep(3)
+        assert set(world.machines["n0"].disks[NAME].archive) == set(KEYS)
+        await scenario(world, world.machines["n0"])
+
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+
+
+async def until(condition):
+    while not condition():
+        await asyncio.sleep(0.001)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_copy_that_was_cut_short_is_finished_before_the_reducer_is_well(monkeypatch, restarts):
+    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
+    scan, cut = fakes.Store.scan_together, []
+
+    async def scenario(world, machine):
+        async def scan_until_cut(store, spans):
+            if len(disk.archive) == 8 and spans[0][0].startswith(b"done/") and not cut:
+                cut.append(True)
+                raise Unavailable("the ledger did not answer")
+            return await scan(store, spans)
+
+        world.shut_down(machine)
+        disk = machine.disks[NAME] = fakes.Disk()
+        await asyncio.sleep(3)
+        world.boot(machine)
+        monkeypatch.setattr(
+            fakes.Store,
+            "scan_together",
+            lambda store, spans: (scan_until_cut if store._process.name == NAME else scan)(store, spans),
+        )
+        await until(lambda: cut)
+        if restarts:
+            world.shut_down(machine)
+            world.boot(machine)
+        await until(lambda: NAME not in world.waiting())
+        assert set(disk.archive) == set(KEYS) and not disk.has_gap
+
+    run(scenario)
+
+
+def test_a_start_looks_up_only_the_newest_jobs_and_those_that_are_not_archived(monkeypatch):
+    monkeypatch.setattr(keeper, "VERIFIED_AT_START", 3)
+    look_up, asked = JobLedger.look_up, set()
+
+    async def scenario(world, machine):
+        for other in world.machines.values():
+            world.shut_down(other)
+            for disk in other.disks.values():
+                del disk.archive[KEYS[5]]  # now only the logs have it
+        monkeypatch.setattr(JobLedger, "look_up", lambda ledger, key: asked.add(key) or look_up(ledger, key))
+        for other in world.machines.values():
+            world.boot(other)
+        await asyncio.sleep(3)
+        assert not world.waiting() and set(machine.disks[NAME].archive) == set(KEYS)
+        assert asked == {KEYS[5], *KEYS[-6:]}  # three are made again, and three more are verified
+
+    run(scenario)
