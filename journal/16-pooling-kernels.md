@@ -66,3 +66,4 @@ for 2,000 values and 0.2 µs of 3 for 600, and most sorts serve several ranks.
   than 2.4.6, so a large job's last bits differed between them. Every sum is now the estimator's own, in 2.4's
   order, and the pinned digests hold on both. A result of over 8,192 reports that was stored under 2.0 can differ
   in its last bits from its recomputation, as it already would have after upgrading numpy.
+  `clippool verify` allows a relative 10⁻⁹.
