@@ -2,7 +2,7 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
-BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.c)
+BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
 # Each test process may start a cluster of its own.
 TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(min(max(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)) // 2, 2), 8))")
 

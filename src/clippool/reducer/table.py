@@ -90,4 +90,6 @@ def from_bitmap(bitmap: bytes, shards: int) -> NDArray[np.bool_]:
 
 
 def names_in(rows: Rows, names: Mapping[int, str]) -> dict[int, str]:
-    return {worker: names[worker] for worker in set(rows["worker"].tolist())}
+    workers = np.sort(rows["worker"])
+    distinct = workers[:1].tolist() + workers[1:][workers[1:] != workers[:-1]].tolist()
+    return dict(zip(distinct, map(names.__getitem__, distinct), strict=True))

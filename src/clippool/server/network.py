@@ -14,6 +14,7 @@ from clippool.wire.sockets import end_if_unacknowledged, tls_context
 MAX_FRAME_BYTES = 512 * 2**20
 MAX_HELLO_BYTES = 512
 MAX_UNSENT_BYTES = 32 * 2**20  # past this, frames to a slow peer are dropped; it pulls what it lacks later
+MAX_GATHERED_FRAME_BYTES = 16 * 2**10
 DIAL_TIMEOUT_S = 1.0
 REDIAL_S = 0.05
 _PROOF_BYTES = 32
@@ -26,6 +27,8 @@ class TcpNetwork:
         self._dial_tls = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT) if tls else None
         self._dialers: dict[tuple[str, str, int], asyncio.Task[None]] = {}
         self._outbound: dict[str, asyncio.Transport] = {}
+        self._gathered: dict[asyncio.Transport, list[bytes]] = {}
+        self._loop = asyncio.get_running_loop()
         self.inbound: dict[str, asyncio.Transport] = {}
 
     def listen(self, on_frame: Callable[[str, memoryview], None], on_lost: Callable[[str], None]) -> None:
@@ -53,8 +56,20 @@ class TcpNetwork:
         transport = self._outbound.get(reducer)
         if not transport or transport.is_closing() or transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             return False
-        transport.writelines((LENGTH.pack(len(frame)), frame))
+        if not self._gathered:
+            self._loop.call_soon(self._write_gathered)
+        parts = self._gathered.setdefault(transport, [])
+        parts += LENGTH.pack(len(frame)), frame
+        if len(frame) > MAX_GATHERED_FRAME_BYTES:
+            transport.writelines(self._gathered.pop(transport))
         return True
+
+    def _write_gathered(self) -> None:
+        """A write costs more than most frames do, so those of one turn of the loop go together."""
+        gathered, self._gathered = self._gathered, {}
+        for transport, parts in gathered.items():
+            if not transport.is_closing():
+                transport.write(b"".join(parts))
 
     async def _keep_dialling(self, reducer: str, host: str, port: int) -> None:
         loop = asyncio.get_running_loop()
