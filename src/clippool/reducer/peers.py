@@ -111,6 +111,8 @@ class Peers:
 
     def _on_frame(self, sender: str, frame: memoryview) -> None:
         number, message = decode_envelope(frame)
+        if sender in self._live:  # a busy peer's heartbeats may be far down its queue
+            self._heard_at[sender] = self._now()
         if number >= 0:
             reply = partial(self._send_answer, sender, -number) if number else _ignore
             self._handlers[type(message)](sender, message, reply)

@@ -30,6 +30,7 @@ from clippool.reducer.tasks import Tasks
 TICK_S = 0.1
 STALL_S = 0.25
 MAX_MEAN_LAG_S = 0.25
+MAX_LAG_TO_COMPARE_S = 0.02  # past this, what looks like a gap is mostly still in a queue
 RESCAN_S = 1.0
 RESCANS_PER_S = 6  # of the whole cluster, while nothing suggests that news was lost
 REJOIN_S = 0.05
@@ -124,7 +125,9 @@ class Reducer:
         if lag_s > STALL_S or self._is_alone():
             self._disturb()
         self._beat(stalled=lag_s > STALL_S)
-        self.catch_up.compare(everything=self._ticks % COMPARE_ALL_EVERY_TICKS == 0)
+        everything = self._ticks % COMPARE_ALL_EVERY_TICKS == 0
+        if everything or self.mean_lag_s < MAX_LAG_TO_COMPARE_S:
+            self.catch_up.compare(everything)
 
     def _beat(self, stalled: bool) -> None:
         waiting_for = self.waiting_for()

@@ -25,7 +25,7 @@ from clippool.reducer.table import Table
 from clippool.reducer.tasks import Tasks, resolve, within
 
 STAGGER_S = 0.4  # a death shortens this at once, so it only has to outlast a first replica that is busy
-STAGGER_S_PER_SHARD = 2e-6
+STAGGER_S_PER_SHARD, STAGGER_S_PER_SEALED_JOB = 2e-6, 0.002
 RETRY_S = 0.02
 LAST_REPORTS_WAIT_S = 0.1  # reports that completed one replica are usually on their way to the others
 
@@ -43,6 +43,7 @@ class Sealer:
         self._replica, self._directory, self._catch_up = replica, directory, catch_up
         self._peers, self._ports, self._tasks, self._now = peers, ports, tasks, ports.clock.now
         self._pooler = Pooler(ports.offload)
+        self._sealed: set[int] = set()  # the more there are here, the more the first replicas have to pool
         self._timers: dict[int, tuple[float, asyncio.TimerHandle]] = {}
         self._awaiting_seal: dict[int, list[asyncio.Future[None]]] = {}
         replica.on_review = self.review
@@ -55,10 +56,12 @@ class Sealer:
 
     def _start_at(self, job: HeldJob) -> tuple[float, Cause]:
         due_at, cause = job.due()
-        return due_at + self.rank(job) * (STAGGER_S + job.spec.shards * STAGGER_S_PER_SHARD), cause
+        busy_s = job.spec.shards * STAGGER_S_PER_SHARD + len(self._sealed) * STAGGER_S_PER_SEALED_JOB
+        return due_at + self.rank(job) * (STAGGER_S + busy_s), cause
 
     def review(self, job: HeldJob) -> None:
         """Start closing the job if it is due, else make sure that a timer will look again in time."""
+        (self._sealed.add if job.sealed and job.voter else self._sealed.discard)(job.key)
         if job.sealed or not job.voter:
             for future in self._awaiting_seal.pop(job.key, ()):
                 resolve(future)
