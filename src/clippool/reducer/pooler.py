@@ -10,8 +10,7 @@ from clippool.reducer.ports import Offload
 from clippool.reducer.tasks import resolve
 
 MAX_INLINE_SHARDS = 8_000  # larger jobs are pooled beside the event loop
-MIN_JOBS_PER_TURN, MAX_JOBS_PER_TURN = 4, 32
-TURNS_PER_BACKLOG = 4  # a loop that is slow to come round must not starve a long queue
+MAX_JOBS_PER_TURN = 32
 
 Work = Callable[[], Closed | None]
 
@@ -33,7 +32,7 @@ class Pooler:
         return await done
 
     def _take_turn(self) -> None:
-        left = min(max(len(self._waiting) // TURNS_PER_BACKLOG, MIN_JOBS_PER_TURN), MAX_JOBS_PER_TURN)
+        left = MAX_JOBS_PER_TURN
         while self._waiting and left:
             _, _, work, done = heapq.heappop(self._waiting)
             resolve(done, closed := work())
