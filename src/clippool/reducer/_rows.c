@@ -1,25 +1,11 @@
-/* The loops that touch every report on its way into a table. `table.py` says what they mean. */
+/* The loops that touch every report on its way to the replicas. `_rows.pyi` says what they mean. */
 
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-#include <math.h>
-#include <stdint.h>
-#include <string.h>
+#include "_row.h"
 
-#define CONFLICTING 0x80000000u
 #define MAX_ESTIMATE 1e50
-#define LOOK_AHEAD 32
 
-/* Packed, since the buffers may start at any address. Values are little-endian, like every supported CPU. */
-typedef struct __attribute__((packed)) {
-    uint32_t shard, attempt;
-    double estimate, precision, n;
-} Values;
 typedef struct __attribute__((packed)) { uint64_t job; Values values; } Report;
-typedef struct __attribute__((packed)) { Values values; uint64_t worker; } Row;
-typedef struct __attribute__((packed)) { uint64_t value; } Stamp;
 typedef struct __attribute__((packed)) { uint64_t shards; double low, high; } Limits;
-
 typedef struct { uint64_t job; size_t count; Row *next; } Run;
 
 /* The job's place in an open-addressed table of `mask` + 1 runs, which is never full. */
@@ -105,14 +91,7 @@ static PyObject *keep_valid(PyObject *module, PyObject *const *args, Py_ssize_t 
     return kept;
 }
 
-/* A squeezed row is a 4-byte head (the shard, and these bits), its estimate and precision, and then whichever of
-   its attempt, n and worker differ from the row before. All three are zero before the first row. */
-#define HAS_ATTEMPT (1u << 31)
-#define HAS_N (1u << 30)
-#define HAS_WORKER (1u << 29)
-#define SHARD_BITS (HAS_WORKER - 1)
 #define PUT(field) memcpy(at, &(field), sizeof(field)), at += sizeof(field)
-#define GET(field) memcpy(&(field), at, sizeof(field)), at += sizeof(field)
 
 static PyObject *squeeze(PyObject *module, PyObject *run) {
     if (!PyBytes_Check(run)) return PyErr_Format(PyExc_TypeError, "expected bytes");
@@ -133,101 +112,10 @@ static PyObject *squeeze(PyObject *module, PyObject *run) {
     return _PyBytes_Resize(&squeezed, at - PyBytes_AS_STRING(squeezed)) ? NULL : squeezed;
 }
 
-/* Turns `row` into the one that follows it. Returns where that ends, or NULL if it is cut short. */
-static const char *next_row(Row *row, const char *at, const char *end) {
-    uint32_t head = 0;
-    if (end - at >= 4) GET(head);
-    if (end - at < 16 + 4 * !!(head & HAS_ATTEMPT) + 8 * !!(head & HAS_N) + 8 * !!(head & HAS_WORKER)) return NULL;
-    row->values.shard = head & SHARD_BITS;
-    GET(row->values.estimate), GET(row->values.precision);
-    if (head & HAS_ATTEMPT) GET(row->values.attempt);
-    if (head & HAS_N) GET(row->values.n);
-    if (head & HAS_WORKER) GET(row->worker);
-    return at;
-}
-
-/* Lowest attempt, then earliest stamp. The rest only breaks ties between processes' stamps. */
-static int wins(Row a, uint64_t a_stamp, Row b, uint64_t b_stamp) {
-#define DECIDE(x, y) if ((x) != (y)) return (x) < (y)
-    DECIDE(a.values.attempt & ~CONFLICTING, b.values.attempt & ~CONFLICTING);
-    DECIDE(a_stamp, b_stamp);
-    DECIDE(a.values.estimate, b.values.estimate);
-    DECIDE(a.values.precision, b.values.precision);
-    DECIDE(a.values.n, b.values.n);
-    return a.worker < b.worker;
-}
-
-/* Returns 1 if the shard is new. */
-static int merge_row(Row *held, Stamp *held_stamp, Row row, uint64_t stamp) {
-    if (!held_stamp->value) {
-        *held = row, held_stamp->value = stamp;
-        return 1;
-    }
-    Values a = held->values, b = row.values;
-    int differ = a.estimate != b.estimate || a.precision != b.precision || a.n != b.n;
-    if (wins(row, stamp, *held, held_stamp->value)) *held = row, held_stamp->value = stamp;
-    held->values.attempt |= differ ? CONFLICTING : (a.attempt | b.attempt) & CONFLICTING;
-    return 0;
-}
-
-/* A job's reports by shard, and their stamps. The two arrays belong to bytearrays that are never resized. */
-typedef struct { Row *rows; Stamp *stamps; size_t shards; } Table;
-
-static int as_table(PyObject *const *args, Table *table) {
-    if (!PyByteArray_Check(args[0]) || !PyByteArray_Check(args[1])) return 0;
-    *table = (Table){(Row *)PyByteArray_AS_STRING(args[0]), (Stamp *)PyByteArray_AS_STRING(args[1]),
-                     PyByteArray_GET_SIZE(args[0]) / sizeof(Row)};
-    return PyByteArray_GET_SIZE(args[1]) == table->shards * sizeof(Stamp);
-}
-
-static PyObject *misfit(void) { return PyErr_Format(PyExc_ValueError, "the reports do not fit the table"); }
-
-static PyObject *merge(PyObject *module, PyObject *const *args, Py_ssize_t count) {
-    Table table;
-    if (count != 4 || !as_table(args, &table) || !PyBytes_Check(args[2]) || !PyBytes_Check(args[3])) return misfit();
-    const Row *rows = (const Row *)PyBytes_AS_STRING(args[2]);
-    const Stamp *stamps = (const Stamp *)PyBytes_AS_STRING(args[3]);
-    size_t reports = PyBytes_GET_SIZE(args[2]) / sizeof(Row), fresh = 0;
-    if (PyBytes_GET_SIZE(args[3]) != reports * sizeof(Stamp)) return misfit();
-    for (size_t i = 0; i < reports; i++) {
-        size_t shard = rows[i].values.shard;
-        if (shard >= table.shards) return misfit();
-        fresh += merge_row(table.rows + shard, table.stamps + shard, rows[i], stamps[i].value);
-    }
-    return PyLong_FromSize_t(fresh);
-}
-
-static PyObject *add_squeezed(PyObject *module, PyObject *const *args, Py_ssize_t count) {
-    Table table;
-    if (count != 4 || !as_table(args, &table) || !PyBytes_Check(args[2])) return misfit();
-    uint64_t stamp = PyLong_AsUnsignedLongLong(args[3]);
-    if (PyErr_Occurred()) return NULL;
-    const char *at = PyBytes_AS_STRING(args[2]), *end = at + PyBytes_GET_SIZE(args[2]);
-    Row row = {0}, ahead[LOOK_AHEAD];
-    size_t fresh = 0;
-    while (at < end) {
-        size_t taken = 0;
-        for (; at < end && taken < LOOK_AHEAD; ahead[taken++] = row) {
-            if (!(at = next_row(&row, at, end)))
-                return PyErr_Format(PyExc_ValueError, "the run ends in the middle of a report");
-            if (row.values.shard >= table.shards) return misfit();
-            /* Shards come in no order, so nearly every one misses the cache. */
-            __builtin_prefetch(table.rows + row.values.shard, 1), __builtin_prefetch(table.stamps + row.values.shard, 1);
-        }
-        for (size_t i = 0; i < taken; i++)
-            fresh += merge_row(table.rows + ahead[i].values.shard, table.stamps + ahead[i].values.shard, ahead[i], stamp++);
-    }
-    return PyLong_FromSize_t(fresh);
-}
-
-#define FAST(function) (PyCFunction)(void (*)(void))(function)
-
 static PyMethodDef methods[] = {
     {"split_by_job", split_by_job, METH_VARARGS, NULL},
     {"keep_valid", FAST(keep_valid), METH_FASTCALL, NULL},
     {"squeeze", squeeze, METH_O, NULL},
-    {"add_squeezed", FAST(add_squeezed), METH_FASTCALL, NULL},
-    {"merge", FAST(merge), METH_FASTCALL, NULL},
     {NULL},
 };
 

@@ -6,6 +6,3 @@ def keep_valid(run: bytes, limits: bytes, /) -> bytes:
 
 def squeeze(run: bytes, /) -> bytes:
     """A run of valid reports as it is sent and logged, without the fields that repeat."""
-
-def add_squeezed(rows: bytearray, stamps: bytearray, squeezed: bytes, first_stamp: int, /) -> int: ...
-def merge(rows: bytearray, stamps: bytearray, run: bytes, run_stamps: bytes, /) -> int: ...

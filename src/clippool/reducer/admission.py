@@ -34,7 +34,7 @@ class Admission:
             raise
         self.jobs_admitted += 1
         self._jobs_in_flight += 1
-        self._turns.take(reducers, shards)
+        self._turns.take(reducers, shards, self._peers.nodes)
         self._directory.open_shards.update(dict.fromkeys(reducers, shards))
         try:
             # A slot that names no incarnation has saved nothing, so its reducer may later vote at once.

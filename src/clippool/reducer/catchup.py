@@ -135,6 +135,7 @@ class CatchUp:
         for job in list((self._replica.jobs if everything else self._replica.changed).values()):
             if job.changed_at <= quiet_since:
                 self._replica.changed.pop(job.key, None)
+                job.end_lease()  # so that its next report puts it back
                 fingerprint = job.fingerprint()
                 for other in job.others:
                     told[other][job.key] = fingerprint

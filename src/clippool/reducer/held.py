@@ -11,16 +11,11 @@ from clippool.reducer.closing import Arrivals
 from clippool.reducer.messages import ABSTAIN, Copy, Note, Reports
 from clippool.reducer.table import Table
 
-GATHER_S = 0.2  # far below any pause that the closing rule heeds
+LEASE_S = 0.2  # far below any pause that the closing rule heeds
 
 
 class Contents:
     """What the log holds for a job."""
-
-    __slots__ = (
-        "caught_up_since", "chosen", "failures", "inherited", "key", "map_ended_at", "opened_at", "segment",
-        "spec", "table",
-    )  # fmt: skip
 
     def __init__(self, key: int, spec: Spec, now: float) -> None:
         self.key, self.spec = key, spec
@@ -72,11 +67,6 @@ def _failure_order(failure: Failure) -> tuple[int, int, str, str]:
 class HeldJob(Contents):
     """A seal lives in memory only. A restart changes the epoch, which voids whatever rested on it."""
 
-    __slots__ = (
-        "_arrivals", "_covered_at", "_gather_until", "_gathered", "blank", "changed_at", "claimed", "entry",
-        "min_shards", "sealed", "slot", "voter", "vouched", "waiting_for",
-    )  # fmt: skip
-
     def __init__(self, key: int, entry: Entry, now: float) -> None:
         super().__init__(key, entry.spec, now)
         self.entry = entry
@@ -88,27 +78,39 @@ class HeldJob(Contents):
         self.vouched = False  # the disk is known to have all of those
         self.waiting_for: str | None = None
         self.sealed: Cause | None = None
-        self.changed_at = now
+        self.table.changed_at = now
         self._covered_at = math.inf
         self.watch_arrivals(entry.spec.shards, now)
 
     def watch_arrivals(self, shards: int, now: float) -> None:
-        self._arrivals, self._gathered, self._gather_until = Arrivals(shards, now), 0, -math.inf
+        self._arrivals, self.table.gathered = Arrivals(shards, now), 0
+
+    @property
+    def changed_at(self) -> float:
+        return self.table.changed_at
 
     @property
     def arrivals(self) -> Arrivals:
-        self._arrivals.add(self.changed_at, self._gathered)
-        self._gathered = 0
+        """The shards that came under a lease are noted as if they had come together."""
+        self._arrivals.add(self.changed_at, self.table.gathered)
+        self.table.gathered = 0
         return self._arrivals
 
     def count(self, new_shards: int, now: float) -> None:
-        """Until the job could close, arrivals that come close together are noted as one."""
-        if now < self._gather_until and self.table.count < self.min_shards:
-            self._gathered += new_shards
-        else:
-            self.arrivals.add(now, new_shards)
-            self._gather_until = now + GATHER_S
-        self.changed_at = now
+        self.arrivals.add(now, new_shards)
+        self.table.changed_at = now
+
+    def lease(self, now: float) -> None:
+        """For a moment, let the table take reports and vote by itself, while they cannot close the job.
+
+        Whatever changes `vote` or `sealed` must call `end_lease`.
+        """
+        if self.voter and not self.sealed:
+            table = self.table
+            table.lease_until, table.lease_below, table.lease_vote = now + LEASE_S, self.min_shards, self.vote
+
+    def end_lease(self) -> None:
+        self.table.lease_until = -math.inf
 
     @property
     def vote(self) -> int:
@@ -124,8 +126,9 @@ class HeldJob(Contents):
         super().take_note(note, now)
 
     def seal(self, cause: Cause, now: float) -> None:
+        self.end_lease()
         if not self.sealed:
-            self.sealed, self.changed_at = cause, now
+            self.sealed, self.table.changed_at = cause, now
 
     def due(self) -> tuple[float, Cause]:
         """When the job should close if nothing more arrives, and why."""

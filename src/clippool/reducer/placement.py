@@ -11,6 +11,7 @@ from clippool.model.cluster import Node
 
 REPLICAS = 3
 FADE = 0.99  # for each job placed, so that a new node catches up on only the last hundred or so
+LEDGER_SHARE, MAX_LEDGER_SHARDS = 0.2, 400  # a job costs a member of the ledger as much as holding so many
 
 
 class Turns:
@@ -23,12 +24,14 @@ class Turns:
         self.holding: dict[str, float] = defaultdict(float)
         self.leading: dict[str, float] = defaultdict(float)
 
-    def take(self, reducers: Sequence[str], shards: int) -> None:
+    def take(self, reducers: Sequence[str], shards: int, nodes: Iterable[Node]) -> None:
         for given, names in (self.holding, reducers), (self.leading, reducers[:1]):
             for name in given:
                 given[name] *= FADE
             for name in names:
                 given[name] += shards
+        for name, (node, _) in reducers_of(node for node in nodes if node.ledger).items():
+            self.holding[name] += min(LEDGER_SHARE * shards, MAX_LEDGER_SHARDS) / node.reducers
 
 
 def node_of(reducer: str) -> str:

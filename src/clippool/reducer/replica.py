@@ -29,6 +29,7 @@ from clippool.reducer.messages import (
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Ports
 from clippool.reducer.replay import Replayed
+from clippool.reducer.table import Table, add_leased
 from clippool.reducer.tasks import resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20
@@ -40,6 +41,7 @@ class Replica:
         self.behind: dict[int, HeldJob] = {}  # those of `jobs` on which it cannot vote yet
         self.changed: dict[int, HeldJob] = {}  # those whose peers have not been told of a change
         self.handed_to: dict[int, str] = {}  # by job: a new replica that has not yet claimed its slot
+        self._tables: dict[int, Table] = {}  # those of `jobs`
         self.incarnation = 0
         self.past = Replayed(ports.log)
         self.names = self.past.names  # of workers, by key
@@ -66,7 +68,9 @@ class Replica:
         job = self.jobs.get(key)
         if not job:
             job = self.jobs[key] = HeldJob(key, entry, self._now())
+            self._tables[key] = job.table
             self.past.restore(job, self._now())
+        job.end_lease()
         job.entry = entry
         self.handed_to.pop(key, None)
         for new in entry.slots:
@@ -95,6 +99,7 @@ class Replica:
         self.behind.pop(key, None)
         self.changed.pop(key, None)
         self.handed_to.pop(key, None)
+        self._tables.pop(key, None)
         job = self.jobs.pop(key, None)
         if job:
             job.voter = job.claimed = False
@@ -142,33 +147,39 @@ class Replica:
         return self._log.backlog_bytes < MAX_LOG_BACKLOG_BYTES
 
     def _on_append(self, _sender: str, append: Append, reply: Reply) -> None:
-        now, segment, stamp, votes, keys, runs = self._now(), self._log.segment, append.stamp, [], [], []
+        now, stamp, keys, runs = self._now(), append.stamp, append.keys, append.runs
         if not append.names.keys() <= self.names.keys():
             self.names.update(append.names)
-        jobs, changed, has_room = self.jobs, self.changed, self._has_room()
-        for key, run in zip(
-            append.keys, append.runs, strict=True
-        ):  # under load, once for nearly every report
-            job = jobs.get(key)
-            if not (job and job.claimed and has_room) or job.sealed:
-                is_sealed = self._writable(key) or key in self._directory.closed
-                votes.append(SEALED if is_sealed else ABSTAIN)
-                continue
-            keys.append(key)
-            runs.append(run)
-            votes.append(job.vote)
-            if segment < job.segment:
-                job.segment = segment
-            if new_shards := job.table.add(run, stamp):
-                job.count(new_shards, now)
-                changed[key] = job
-                if job.table.count >= job.min_shards:
-                    self.review(job)
-        if keys:
-            self._log.append(encode(Append(append.stamp, keys, runs, append.names)))
-            self._log.when_durable(partial(reply, Votes(votes)))
+        leased = add_leased(self._tables if self._has_room() else {}, keys, runs, stamp, now)
+        refused: set[int] = set()
+
+        def add(at: int) -> int:
+            job = self._writable(key := keys[at])
+            if job and not job.sealed:
+                return self._add(job, runs[at], stamp, now)
+            refused.add(at)
+            return SEALED if job or key in self._directory.closed else ABSTAIN
+
+        votes = Votes([add(at) if vote is None else vote for at, vote in enumerate(leased)])
+        if refused:
+            taken = [at for at in range(len(keys)) if at not in refused]
+            append = Append(stamp, [keys[at] for at in taken], [runs[at] for at in taken], append.names)
+        if append.keys:
+            self._log.append(encode(append))
+            self._log.when_durable(partial(reply, votes))
         else:
-            reply(Votes(votes))
+            reply(votes)
+
+    def _add(self, job: HeldJob, run: bytes, stamp: int, now: float) -> int:
+        job.segment = min(job.segment, self._log.segment)
+        if new_shards := job.table.add(run, stamp):
+            job.count(new_shards, now)
+            self.changed[job.key] = job
+            if job.table.count >= job.min_shards:
+                self.review(job)
+            else:
+                job.lease(now)
+        return job.vote
 
     def _on_note(self, _sender: str, note: Note, reply: Reply) -> None:
         if job := self._writable(note.key):

@@ -6,9 +6,10 @@ answered together. Any other job is set aside and seen through alone, and holds 
 
 import asyncio
 import math
+import sys
 from collections import defaultdict, deque
 from collections.abc import Iterable
-from functools import partial
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 from clippool.ledger.jobs import Standing
@@ -36,6 +37,7 @@ FEW_JOBS = 2  # when more than this are unsaved, they are sent again together
 CLOSING_WAIT_S = 1.0
 SAVE_TIMEOUT_S = 3.0
 FIRST_RETRY_S = 0.01
+MAX_SHARED_ROUTES = 4096
 
 # A flight costs about the same however few reports it carries. So each one draws on an allowance of time:
 # a burst goes out at once, and a steady trickle is gathered for up to `MAX_PAUSE_S`.
@@ -47,9 +49,12 @@ ALLOWANCE_S = 0.2
 class Route(NamedTuple):
     """All that the quick path needs of an open job."""
 
-    reducers: list[str]
+    reducers: tuple[str, ...]
     limits: bytes
     needs_ticket: bool
+
+
+_shared_route = lru_cache(MAX_SHARED_ROUTES)(Route)  # a few that jobs share stay in the processor's cache
 
 
 class Saver:
@@ -67,7 +72,8 @@ class Saver:
         directory.on_closed.append(self._drop_route)
 
     def _add_route(self, key: int, entry: Entry) -> None:
-        self._routes[key] = Route(entry.reducers, limits_of(entry.spec), bool(entry.spec.task))
+        reducers = tuple(sorted(map(sys.intern, entry.reducers)))
+        self._routes[key] = _shared_route(reducers, limits_of(entry.spec), bool(entry.spec.task))
 
     def _drop_route(self, key: int, _closed: Closed) -> None:
         self._routes.pop(key, None)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
-from clippool.reducer import _rows
+from clippool.reducer import _cells, _rows
 from clippool.reducer.messages import Reports
 
 ROW = np.dtype(
@@ -31,34 +31,24 @@ CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differe
 _LIMITS = struct.Struct("<Qdd")
 
 split_by_job, keep_valid, squeeze = _rows.split_by_job, _rows.keep_valid, _rows.squeeze
+add_leased = _cells.add_leased
 
 
 def limits_of(spec: Spec) -> bytes:
     return _LIMITS.pack(spec.shards, *spec.value_range or (-math.inf, math.inf))
 
 
-class Table:
-    __slots__ = ("_digest", "_row_bytes", "_rows", "_stamp_bytes", "_stamps", "count")
+class Table(_cells.Cells):
+    __slots__ = ("_digest", "_digested_merges", "_rows", "_stamps")
 
     def __init__(self, shards: int) -> None:
-        self._row_bytes, self._stamp_bytes = bytearray(shards * ROW.itemsize), bytearray(shards * 8)
-        self._rows = np.frombuffer(self._row_bytes, ROW)
-        self._stamps = np.frombuffer(self._stamp_bytes, np.uint64)  # 0: no report yet
-        self._digest = b""
-        self.count = 0
-
-    def add(self, squeezed: bytes, first_stamp: int) -> int:
-        """Merge a run of valid reports, stamped one by one from `first_stamp`. Returns how many are new."""
-        new_shards = _rows.add_squeezed(self._row_bytes, self._stamp_bytes, squeezed, first_stamp)
-        self._digest = b""
-        self.count += new_shards
-        return new_shards
+        rows, stamps = bytearray(shards * ROW.itemsize), bytearray(shards * 8)
+        super().__init__(rows, stamps)
+        self._rows, self._stamps = np.frombuffer(rows, ROW), np.frombuffer(stamps, np.uint64)
+        self._digest, self._digested_merges = b"", -1
 
     def merge(self, reports: Reports) -> int:
-        new_shards = _rows.merge(self._row_bytes, self._stamp_bytes, reports.rows, reports.stamps)
-        self._digest = b""
-        self.count += new_shards
-        return new_shards
+        return self.add_stamped(reports.rows, reports.stamps)
 
     def seen(self) -> NDArray[np.bool_]:
         seen: NDArray[np.bool_] = self._stamps != 0
@@ -75,7 +65,8 @@ class Table:
         return self._rows if self.count == len(self._rows) else self._rows.compress(self.seen())
 
     def digest(self) -> bytes:
-        self._digest = self._digest or hashlib.sha256(self.rows().data).digest()
+        if self._digested_merges != self.merges:
+            self._digest, self._digested_merges = hashlib.sha256(self.rows().data).digest(), self.merges
         return self._digest
 
     def reports(self, names: Mapping[int, str], *, but: bytes = b"") -> Reports:
