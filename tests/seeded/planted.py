@@ -82,6 +82,11 @@ def saves_after_the_seal(real, replica, sender, append, reply):
     real(replica, sender, append, vote_anyway)
 
 
+@planted(HeldJob, "end_lease", f"wrong receipt|lost counted reports|{LOSS}")
+def keeps_its_lease(real, job):
+    pass
+
+
 @planted(Sealer, "_choose", LOSS)
 def ignores_the_other_seal(real, sealer, job, entry, other, cause):
     return real(sealer, job, entry, replace(other, reports=None), cause)

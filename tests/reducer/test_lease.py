@@ -1,0 +1,69 @@
+"""A table takes reports unasked only while nothing can depend on them."""
+
+import numpy as np
+import pytest
+
+from clippool.ledger.records import Entry
+from clippool.model.spec import Spec
+from clippool.reducer.held import LEASE_S, HeldJob
+from clippool.reducer.table import ROW, Table, add_leased, squeeze
+
+EPOCH = 3
+
+
+def run_of(*shards):
+    return squeeze(np.array([(shard, 0, 0.5, 1, 1, 7) for shard in shards], ROW).tobytes())
+
+
+def leased_job(key=1, voter=True):
+    job = HeldJob(key, Entry("job", Spec(shards=100, deadline_s=60, min_coverage=0.5), 0, 0, (), EPOCH), 0)
+    job.voter = voter
+    job.lease(0)
+    return job
+
+
+def offer(job, shards, now=0.01):
+    [vote] = add_leased({job.key: job.table}, [job.key], [run_of(*shards)], 1, now)
+    return vote
+
+
+def test_leased_runs_are_merged_as_any_others_and_the_rest_are_left():
+    jobs = {key: leased_job(key) for key in range(100)}
+    keys = list(range(50, 150))
+    runs = [run_of(key % 100, 3, 3) for key in keys]
+    stale = jobs[50].table.digest()
+    votes = add_leased({key: job.table for key, job in jobs.items()}, keys, runs, 9, 0.01)
+    assert votes == [EPOCH] * 50 + [None] * 50
+    for key, run in zip(keys[:50], runs, strict=False):
+        (plain := Table(100)).add(run, 9)
+        assert jobs[key].table.reports({7: "w"}) == plain.reports({7: "w"})
+        assert (jobs[key].table.count, jobs[key].changed_at) == (2, 0.01)
+    assert jobs[50].table.digest() != stale
+    assert jobs[49].table.count == 0
+
+
+@pytest.mark.parametrize("end", [HeldJob.end_lease, lambda job: job.seal("cancelled", 0)])
+def test_an_ended_lease_takes_nothing(end):
+    job = leased_job()
+    end(job)
+    assert (offer(job, [1]), job.table.count) == (None, 0)
+
+
+def test_a_lease_needs_a_voter_and_runs_out():
+    assert offer(leased_job(voter=False), [1]) is None
+    assert offer(leased_job(), [1], now=LEASE_S) is None
+
+
+def test_a_lease_never_takes_the_report_that_reaches_the_minimum():
+    job = leased_job()
+    assert offer(job, range(50)) is None
+    for shard in range(60):
+        offer(job, [shard])
+    assert 45 < job.table.count < job.min_shards
+
+
+def test_the_closing_rule_hears_of_leased_shards():
+    job = leased_job()
+    assert job.arrivals.dried_up_at() == np.inf
+    offer(job, [1])
+    assert job.arrivals.dried_up_at() < 60
