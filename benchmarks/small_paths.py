@@ -49,6 +49,8 @@ def time_pooling():
         pool = partial(clippool.pool, estimates, precisions, 20, rollouts_per_shard=20, value_range=(0, 1))
         pool()
         show(f"clippool.pool, {reports:,} reports", [timed(pool) for _ in range(runs)])
+        pool = partial(pool, workers=[f"worker-{at}" for at in rng.integers(600, size=reports)])
+        show("the same, with 600 workers' names", [timed(pool) for _ in range(runs)])
 
 
 def time_cluster_start(folder):
