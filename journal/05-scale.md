@@ -3,11 +3,89 @@
 ## The problem
 
 The targets: throughput grows at 0.8 of linear or better from 3 to 12 nodes, `tenfold` has a p99 of 1 s, and
-600 separate worker machines get their results through the loss of a node. Until these runs, every timing
-came from one machine. **The first two targets were missed, and the third was not measured**: our one request
-for 600 worker machines failed. The runs also found a collapse under overload.
+600 separate worker machines get their results through the loss of a node. On separate machines, at `a4de156`:
+
+- **Throughput missed**: 0.63 of linear. [The first attempt](#the-first-attempt) gave 0.39, by a poor method,
+  and found a collapse under overload.
+- **`tenfold` was met** on 3, 6 and 12 nodes.
+- **600 worker machines were not measured.** They could not be had, on either attempt. With 600 workers on
+  11 machines, the p99 through the loss of the ledger's leader was 0.25 s.
 
 ## Method
+
+Throughput is the highest rate R, in jobs a second, at which this passes every gate with a p99 of 1 s or less:
+
+```text
+clippool simulate tenfold --rate R --jobs 10R --duration 30 --teams K --seed S --start-at T --part I/N --json
+clippool simulate combine part-*.json
+```
+
+The measure was fixed before any run. The load is at its full rate for 20 s, and each run has a new cluster.
+`max_open_jobs` was 50,000, since the default would refuse jobs above about 385 a second.
+
+- A node had 4 cores and three reducers, with TLS, three replicas and a ledger of three. Round trips took
+  1.5 to 2.5 ms.
+- All were virtual machines whose traffic passes through user-space tunnels, which use the same cores. One
+  Python loop took 65 to 173 ms on them, and speeds vary between runs. Two of the 3 nodes were on fast
+  machines, three of the 6, and six of the 12, which favours the smallest cluster.
+- Only nine 4-core machines could be had. The other three of the 12 had 8 cores, with the node pinned to 4.
+  Their tunnels could use the rest, which favours the largest cluster.
+- The load came from 16 or 24 cores on five or three machines. None was over 58% busy when sampled, and
+  batches were at most 4 ms late at p99.
+
+## Figures
+
+Each is one run. All passed the six gates, with `saved` taken over every worker.
+
+| Nodes | p99 at each R | Highest R | Of linear | `tenfold` itself: p50, p99, worst |
+|---|---|---|---|---|
+| 3 | 50: 0.37 s; 75: 0.36 s; 100: 0.97 s†; 120: 0.62 s; 140: 1.02 and 1.25 s | 120 | | 0.24, 0.67, 0.84 s |
+| 6 | 100: 0.38 s; 200: 0.75 s | 200 or more | 0.83 or more | 0.17, 0.34, 0.60 s |
+| 12 | 300: 0.93 s†; 400: 1.25 s | 300 | **0.63** | 0.16, 0.33, 0.50 s |
+
+† With a profiler attached to every reducer.
+
+The steps are coarse: limits of 120 to 140 and of 300 to 400 allow any ratio from 0.54 to 0.83. Six nodes were
+not tried above 200. Two more 6-node runs hit our time limit before their audit ended, and do not count. Their
+worst p99 of 10 s was 0.46 s at 150, and 1.19 s at 200†. No reducer took over 345 MB. Three nodes pass `tenfold`
+but not a steady 200 a second, because its 2,000 jobs are at their peak only for a moment.
+
+**A machine lost.** `staggered --duration 100` ran on 6 nodes, from 600 workers on 11 machines. The machine of the
+ledger's leader was destroyed at 50.1 s. Over 2,000 jobs the p50 was 155 ms, the p99 254 ms and the worst 628 ms.
+Every gate passed, and 99.999% of healthy shards were counted. Batches were 1.7 ms late at p99, and 18 ms at worst.
+
+| Map phase ended at, s | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 | 60 to 70 | 70 to 80 | 80 to 90 |
+|---|---|---|---|---|---|---|---|
+| p99, ms | 220 | 210 | 264 | **559** | 208 | 226 | 278 |
+
+The surviving machines were 52 to 76% busy, and no reducer took over 140 MB.
+
+The generator is ready for a machine a worker. One part in 1,001 plans 3,000 jobs in 0.7 s and 68 MB. Parts could
+each have checked their own saved reports, but that is 2 million reads of results. So each prints what it was
+refused, part 0 prints what the results lack, and `combine` compares them afterwards.
+
+## Why it is not linear
+
+| At the same load a node, percent of a core | 3 nodes, R = 100† | 12 nodes, R = 400 |
+|---|---|---|
+| etcd's leader | 44 | 90 |
+| Each follower | 25 | 43 to 46 |
+| Each reducer beside the leader | 58 to 60 | 47 to 49 |
+| Each other reducer | 62 to 66 | 57 to 97 |
+| Tunnels | 38 to 39 | 38 to 52 |
+
+- **The ledger does not grow.** Its leader's machine was the fullest, at 92%, though one of the fastest. It
+  still had a full share of jobs and clients. `e8ea958` spares the ledger's nodes, and came after these runs.
+- **The slowest machine fills next.** Reducers on one machine were within 5 points of each other, but those on
+  one slow machine reached 97%.
+- **More peers mean more writes to sockets.** Comparing profiles at R = 100 and 300, for each report: writing to
+  peers took 2.5 times as long, the event loop's native code and counting votes 1.9 times, and appending 1.2 times.
+  Answering workers took much less, since each node has a quarter of them. That helps the large cluster.
+- **Every reducer hears of every job.** On one machine, that news cost 0.2% of a core on 3 nodes and 0.9% on 12.
+
+## The first attempt
+
+### Method
 
 The plan was twelve service machines of 4 cores and plenty of 8-core load machines. Two requests for them
 failed, and the hardware that could be had was smaller:
@@ -28,7 +106,7 @@ clippool simulate burst --jobs 500 --workers 1000 --processes 4 --seed S --start
 Jobs are submitted and workers connected before the clock starts. Throughput is the number of shards over the
 time until the last result.
 
-## Figures
+### Figures
 
 Every run passed all six gates, unless it says otherwise.
 
@@ -64,7 +142,7 @@ On one busy 32-core machine, `burst --jobs 2000 --workers 1000 --nodes N --reduc
 
 That is 0.75 of linear from 6 to 12.
 
-## Why it is not linear
+### Why it was not linear
 
 No profile was taken on the separate machines, so this comes from CPU counters and from reading the code.
 
@@ -111,3 +189,7 @@ A reducer also died once at start-up, and was restarted. A TLS connection had cl
   slower machines.
 - That the search of each batch was the main cost. Fixing it did not end the collapse.
 - That the largest burst would be the fairest test. It measured the collapse, and used up the time for `tenfold`.
+- That each machine could round its own clock to find the start time. Two disagreed with the third, and so on
+  the seed. No job of that rehearsal that we saw end was final.
+- That heartbeats among all reducers would matter. They took 0.1% of a core with 12 reducers.
+- That waiting for results would be the long part of a step. The audit takes 4 to 7 ms a job on 8 cores.
