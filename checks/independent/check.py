@@ -8,6 +8,7 @@ import multiprocessing
 import sys
 
 import rules
+import rules_stored  # noqa: F401 - it adds its rules
 from history import History, read_calls
 
 

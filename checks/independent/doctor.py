@@ -6,6 +6,7 @@ import sys
 from dataclasses import replace
 
 import rules
+import rules_stored  # noqa: F401 - it adds its rules
 from history import History, read_calls
 
 LATER_S = 10**6
@@ -43,7 +44,7 @@ def later(call, **fields):
     return replace(call, t0=call.t0 + LATER_S, t1=call.t1 + LATER_S, **fields)
 
 
-def saved(job, **fields):
+def saved(job, /, **fields):
     first = next(sent for sent in job.sent if sent.fate == "saved")
     sent = {"worker": first.worker, "reports": [first.report | fields]}
     return replace(first.call, sent=sent, text='{"saved": 1, "refused": []}')
@@ -59,6 +60,18 @@ def unlisted(calls, job):
         *(c for c in calls if c.op != "sweep"),
         replace(job.closed, op="sweep", job=None, sent=sweep, status=0),
     ]
+
+
+def noted(op, make):
+    return also(lambda job: later(job.closed, op=op, job=None, status=0, sent=make(job)))
+
+
+def row(job):
+    return [job.id, job.closed.json["accepted_at"]]
+
+
+def backup(jobs=(), bare=()):
+    return {"jobs": jobs, "bare": bare, "told": {"open": [], "without_reports": []}, "code": 0}
 
 
 def is_final(job):
@@ -114,6 +127,13 @@ FORGERIES = [  # the rule that must notice, the jobs that fit, and the forgery
     ("answers_are_documented", is_final, also(lambda job: later(job.closed, status=500))),
     ("answers_are_documented", is_final, also(lambda job: later(job.closed, status=503))),
     ("roles_are_needed", is_final, also(lambda job: later(job.closed, wrong_role="none"))),
+    ("unknown_jobs_are_refused", is_final, also(lambda job: saved(job, job="never-submitted"))),
+    ("listing_is_whole", is_final, noted("walk", lambda job: {"listed": []})),
+    ("listing_is_whole", is_final, noted("walk", lambda job: {"listed": [row(job), row(job)]})),
+    ("listing_is_whole", is_final, noted("walk", lambda job: {"listed": [row(job), [job.id + "x", "9999"]]})),
+    ("backup_is_whole", is_final, noted("backup", lambda job: backup())),
+    ("backup_is_whole", is_final, noted("backup", lambda job: backup([job.id], [job.id]))),
+    ("healthy_means_copied", is_final, noted("disk", lambda job: {"keys": []})),
 ]
 
 

@@ -13,6 +13,7 @@ import time
 import traceback
 from pathlib import Path
 
+import crowd
 import shard_task
 from recorder import Recorder
 from stories import Stories
@@ -22,6 +23,7 @@ import clippool
 SWEEP_LANES = 32
 SWEEP_TRIES = 20
 FLOOD_EVERY_S = 100
+WALK_EVERY_S = 6
 WORKERS = 4
 MIX = {
     Stories.full: 5,
@@ -138,6 +140,9 @@ async def main(args):
         lanes = [lane(stories, stop, MIX) for _ in range(args.lanes)]
         lanes += [lane(stories, stop, {Stories.long_lived: 1}) for _ in range(args.lanes // 2)]
         helpers = [reader(stories, url) for url in urls for _ in range(2)]
+        if args.crowds:
+            lanes += [lane(stories, stop, {story: 1}) for story in (crowd.crowd, crowd.busy_crowd)]
+            lanes += [lane(stories, stop, {crowd.walk: 1}, WALK_EVERY_S)]
         if args.extras:
             lanes += [lane(stories, stop, {Stories.by_workers: 1}) for _ in range(3)]
             lanes += [lane(stories, stop, {Stories.flood: 1}, FLOOD_EVERY_S)]
@@ -165,6 +170,7 @@ if __name__ == "__main__":
     parser.add_argument("--seconds", type=float, default=3600)
     parser.add_argument("--settle-s", type=float, default=90, help="how long open jobs get to close")
     parser.add_argument("--lanes", type=int, default=16, help="short jobs at a time")
+    parser.add_argument("--crowds", action="store_true", help="also run crowds of jobs, and walk the listing")
     parser.add_argument("--extras", action="store_true", help="also run real workers, and floods of jobs")
     parser.add_argument(
         "--clippool", default=str(Path(sys.executable).with_name("clippool")), help="the command"

@@ -23,6 +23,9 @@ EXPECTED = {
     "list": (200,),
     "health": (200,),
     "sweep": (),
+    "walk": (),
+    "backup": (),
+    "disk": (),
 }
 FOR_JOBS, FOR_CLOSED_JOBS, FOR_HISTORY = [], [], []
 
@@ -163,6 +166,14 @@ def refusals_are_right(job, _):
             allowed = ("saved", "closed") if is_valid(sent.report, job.spec) else ("invalid", "closed")
         if sent.fate and sent.fate not in allowed:
             yield f"{sent.report} was {sent.fate} ({sent.call})"
+
+
+@rule(FOR_HISTORY)
+def unknown_jobs_are_refused(history):
+    for job in history.jobs.values():
+        for sent in [] if job.of("put") else job.sent:
+            if sent.fate not in (None, "unknown_job", "invalid"):
+                yield f"{sent.report} was {sent.fate} ({sent.call}), and nobody submitted its job"
 
 
 # Promise 2: a result reads identically for good.

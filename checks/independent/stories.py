@@ -63,7 +63,7 @@ class Stories:
         self.rec, self.sdk = recorder, sdk
         self.ids = (f"{prefix}-{number}" for number in itertools.count())
         self.tried, self.hot = [], collections.deque(maxlen=12)
-        self.side_calls = set()
+        self.side_calls, self.last_crowd = set(), {}
 
     def new_id(self):
         self.tried.append(next(self.ids))
@@ -202,10 +202,9 @@ class Stories:
         except clippool.Undelivered as error:
             status, refused = 200, list(error.refused)
         finally:
-            codes = {r.shard: r.code for r in refused + list(reporter.late)[late_before:]}
-            rows = [
-                {"index": i, "code": codes[r["shard"]]} for i, r in enumerate(reports) if r["shard"] in codes
-            ]
+            codes = {(r.job, r.shard): r.code for r in refused + list(reporter.late)[late_before:]}
+            keys = [(report["job"], report["shard"]) for report in reports]
+            rows = [{"index": i, "code": codes[key]} for i, key in enumerate(keys) if key in codes]
             text = json.dumps({"saved": len(reports) - len(rows), "refused": rows})
             sent = {"worker": "sdk", "reports": reports}
             self.rec.write(
