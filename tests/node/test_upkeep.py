@@ -65,6 +65,8 @@ def test_folded_jobs_are_listed_repaired_and_backed_up(own, tmp_path):
     cli("cluster", "restore", own.dir, tmp_path / "backup.db")
     assert listing(own) == listed
     own.close()
+    with closing(sqlite3.connect(tmp_path / "backup.db")) as db, db:
+        db.execute("DELETE FROM indexes")  # as when 0.1.0 backs up a folded ledger
     with LocalCluster(tmp_path / "new", reducers=1) as new:
         cli("cluster", "restore", new.dir, tmp_path / "backup.db")
         assert listing(new) == listed

@@ -1,6 +1,7 @@
 """Copies of closed jobs, on the seeded simulation's reducers, with no faults but those that a test stages."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -15,15 +16,16 @@ JOBS, NAME = 20, "n0/0"
 KEYS = [key_of(f"job-{number}") for number in range(JOBS)]
 
 
+async def close(desk, job_id):
+    await desk.submit(job_id, Spec(shards=1, deadline_s=600))
+    await desk.end_map(job_id)  # so that the logs know of it
+    await desk.cancel(job_id)
+
+
 def run(scenario):
     """Three reducers have archived every job by the time that the scenario starts."""
     world = next(world for world in map(World, range(100)) if len(world.waiting()) == 3)
     world.segment_turnover = 0
-
-    async def close(desk, job_id):
-        await desk.submit(job_id, Spec(shards=1, deadline_s=600))
-        await desk.end_map(job_id)  # so that the logs know of it
-        await desk.cancel(job_id)
 
     async def main():
         for machine in world.machines.values():
@@ -91,3 +93,52 @@ def test_a_start_looks_up_only_the_newest_jobs_and_those_that_are_not_archived(m
         assert asked == {KEYS[5], *KEYS[-6:]}  # three are made again, and three more are verified
 
     run(scenario)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_new_copy_does_not_pass_for_proof_that_the_older_ones_are_here(monkeypatch, restarts):
+    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
+    world = next(one for one in map(World, range(300)) if len(one.machines) == len(one.waiting()) == 4)
+    world.segment_turnover = 0
+    machine, numbers, scan, is_cut = (
+        world.machines["n0"],
+        itertools.count(),
+        fakes.Store.scan_together,
+        [True],
+    )
+
+    async def close_jobs(count):
+        for number in itertools.islice(numbers, count):
+            await world.call(lambda reducer, number=number: close(reducer.desk, f"job-{number}"))
+
+    async def scan_unless_cut(store, spans):
+        if is_cut and store._process.name == NAME and spans[0][0].startswith(b"done/"):
+            raise Unavailable("the ledger did not answer")
+        return await scan(store, spans)
+
+    async def main():
+        for one in world.machines.values():
+            world.boot(one)
+        await asyncio.sleep(3)
+        await close_jobs(JOBS)
+        await asyncio.sleep(3)
+        had = set(machine.disks[NAME].archive)
+        world.shut_down(machine)
+        disk = machine.disks[NAME] = fakes.Disk()
+        await asyncio.sleep(3)
+        await close_jobs(8)  # on the other three nodes
+        monkeypatch.setattr(fakes.Store, "scan_together", scan_unless_cut)
+        world.boot(machine)
+        await asyncio.sleep(1)
+        await close_jobs(3)
+        await asyncio.sleep(2)
+        assert had and disk.archive and had.isdisjoint(disk.archive)
+        if restarts:
+            world.shut_down(machine)
+            disk.segments.clear()
+            world.boot(machine)
+        is_cut.clear()
+        await until(lambda: NAME not in world.waiting())
+        assert had <= set(disk.archive) and not disk.has_gap
+
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)

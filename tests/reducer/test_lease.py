@@ -1,12 +1,17 @@
 """A table takes reports unasked only while nothing can depend on them."""
 
+import asyncio
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from clippool.ledger.records import Entry
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, key_of
 from clippool.reducer.held import LEASE_S, HeldJob
+from clippool.reducer.messages import Append
 from clippool.reducer.table import ROW, Table, add_leased, squeeze
+from tests.seeded.world import World
 
 EPOCH = 3
 
@@ -67,3 +72,51 @@ def test_the_closing_rule_hears_of_leased_shards():
     assert job.arrivals.dried_up_at() == np.inf
     offer(job, [1])
     assert job.arrivals.dried_up_at() < 60
+
+
+def on_a_replica(scenario):
+    """The scenario starts just after a first report, which has leased the job's table."""
+    world = next(world for world in map(World, range(100)) if len(world.waiting()) == 3)
+    key = key_of("job")
+
+    async def on_reducer(reducer):
+        async def append(shard):
+            votes = await reducer.peers.call(reducer.name, Append(1, [key], [run_of(shard)], {7: "w"}))
+            return votes.votes[0]
+
+        await reducer.desk.submit("job", Spec(shards=100, deadline_s=600))
+        job = reducer.replica.jobs[key]
+        assert await append(0) == 0
+        job.table.lease_until += 60
+        await scenario(reducer, job, append)
+        ran.append(True)
+
+    async def main():
+        for machine in world.machines.values():
+            world.boot(machine)
+        await asyncio.sleep(3)
+        await world.call(on_reducer)
+
+    ran = []
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+    assert ran
+
+
+def test_no_vote_of_an_old_epoch_is_cast_under_a_lease():
+    async def scenario(reducer, job, append):
+        reducer.replica.adopt(job.key, replace(job.entry, epoch=1))
+        assert await append(1) == 1
+
+    on_a_replica(scenario)
+
+
+def test_a_report_after_a_lull_is_compared_with_the_peers_again():
+    async def scenario(reducer, job, append):
+        await asyncio.sleep(1)
+        assert job.key not in reducer.replica.changed
+        answer = asyncio.ensure_future(append(1))
+        await asyncio.sleep(0.001)
+        assert job.key in reducer.replica.changed
+        await answer
+
+    on_a_replica(scenario)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import random
 import time
+from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
 
 import msgspec
@@ -25,6 +26,7 @@ log = logging.getLogger(__name__)
 
 FIRST_POLL_S = 0.02
 MAX_POLL_S = 0.25
+RESTART_CHORE_S = 5
 WATCH_EVERY_S = 0.5
 WAIVER_LASTS_S = 120
 STOP_TIMEOUT_S = 1  # etcd hands over its lead in far less, and waits for seconds if nobody can take it
@@ -169,7 +171,7 @@ class Keeper:
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
             work = self._watch, upkeep.compact_while_leading, self._fold
-            chores = [asyncio.create_task(chore(member)) for chore in work]
+            chores = [asyncio.create_task(_keep_doing(chore, member)) for chore in work]
             try:
                 await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
                 code = await child.wait()
@@ -235,3 +237,12 @@ class Keeper:
             if version is None or version != self._log[0]:
                 self._log = (version, await asyncio.to_thread(wal.read, self._folder.ledger))
             return self._log[1]
+
+
+async def _keep_doing(chore: Callable[[Member], Awaitable[None]], member: Member) -> None:
+    while True:
+        try:
+            await chore(member)
+        except Exception:
+            log.exception("a chore of the ledger member failed, and will start again")
+        await asyncio.sleep(RESTART_CHORE_S)

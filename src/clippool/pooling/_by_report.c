@@ -4,20 +4,13 @@
 
 #define MIXER 0x9E3779B97F4A7C15u
 
-/* Enough low bits for any report's index. */
-static uint64_t index_mask(Call *c) {
-    uint64_t mask = 0;
-    while (mask < (uint64_t)c->length[REPORTS]) mask = mask << 1 | 1;
-    return mask;
-}
-
 static inline uint64_t mix(uint64_t hash, uint64_t bits) { return hash ^= bits, (hash ^ hash >> 32) * MIXER; }
 
 KERNEL(hashes) {
     Column x = column(c, 8), p = column(c, 8), n = column(c, 8), keys = column(c, 8);
     uint64_t *hashes = new_array(c, REPORTS, HASH);
     START;
-    uint64_t mask = index_mask(c);
+    uint64_t mask = index_mask(c, 0);
     EACH(i, REPORTS) {
         uint64_t hash = mix(AT(uint64_t, keys, i) * MIXER, AT(uint64_t, x, i));
         hashes[i] = (mix(mix(hash, AT(uint64_t, p, i)), AT(uint64_t, n, i)) & ~mask) | i;
@@ -32,7 +25,7 @@ KERNEL(arrange) {
     double *new_x = new_floats(c, REPORTS), *new_p = new_floats(c, REPORTS), *new_n = new_floats(c, REPORTS);
     uint64_t *new_keys = new_array(c, REPORTS, HASH);
     START;
-    uint64_t mask = index_mask(c), named = 0;
+    uint64_t mask = index_mask(c, 0), named = 0;
     EACH(i, REPORTS) places[i] = hashes[i] & mask, named |= AT(uint64_t, keys, i);
     check_indexes(c, places, REPORTS);
     if (c->failed) return;

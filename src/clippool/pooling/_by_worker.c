@@ -4,13 +4,6 @@
 
 #define MIN_INDEX_BITS 24
 
-/* Enough low bits for any report's index. */
-static uint64_t index_mask(Call *c) {
-    uint64_t mask = (1 << MIN_INDEX_BITS) - 1;
-    while (mask < (uint64_t)c->length[REPORTS]) mask = mask << 1 | 1;
-    return mask;
-}
-
 /* With None for the workers, each report is its own. The reports' arrays must have been taken already. */
 static Workers workers_or_none(Call *c) {
     if (!is_none(c)) return workers(c);
@@ -26,7 +19,7 @@ KERNEL(tag_keys) {
     const uint64_t *keys = array(c, REPORTS, HASH);
     uint64_t *tagged = new_array(c, REPORTS, HASH);
     START;
-    uint64_t mask = index_mask(c);
+    uint64_t mask = index_mask(c, MIN_INDEX_BITS);
     EACH(i, REPORTS) tagged[i] = (keys[i] & ~mask) | i;
 }
 
@@ -35,7 +28,7 @@ KERNEL(number_workers) {
     Py_ssize_t *of_report = new_array(c, REPORTS, INDEX);
     double *sent = new_floats(c, REPORTS);
     START;
-    uint64_t mask = index_mask(c), previous = 0;
+    uint64_t mask = index_mask(c, MIN_INDEX_BITS), previous = 0;
     Py_ssize_t count = 0, run = 0;
     EACH(i, REPORTS) {
         uint64_t key = tagged[i] & ~mask, report = tagged[i] & mask;

@@ -147,6 +147,13 @@ OF_SIDES(Masks, masks, view(c, side(c, given, s), axis, FLAG), Call *c, Axis axi
 /* Takes the next argument only if it is None. */
 SHARED bool is_none(Call *c) { return c->arguments_left && *c->arguments == Py_None && argument(c); }
 
+/* Enough low bits for any report's index, and at least `least_bits`. */
+SHARED uint64_t index_mask(Call *c, int least_bits) {
+    uint64_t mask = ((uint64_t)1 << least_bits) - 1;
+    while (mask < (uint64_t)c->length[REPORTS]) mask = mask << 1 | 1;
+    return mask;
+}
+
 /* One index for each report. A negative one, or one past the last, sets the top bit. */
 SHARED void check_indexes(Call *c, const Py_ssize_t *indexes, Axis into) {
     if (c->failed) return;

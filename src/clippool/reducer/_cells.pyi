@@ -1,4 +1,6 @@
-from collections.abc import Mapping
+from typing import TypeVar
+
+C = TypeVar("C", bound=Cells)
 
 class Cells:
     """A `ROW` and a stamp for each shard. A stamp of 0 means that the shard has no report yet."""
@@ -26,6 +28,6 @@ class Cells:
         """The same for whole rows, each with its own stamp."""
 
 def add_leased(
-    cells: Mapping[int, Cells], keys: list[int], runs: list[bytes], first_stamp: int, now: float, /
+    cells: dict[int, C], keys: list[int], runs: list[bytes], first_stamp: int, now: float, /
 ) -> list[int | None]:
     """Merge each squeezed run that its job's lease covers, and give the lease's vote. Else give None."""

@@ -51,6 +51,7 @@ class Keeper:
         self._replica, self._directory, self._peers, self._keep_s = replica, directory, peers, keep_s
         self._archive, self._clock = ports.archive, ports.clock
         self._gap_until = ""  # the cursor that an unfinished repair had reached
+        self._has_tried_repair = self._has_been_whole = False
         replica.on_finished = self._on_finished
         peers.answer(Fetch, lambda _sender, fetch: self._own_copy(fetch.key, fetch.digest))
 
@@ -120,11 +121,15 @@ class Keeper:
                 f"no reducer has the reports of job {closed.job.id}; restore them from a backup"
             )
         if self._peers.name in holders(key, closed.reducers, self._peers.nodes) and key not in self.finished:
-            await self._put([(key, closed.closed_ms, dump(reports))])
+            await self._put([(key, closed.closed_ms, dump(reports))], out_of_turn=True)
         return reports
 
-    async def _put(self, items: list[tuple[int, int, bytes]]) -> bool:
+    async def _put(self, items: list[tuple[int, int, bytes]], out_of_turn: bool = False) -> bool:
+        """A repair takes a new copy for a sign that the older ones are here, unless it is warned."""
         try:
+            if out_of_turn and not self._has_been_whole:
+                self._gap_until = PAST_ALL_CURSORS
+                await self._archive.set_gap(True)
             await self._archive.put(items)
         except OSError as error:
             self.problem = f"its archive: {error}"
@@ -134,6 +139,8 @@ class Keeper:
 
     async def archive_finished(self) -> bool:
         """Move closed jobs from memory to the archive. False if a copy is left for `repair` to fetch."""
+        if not (self._has_tried_repair or self._gap_until):  # which spares most starts a full repair
+            return True
         ripe_at, whole = self._clock.now() - ARCHIVE_AFTER_S, True
         ripe = [key for key, (_, _, at) in self.finished.items() if at <= ripe_at]
         while ripe:
@@ -150,7 +157,7 @@ class Keeper:
                     size += len(reports.rows)
                 whole &= bool(reports)
                 await asyncio.sleep(0)
-            if not await self._put(items):
+            if not await self._put(items, out_of_turn=True):
                 break
             for key in taken:
                 del self.finished[key]
@@ -169,10 +176,13 @@ class Keeper:
             self.lacking = await self._repair_pages(thorough, at_start)
             if not self.lacking:
                 self.owed -= sought
+                self._has_been_whole = True
                 await self._archive.set_gap(False)
                 self._gap_until = ""
         except OSError as error:
             raise Unavailable(str(error)) from error
+        finally:
+            self._has_tried_repair = True
 
     async def _repair_pages(self, thorough: bool, at_start: bool) -> int:
         """Unless thorough, stop at a whole page that no unfinished repair has made so."""
