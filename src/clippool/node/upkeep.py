@@ -23,12 +23,13 @@ async def fold_while_leading(
     member: Member, store: Store, all_read_pages: Callable[[], Awaitable[bool]]
 ) -> None:
     """Nodes are upgraded in turn, so the first page waits until every node can read it."""
-    folded, allowed = 0, False
+    folded, has_pages = 0, False
     while True:
         status = await _next_status_as_leader(member, FOLD_EVERY_S)
         if status.header.revision > folded:
             with contextlib.suppress(Unavailable):
-                if allowed := allowed or await ACCEPTED.has_pages(store) or await all_read_pages():
+                has_pages = has_pages or await ACCEPTED.has_pages(store)
+                if has_pages or await all_read_pages():  # asked afresh, as a node may have been rolled back
                     moved = [await index.fold(store) for index in (ACCEPTED, DONE)]
                     folded = folded if any(moved) else status.header.revision
 
