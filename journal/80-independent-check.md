@@ -131,3 +131,42 @@ author saw this by reading, and run 4 did not show it. With that timing forced o
 in 4 of 4 tries, against 0 of 4 at `52e31c7`. Fixed by `c73ac25`: all 4 tries were then refused as unavailable.
 
 Not repeated: skewed clocks, slow or full disks, lossy links, and replacing a node. Nothing after `1f8e1fd` is covered.
+
+## Runs 7 to 10: crowds of jobs, the folded listing, and an upgrade
+
+A fourth person, who wrote none of the product, compared the rules with the documents again. Four promises had none:
+
+| Promise | New rule |
+|---|---|
+| A report for a job that does not exist is refused | `unknown_jobs_are_refused` |
+| Paging gives every job once, newest first, during faults too | `listing_is_whole` |
+| A backup has every closed job, and names what it leaves out | `backup_is_whole`; and a restored cluster must give the same bytes |
+| A node is healthy only once it has copied the closed jobs | `healthy_means_copied` |
+
+The old load sent one job's reports in each batch, so it barely reached the counting of votes by sets. `crowd.py` opens
+300 jobs at a time in each of three processes, mixes their reports with resends, invalid ones and late ones, cancels
+some meanwhile, and closes the rest at once. Runs 9 and 10 add jobs that get reports many times a second while
+short of coverage, which is when a table votes under a lease. Each bad disk's node is killed part of the way through
+its copy, and then one of its reducers. An upgrade starts at `869aa40`, and its clients stay there.
+
+Three nodes ran in network namespaces. Two runs at a time shared ten cores with their load.
+
+| | Run 7 | Run 8, upgrade | Run 9 | Run 10, upgrade |
+|---|---|---|---|---|
+| Commit | `b59f6bb` | `b59f6bb` | `7e7b408` | `7e7b408` |
+| Faults, and their time | 33 in 266 s | 22 in 174 s | 33 in 575 s | 22 in 292 s |
+| Empty disks; old ones; interruptions of their copies | 3; 3; 12 | 1; 1; 4 | 3; 3; 12 | 1; 1; 4 |
+| Reports sent; saved | 1,263,994; 913,896 | 880,307; 678,604 | 2,753,634; 2,059,255 | 1,634,784; 1,257,691 |
+| Jobs closed | 23,507 | 18,556 | 47,131 | 27,751 |
+| Walks of the listing; backups | 53; 12 | 43; 10 | 48; 14 | 42; 12 |
+| Rules that held, of 28 | 28 | 28 | 28, without its restore's record | 28 |
+
+The other faults were kills and pauses of one, two or all nodes, of a reducer or of etcd, cuts of both ways, one way and
+one link, and packet loss. Under one node's fault, saving stopped for 0.5 s at most. The ledgers of runs 7 and 8 ended
+with over 250 pages each. The doctor's 35 forgeries were all caught on runs 7 and 10.
+
+- **`healthy_means_copied` is not shown to find the bug that `3a22732` fixed.** It catches a forged record. But two
+  controls on `869aa40` alone, with 2,544 and 5,160 jobs on the wiped disk, passed. Why is not known.
+- The controls shared the cores with runs 9 and 10, which is part of why those took twice as long.
+- A gap of 4.8 s in saving seemed to fall in a one-way cut of run 9. It belonged to the next fault, a kill of all nodes.
+- Not covered: power loss, separate machines, skewed clocks, full disks, and more than three nodes.
