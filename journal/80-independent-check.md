@@ -7,6 +7,7 @@ the source. It was read only afterwards, to explain what follows.
 **Outcome:** in six runs with 262 faults, no result changed, no shard counted twice, and no job or saved report
 was lost. In the first two, two of 24 rules broke, on a flag and on a receipt. Neither changed an estimate. In run 3,
 which someone else made after both fixes, all 24 held. It found a stall of several seconds that no rule looks for.
+Runs 7 to 12 held all of 28 rules. Findings 5 and 6, on `/healthz`, came from reading the source.
 
 ## What is promised, and the rules for it
 
@@ -159,14 +160,81 @@ Three nodes ran in network namespaces. Two runs at a time shared ten cores with 
 | Reports sent; saved | 1,263,994; 913,896 | 880,307; 678,604 | 2,753,634; 2,059,255 | 1,634,784; 1,257,691 |
 | Jobs closed | 23,507 | 18,556 | 47,131 | 27,751 |
 | Walks of the listing; backups | 53; 12 | 43; 10 | 48; 14 | 42; 12 |
-| Rules that held, of 28 | 28 | 28 | 28, without its restore's record | 28 |
+| Rules that held, of 28 | 28 | 28 | 28 | 28 |
 
 The other faults were kills and pauses of one, two or all nodes, of a reducer or of etcd, cuts of both ways, one way and
 one link, and packet loss. Under one node's fault, saving stopped for 0.5 s at most. The ledgers of runs 7 and 8 ended
-with over 250 pages each. The doctor's 35 forgeries were all caught on runs 7 and 10.
+with over 250 pages each. The doctor's 35 forgeries were all caught on runs 7, 9 and 10.
 
 - **`healthy_means_copied` is not shown to find the bug that `3a22732` fixed.** It catches a forged record. But two
   controls on `869aa40` alone, with 2,544 and 5,160 jobs on the wiped disk, passed. Why is not known.
 - The controls shared the cores with runs 9 and 10, which is part of why those took twice as long.
 - A gap of 4.8 s in saving seemed to fall in a one-way cut of run 9. It belonged to the next fault, a kill of all nodes.
 - Not covered: power loss, separate machines, skewed clocks, full disks, and more than three nodes.
+
+## Runs 11 and 12, on `a5e93e3`
+
+A fifth person, who wrote neither the product nor the check, repeated runs 9 and 10 with the same rules, load and seed,
+once each. **All 28 rules held in both, and all 35 forgeries were caught.**
+
+| | Run 11 | Run 12, upgrade |
+|---|---|---|
+| Faults, and their time | 33 in 588 s | 22 in 449 s |
+| Empty disks; old ones; interruptions of their copies | 3; 3; 12 | 1; 1; 4 |
+| Calls | 874,172 | 728,866 |
+| Reports sent; saved | 2,682,363; 1,972,217 | 2,087,043; 1,680,307 |
+| Jobs closed, and restored into a new cluster | 45,711 | 38,824 |
+| Walks of the listing; backups | 51; 16 | 43; 13 |
+| Longest stop in saving: one node's fault; two or all | 0.4 s; 5.3 s | 0.5 s; 4.6 s |
+
+The count of faults includes the kills to copy a disk, three and one, and run 12's three upgrades. Both runs shared ten
+cores with each other and with the trials below.
+
+### One promise broke outside the runs, in two ways
+
+The next disk may go once `/healthz` answers 200. At `a5e93e3`, a node can answer so without every copy. The runs have
+no skewed clock, no damaged archive and no restore under faults, so `healthy_means_copied` could not see it. No trial
+gave a wrong answer or lost data, since the other two nodes had the copies.
+
+**Finding 5: an old disk is called well too early if the jobs that it lacks are not the newest by date.** A start's
+repair stops at the first whole page of 1,000 closed jobs. Their order is that of `closed_ms`, not that in which the
+ledger got them. `869aa40` has the same stop.
+
+| Between copying the disk and putting it back | Lacking when first well | Whole after |
+|---|---|---|
+| 300 older jobs are restored beside 1,200, on real nodes | 300 | 1.4 s |
+| 150 jobs close after 2,200, with one clock 10 min slow, in the seeded simulation | 50 | 1.3 s |
+| The same, with no skew | 0 | |
+
+In a scratch copy whose first repair never stops early, none was lacking. What that costs a start was not measured.
+
+**Finding 6: a node stays well while it rebuilds a damaged archive.** One old page of an archive of 3,000 jobs was
+zeroed while its node was down. The first read of that page set the whole file aside. `/healthz` then answered 200
+throughout the 0.9 s in which the archive went from 1 job to 3,000. `on_damage` only asks for a thorough repair.
+
+### Three changes that followed a failure or a review
+
+- **Asking afresh before the first fold (`a33f47a`) is a true fix.** Permission used to be kept from any moment at which
+  all nodes were up, so the test failed if the leader asked before the test killed a node. With a wait of 4 s first,
+  and that node not leading, the unchanged test failed 2 of 2 times before the fix, and passed 2 of 2 after it. The
+  output of the original failure was not seen.
+- **The backup test that empties `indexes` (`a567bb7`) is stricter on restoring.** It fails on the earlier restore, which
+  lists no job. But no test now reads what a new backup writes to that table. It orders a restore, and 0.1.0 needs it.
+- **The gap marker (`a567bb7`) did not stall archiving.** Archiving waits only until the first repair ends, well or not,
+  or finds a gap. With the list of closed jobs unreadable for 20 s, an empty disk archived new jobs, stayed unwell,
+  and then caught up. One weak spot: if the marker cannot be written but the archive can, the copy goes on unmarked,
+  so a restart in the middle of it could end it early. That restart was not tried.
+
+### Promises with no rule
+
+- Latency, throughput, and a pause of under a second. Stops in saving are only measured.
+- That a result's reports are on two disks before anyone sees it, and that a stale node does not vote. Only their
+  effects are checked. Nor does a rule limit how late a deadline or a close may be.
+- That pooling gives the results of 0.1.0: the figures are compared with the same release's `pool`, to 1e-9. Also the
+  intervals, `stderr`, `suspect_workers`, `failures`, and the flags `outlying`, `downweighted` and `undecided`.
+- That the first fold waits for every node. Clients would only see it as a broken listing.
+- Expiry of reports, the `Reporter`'s spool, limits on input, TLS between nodes, a restore into a cluster that has
+  jobs, and waiting for an operator after two bad disks.
+
+These have rules, but no run since `1f8e1fd` has staged them: power loss, torn logs, skewed clocks, full or slow disks,
+changes of nodes, and more than three nodes.
