@@ -56,8 +56,12 @@ run each). An idle cluster gains little or nothing.
 Reading that loop showed **a wrong answer from `/healthz`**. A repair stops at the first page that lacks nothing.
 After one failed ledger call or a restart, that was a page which it had just filled itself. The node then reported
 well while the thorough repair was still fetching older jobs, and the runbook lets an operator replace the next disk
-on that word. The seeded simulation never has a second page. An unfinished repair now leaves `archive.gap` beside the
-archive, and the next goes on past it. `tests/reducer/test_keeper.py` stages both cases, and fails without the change.
+on that word. The seeded simulation never has a second page. Our first fix left a marker file beside the archive while a
+repair was unfinished. A review got past it with a newly closed job, so those set the marker too. The independent
+check then got past it twice more: a restore or a slow clock puts new jobs behind old ones, and a damaged archive was
+refilled with `/healthz` at 200. Stopping early was the mistake. A start, and a lost archive, now walk every job whose
+reports are kept, and the marker is gone. That costs restart time, which the figures above do not include.
+`tests/reducer/test_keeper.py` stages each case.
 
 ## A commit's cost
 

@@ -24,17 +24,6 @@ def test_lacking_keeps_the_order_of_more_keys_than_one_query_takes(tmp_path):
     assert asyncio.run(run()) == list(range(1199, 0, -2))
 
 
-def test_a_gap_is_remembered_until_it_is_filled(tmp_path):
-    async def run():
-        seen = []
-        for has_gap in (False, True, True, False):
-            await SqliteArchive(tmp_path / "archive.db").set_gap(has_gap)
-            seen.append(await SqliteArchive(tmp_path / "archive.db").has_gap())
-        return seen
-
-    assert asyncio.run(run()) == [False, True, True, False]
-
-
 @pytest.mark.parametrize("harm", [lambda path: path.write_bytes(b"?" * 70_000), lambda path: path.unlink()])
 def test_a_file_that_is_spoiled_or_taken_away_starts_afresh_and_asks_for_repair(tmp_path, harm):
     async def run():

@@ -88,11 +88,10 @@ class Disk:
     segments: dict = field(default_factory=dict)  # each a list of blocks, each a list of records
     damaged: set = field(default_factory=set)  # segments with a bad block before a good one
     archive: dict = field(default_factory=dict)
-    has_gap: bool = False
 
     def snapshot(self):
         segments = {number: list(blocks) for number, blocks in self.segments.items()}
-        return Disk(segments, set(self.damaged), copy.copy(self.archive), self.has_gap)
+        return Disk(segments, set(self.damaged), copy.copy(self.archive))
 
 
 class Log:
@@ -176,12 +175,6 @@ class Archive:
     async def lacking(self, keys):
         await asyncio.sleep(self._process.write_s())
         return [key for key in keys if key not in self._stored]
-
-    async def has_gap(self):
-        return self._disk.has_gap
-
-    async def set_gap(self, has_gap):
-        self._disk.has_gap = has_gap
 
     async def expire(self, before_ms):
         pass

@@ -8,8 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-from clippool.model.files import write_whole
-
 FORMAT = 1
 MAX_EXPIRED_AT_ONCE = 5_000
 MAX_KEYS_PER_QUERY = 500
@@ -38,7 +36,7 @@ class SqliteArchive:
 
     def __init__(self, path: Path) -> None:
         self.on_damage: Callable[[], None] = lambda: None
-        self._path, self._gap_path = path, path.with_suffix(".gap")
+        self._path = path
         self._db: sqlite3.Connection | None = None
         self._thread = ThreadPoolExecutor(1, "archive")
 
@@ -63,15 +61,6 @@ class SqliteArchive:
         ids = list(map(_id, keys))
         found = await self._run(present)
         return [key for key in keys if _id(key) not in found]
-
-    async def has_gap(self) -> bool:
-        return self._gap_path.exists()
-
-    async def set_gap(self, has_gap: bool) -> None:
-        if has_gap:
-            await asyncio.get_running_loop().run_in_executor(self._thread, write_whole, self._gap_path, b"")
-        else:
-            self._gap_path.unlink(missing_ok=True)
 
     async def expire(self, before_ms: int) -> None:
         query = "DELETE FROM counted WHERE rowid IN (SELECT rowid FROM counted WHERE closed_ms < ? LIMIT ?)"

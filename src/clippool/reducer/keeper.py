@@ -34,7 +34,6 @@ REST_PER_WHOLE_PAGE_S = 0.1
 REPAIR_LANES = 2  # one fetches while the other writes
 MAX_JOBS_PER_FETCH = 128
 MAX_SHARDS_PER_FETCH = 128_000
-PAST_ALL_CURSORS = "~"
 VERIFIED_AT_START = 100  # the newest jobs may have only two copies yet, so neither may rot unseen
 
 logger = logging.getLogger(__name__)
@@ -51,7 +50,6 @@ class Keeper:
         self._replica, self._directory, self._peers, self._keep_s = replica, directory, peers, keep_s
         self._archive, self._clock = ports.archive, ports.clock
         self._gap_until = ""  # the cursor that an unfinished repair had reached
-        self._has_tried_repair = self._has_been_whole = False
         replica.on_finished = self._on_finished
         peers.answer(Fetch, lambda _sender, fetch: self._own_copy(fetch.key, fetch.digest))
 
@@ -121,15 +119,11 @@ class Keeper:
                 f"no reducer has the reports of job {closed.job.id}; restore them from a backup"
             )
         if self._peers.name in holders(key, closed.reducers, self._peers.nodes) and key not in self.finished:
-            await self._put([(key, closed.closed_ms, dump(reports))], out_of_turn=True)
+            await self._put([(key, closed.closed_ms, dump(reports))])
         return reports
 
-    async def _put(self, items: list[tuple[int, int, bytes]], out_of_turn: bool = False) -> bool:
-        """A repair takes a new copy for a sign that the older ones are here, unless it is warned."""
+    async def _put(self, items: list[tuple[int, int, bytes]]) -> bool:
         try:
-            if out_of_turn and not self._has_been_whole:
-                self._gap_until = PAST_ALL_CURSORS
-                await self._archive.set_gap(True)
             await self._archive.put(items)
         except OSError as error:
             self.problem = f"its archive: {error}"
@@ -139,8 +133,6 @@ class Keeper:
 
     async def archive_finished(self) -> bool:
         """Move closed jobs from memory to the archive. False if a copy is left for `repair` to fetch."""
-        if not (self._has_tried_repair or self._gap_until):  # which spares most starts a full repair
-            return True
         ripe_at, whole = self._clock.now() - ARCHIVE_AFTER_S, True
         ripe = [key for key, (_, _, at) in self.finished.items() if at <= ripe_at]
         while ripe:
@@ -157,7 +149,7 @@ class Keeper:
                     size += len(reports.rows)
                 whole &= bool(reports)
                 await asyncio.sleep(0)
-            if not await self._put(items, out_of_turn=True):
+            if not await self._put(items):
                 break
             for key in taken:
                 del self.finished[key]
@@ -171,21 +163,18 @@ class Keeper:
         """Fetch the copies that are lacking here, newest first."""
         sought = self.owed - self.finished.keys()
         try:
-            if not self._gap_until and await self._archive.has_gap():
-                self._gap_until = PAST_ALL_CURSORS
             self.lacking = await self._repair_pages(thorough, at_start)
             if not self.lacking:
                 self.owed -= sought
-                self._has_been_whole = True
-                await self._archive.set_gap(False)
                 self._gap_until = ""
         except OSError as error:
             raise Unavailable(str(error)) from error
-        finally:
-            self._has_tried_repair = True
 
     async def _repair_pages(self, thorough: bool, at_start: bool) -> int:
-        """Unless thorough, stop at a whole page that no unfinished repair has made so."""
+        """A quick repair stops at a whole page that no unfinished repair has made so.
+
+        A start is never quick: its disk may be old, and neither clocks nor restores keep jobs in order.
+        """
         cursor, lacking, since_ms = "", 0, self._keep_since_ms()
         while page := await DONE.newest(self._directory.ledger.store, cursor, REPAIR_PAGE):
             kept = [job for job in page if job.at_ms >= since_ms]
@@ -195,11 +184,10 @@ class Keeper:
                 keys += await self._spoiled([key for key in mine[:VERIFIED_AT_START] if key not in keys])
             cursor = page[-1].cursor
             if keys and not is_last:
-                if not self._gap_until:
-                    await self._archive.set_gap(True)
                 self._gap_until = max(self._gap_until, cursor)
             lacking += await self._fetch_all(keys)
-            if is_last or (mine and not keys and not thorough and page[0].cursor > self._gap_until):
+            is_whole = mine and not keys and page[0].cursor > self._gap_until
+            if is_last or (is_whole and not thorough and not at_start):
                 break
             await asyncio.sleep(REST_PER_WHOLE_PAGE_S if thorough and not keys else 0)
         return lacking

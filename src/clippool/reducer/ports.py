@@ -65,11 +65,6 @@ class Archive(Protocol):
 
     async def lacking(self, keys: Sequence[int]) -> list[int]: ...
 
-    async def has_gap(self) -> bool: ...
-
-    async def set_gap(self, has_gap: bool) -> None:
-        """Durably note that a repair is under way, so that old copies may be lacking behind newer ones."""
-
     async def expire(self, before_ms: int) -> None: ...
 
 

@@ -63,6 +63,7 @@ class Reducer:
         self._ticks, self._ticked_at, self._ledger_heard_at = 0, self._now(), -math.inf
         self._started = self._repaired_once = self._disk_is_low = False
         self._repair_wanted, self._thorough_at, self._repaired_for = True, -math.inf, -1
+        self._archives_lost = 0
         self._next_rescan_at = -math.inf
         self._said_waiting: str | None = None
         peers.on_death, peers.on_change = self._disturb, self._review
@@ -83,6 +84,11 @@ class Reducer:
 
     def repair_thoroughly(self) -> None:
         self._thorough_at = -math.inf
+
+    def lose_archive(self) -> None:
+        """It is not well again until a repair that began after this has finished."""
+        self._archives_lost += 1
+        self._repaired_once, self._repair_wanted = False, True
 
     async def _start(self) -> None:
         replica, nonce = self.replica, self.ports.random.getrandbits(63)
@@ -190,10 +196,10 @@ class Reducer:
         revision, self._repair_wanted = self._membership_revision, False
         if thorough:
             self._thorough_at = self._now()
-        done = False
+        done, archives_lost = False, self._archives_lost
         try:
             await self.keeper.repair(thorough, at_start=not self._repaired_once)
-            done = not self.keeper.lacking
+            done = not self.keeper.lacking and archives_lost == self._archives_lost
         finally:
             if not done:
                 self._repair_wanted = True

@@ -90,7 +90,7 @@ async def _serve(settings: ReducerSettings) -> None:
     network = TcpNetwork(name, settings.secret, settings.tls)
     ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random())
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports)
-    reducer.on_membership, archive.on_damage = store.set_nodes, reducer.repair_thoroughly
+    reducer.on_membership, archive.on_damage = store.set_nodes, reducer.lose_archive
     router = _router(reducer, settings)
     http = Http(router)
 
