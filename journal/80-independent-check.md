@@ -238,3 +238,72 @@ throughout the 0.9 s in which the archive went from 1 job to 3,000. `on_damage` 
 
 These have rules, but no run since `1f8e1fd` has staged them: power loss, torn logs, skewed clocks, full or slow disks,
 changes of nodes, and more than three nodes.
+
+## Runs 13 and 14, on `e5eda44`
+
+That commit answers findings 5 and 6. A sixth person, who wrote neither the product nor the check, repeated runs 11 and
+12 with the same rules, load and seed, once each. **All 28 rules held in both, and all 35 forgeries were caught.**
+
+| | Run 13 | Run 14, upgrade |
+|---|---|---|
+| Faults, and their time | 33 in 207 s | 22 in 124 s |
+| Empty disks; old ones; interruptions of their copies | 3; 3; 12 | 1; 1; 4 |
+| Calls | 417,269 | 317,471 |
+| Reports sent; saved | 1,318,700; 973,393 | 879,889; 698,022 |
+| Jobs closed, and restored into a new cluster | 20,050 | 15,420 |
+| Walks of the listing; backups | 51; 10 | 41; 8 |
+| Longest stop in saving: one node's fault; two or all | 0.3 s; 3.5 s | 0.2 s; 2.3 s |
+
+Faults are counted as before. The runs shared twenty cores with each other and with the trials below. They were shorter
+than runs 11 and 12, so they closed under half as many jobs.
+
+### Findings 5 and 6 are fixed
+
+| Trial | Before | At `e5eda44` |
+|---|---|---|
+| An old disk, after older jobs are restored | well while lacking 300 | lacks none when first well |
+| An old disk, with one clock 10 min slow | well while lacking 50 | lacks none when first well |
+| A client's read finds a damaged archive | 200 throughout the rebuilding | 503 for 0.6 s, until it holds all 3,000 |
+| The archive is lost again in mid-repair, in the seeded simulation | not tried | lacks none when first well |
+
+As first written, the third trial showed nothing this time: it reads a fixed job, and saw no rebuilding. It now reads a
+job that is on the zeroed page, and checks that the file was set aside. In that form it still fails on `83233f7`.
+
+### Finding 7: a node stays well with no archive, if a backup finds the damage
+
+A backup reads archives through the node's supervisor, which opens the file for itself. It sets a damaged file aside,
+and does not tell the reducer. The reducer goes on reading the renamed file, and notices only when it next writes.
+
+On real nodes, one old page of an archive of 3,000 jobs was zeroed, and then `clippool cluster backup` ran. **The node
+had no `archive.db`, and `/healthz` answered 200 for all 30 s that the idle cluster was watched.** It turned to 503 about
+1 s after the next job closed, and was whole 0.5 s later. No answer was wrong and no data was lost. The gap is older than
+`e5eda44`. A restore writes by the same path, which was not tried.
+
+Until something reads it, a damaged page also leaves the node well. `docs/promises.md` says so.
+
+### Whether a start can fail to end
+
+Every node became well in the runs. One wait is now wider. If a kept job's reports are lost everywhere and any node is
+down, a starting reducer waits for that node, however old the job. In the seeded simulation with four nodes, it was
+still waiting after 120 s, and was well within 5 s of the node's return. With no lost job, it did not wait for the return.
+That is the safe side, since the absent node may have the copy.
+
+From reading only: one failed ledger call sends the walk back to the newest job, and it repeats after 0.1 s while a copy
+is out of reach. So a ledger that fails more often than one walk takes would keep a node unwell. A start with millions of
+kept jobs was not timed.
+
+### The tests are as strict about what users are promised
+
+The removed test and two assertions were about the marker alone. The assertions that a reducer has every copy when it is
+first well remain, with and without a restart. Each of these changes was then made in a scratch copy, and the 11 tests of
+`test_keeper.py` and `test_archive.py` were run:
+
+| Change | Tests that fail |
+|---|---|
+| A start may stop at a whole page | 4, of which 3 are older tests |
+| A lost archive only asks for a thorough repair | 1 |
+| A repair counts although the archive was lost during it | none |
+| A quick repair ignores where an unfinished one had reached | none |
+
+The last two guards have no test there. Nor does the new test pass through `server/main.py`, which connects damage to
+`lose_archive`: it calls that method itself.
