@@ -3,7 +3,49 @@
 ## The problem
 
 The targets: throughput grows at 0.8 of linear or better from 3 to 12 nodes, `tenfold` has a p99 of 1 s, and
-600 separate worker machines get their results through the loss of a node. On separate machines, at `a4de156`:
+600 separate worker machines get their results through the loss of a node. On separate machines, at `093f1b6` (0.2.0):
+
+- **Throughput missed**: under 0.67 of linear from 3 to 12 nodes. The one rate tried on 12 failed narrowly, so
+  that is an upper bound. From 3 to 6 nodes it was 0.83 to 0.88.
+- **`tenfold` was met** on 3, 6 and 12 nodes.
+- **600 worker machines were not measured**, since they could not be had. With 600 workers on 254 machines, the
+  p99 through the loss of the ledger's leader was 0.23 s, and the worst job took 0.81 s.
+
+## The latest runs
+
+The [method](#method) is that of the second attempt, with no profiler. Every service machine had 4 cores. One
+Python loop took 65 to 89 ms on the ten that were timed, though two of them had taken 131 and 147 ms a quarter
+of an hour before. The load came from 12 to 24 cores.
+
+| Nodes | p99 at each R, every run | Highest R | Of linear | `tenfold` itself: p50, p99, worst |
+|---|---|---|---|---|
+| 3 | 160: 0.94 and 0.61 s; 170: 0.94 s; 180: 1.18 and 0.83 s | 170 to 180 | | 0.20, 0.41, 0.58 s |
+| 6 | 300: 0.99 and 0.86 s; 330: 1.06 s | 300 | 0.83 to 0.88 | 0.16, 0.33, 0.43 s |
+| 12 | 450: 1.09 s | under 450 | **under 0.67** | 0.16, 0.29, 0.46 s |
+
+All passed the six gates, with `saved` taken over every worker. Twelve machines came late, and left time for one
+rate. The target needs 544 or more. At 450, etcd's leader took 87% of a core and the reducers beside it 40% each.
+Its machine was still the fullest, at 89%, but the rest were at 70 to 86%, so sparing it further would gain little.
+
+Three nodes were not tried above 180. A third run at 180 measured nothing, because our script stopped the service
+before its audit ended. Runs at one rate differ by up to 0.35 s, more than neighbouring steps do, so each limit is
+rough. On 3 and 6 nodes no reducer took over 422 MB, and batches were at most 3 ms late at p99.
+
+**A machine lost.** `staggered --duration 100` ran on 6 nodes. Its 600 workers were on 254 machines of one core,
+two or three on each, and the teams had a machine of their own. Round trips took 3 ms at the median. The machine
+that had led the ledger a minute before the run was destroyed at 58 s, under the full load. Over 2,000 jobs the
+p50 was 158 ms, the p99 233 ms and the worst 810 ms. Every gate passed, and 99.997% of healthy shards were counted.
+Batches were 1.6 ms late at p99, and 23 ms at worst.
+
+| The 10 s up to, s | 23 | 33 | 43 | 53 | 63 | 73 | 83 | 93 | 103 |
+|---|---|---|---|---|---|---|---|---|---|
+| p99, ms | 188 | 184 | 205 | 200 | **692** | 217 | 223 | 232 | 219 |
+
+The surviving machines were 51 to 76% busy. Each reducer took 28 to 43% of a core, and at most 148 MB.
+
+## The second attempt
+
+At `a4de156`:
 
 - **Throughput missed**: 0.63 of linear. [The first attempt](#the-first-attempt) gave 0.39, by a poor method,
   and found a collapse under overload.
@@ -11,7 +53,7 @@ The targets: throughput grows at 0.8 of linear or better from 3 to 12 nodes, `te
 - **600 worker machines were not measured.** They could not be had, on either attempt. With 600 workers on
   11 machines, the p99 through the loss of the ledger's leader was 0.25 s.
 
-## Method
+### Method
 
 Throughput is the highest rate R, in jobs a second, at which this passes every gate with a p99 of 1 s or less:
 
@@ -33,7 +75,7 @@ The measure was fixed before any run. The load is at its full rate for 20 s, and
 - The load came from 16 or 24 cores on five or three machines. None was over 58% busy when sampled, and
   batches were at most 4 ms late at p99.
 
-## Figures
+### Figures
 
 Each is one run. All passed the six gates, with `saved` taken over every worker.
 
@@ -64,7 +106,7 @@ The generator is ready for a machine a worker. One part in 1,001 plans 3,000 job
 each have checked their own saved reports, but that is 2 million reads of results. So each prints what it was
 refused, part 0 prints what the results lack, and `combine` compares them afterwards.
 
-## Why it is not linear
+### Why it is not linear
 
 | At the same load a node, percent of a core | 3 nodes, R = 100† | 12 nodes, R = 400 |
 |---|---|---|
