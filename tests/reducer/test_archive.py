@@ -37,3 +37,10 @@ def test_a_file_that_is_spoiled_or_taken_away_starts_afresh_and_asks_for_repair(
         return repairs, await archive.lacking([1, 2])
 
     assert asyncio.run(run()) == ([True], [1])
+
+
+def test_a_reader_that_cannot_ask_for_repair_leaves_a_spoiled_file_where_it_is(tmp_path):
+    (path := tmp_path / "archive.db").write_bytes(spoiled := b"?" * 70_000)
+    with pytest.raises(OSError, match="archive"):
+        asyncio.run(SqliteArchive(path).get(1))
+    assert path.read_bytes() == spoiled

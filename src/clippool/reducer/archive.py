@@ -32,10 +32,13 @@ def _id(key: int) -> bytes:
 
 
 class SqliteArchive:
-    """A damaged file is set aside, and `on_damage` asks for its contents to be fetched from the peers."""
+    """With `on_damage`, a damaged file is set aside, and that asks for its contents to be fetched again.
+
+    Only the archive's own reducer sets it, so the file never goes without the reducer knowing.
+    """
 
     def __init__(self, path: Path) -> None:
-        self.on_damage: Callable[[], None] = lambda: None
+        self.on_damage: Callable[[], None] | None = None
         self._path = path
         self._db: sqlite3.Connection | None = None
         self._thread = ThreadPoolExecutor(1, "archive")
@@ -70,7 +73,7 @@ class SqliteArchive:
         try:
             return await asyncio.get_running_loop().run_in_executor(self._thread, self._transact, work)
         except sqlite3.Error as error:
-            if _is_damage(error):
+            if self.on_damage and _is_damage(error):
                 self.on_damage()
             raise OSError(f"{self._path}: {error}") from error
 
@@ -80,7 +83,7 @@ class SqliteArchive:
             with self._db:
                 return work(self._db)
         except sqlite3.Error as error:
-            if _is_damage(error):
+            if self.on_damage and _is_damage(error):
                 logger.error(
                     "%s is damaged, and will be rebuilt from the other replicas: %s", self._path, error
                 )
@@ -101,7 +104,7 @@ class SqliteArchive:
 
 
 def _is_damage(error: sqlite3.Error) -> bool:
-    """The file is corrupt, or another process has found it so and set it aside."""
+    """The file is corrupt, or has been taken away."""
     code = error.sqlite_errorcode
     return code == sqlite3.SQLITE_READONLY_DBMOVED or code & 0xFF in (
         sqlite3.SQLITE_CORRUPT,
