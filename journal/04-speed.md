@@ -1,7 +1,7 @@
 # Speed: each bottleneck, and what was tried
 
-The goal was half the p99 of PostgreSQL used as a log. We reached 1.6x on `burst` and 1.8x on steady load, so
-both are missed. Two tools did the finding: py-spy on a reducer, and a throwaway trace of when each job was
+The goal was half the p99 of PostgreSQL used as a log. 0.1.0 reached 1.6x on `burst` and 1.8x on steady load.
+0.2.0 reaches 2.1x and 1.9x, so steady load is still missed. Two tools did the finding: py-spy on a reducer, and a throwaway trace of when each job was
 flushed, sealed, pooled and committed. The development machine often had a load average near 100, so steps were
 judged by profiles, and only some were timed on a quiet machine.
 
@@ -16,6 +16,8 @@ judged by profiles, and only some were timed on a quiet machine.
 | `79273a4` | step 5, and the ledger's own connection | 148 to 176 | 21 to 22 | not run |
 | `6bf8d0b` | step 6 | 150 to 164 | 20 to 23 | 194 to 309, 38 to 55 |
 | `52e31c7` | step 7, prefetching | 152 to 158 | 24 to 25 | 221 to 298, 37 to 53 |
+| `848db9c` | steps 10 to 12; 0.1.0 took 164 to 192 and 25 to 28 beside it | 113 to 126 | 22 to 30 | 227 to 365, 46 to 56 |
+| `093f1b6` | steps 13 and 14 | 100 to 108 | 21 to 22 | 199 to 264, 37 to 43 |
 
 ## The steps
 
@@ -42,21 +44,55 @@ judged by profiles, and only some were timed on a quiet machine.
    they now wait 0.4 s, which a death cuts short. Overdue flights were retried job by job; they are now resent
    together. Four million reports on 4 cores went from 22 and 44 s to 11.6 and 12.1 s. Pooling one job per turn of
    the loop, to keep heartbeats flowing, gave 15 and 36 s and was dropped. [The collapse](05-scale.md#the-collapse)
-   is eased, not cured.
+   was eased, and step 11 cured it.
 8. **The tail under faults** sat at 1.01 s, the cap on the drain after `close`. Each step of a node's return had
    restarted the drain, though a return strands no report. Only a death does that now, for 0.3 s in place of 0.5 s,
    and the cap is 0.8 s.
 9. **Listing.** etcd 3.4 walks a whole range whatever its limit, so indexes are read in growing spans of time. That
-   does not help when 100,000 jobs close within 90 s, as in our benchmark.
+   does not help when 100,000 jobs close within 90 s, as in our benchmark. [Pages](23-many-stored-jobs.md) replaced it.
+10. **Pooling** went from 1.7 to 0.75 ms a job in a busy reducer, with [native kernels](16-pooling-kernels.md).
+11. **The collapse had a square in it.** A resent batch that met closed jobs was searched once for each job: 2,000
+    scans of 4,000 reports, for each of 1,000 workers. Now one test clears a job's whole run, and a batch is read once.
+    With flights cut at 2 MiB and step 12, four million reports took 3.1 to 3.6 s on 4 cores, from 12 s. Counters then
+    showed two more wastes. Followers began to close nearly every job (5,437 tries for 2,000), so they now wait 2 ms
+    longer for each sealed job that they hold: 2,000 tries. Lagging replicas took queued reports for gaps (21,431 pulls
+    on 2 cores), so they now compare less often: none. With several reducers to a core, work is still repeated:
+    36 reducers on 6 cores took 10 to 12 s, and pooled each job 2.5 times. Everything on 2 cores took 9 to 20 s.
+12. **Pooling in turns.** A queue pools a reducer's own jobs first, and at most 32 in a turn of the loop. We
+    expected small turns to help a burst, by overlapping the ledger. In four runs each, 4 jobs a turn gave 97 to 112 ms,
+    8 gave 95 to 111, and 32 gave 96 to 106.
+13. **One write for a turn's frames to a peer.** About 5% off a burst, which is inside the noise of our four pairs.
+14. **Thin runs.** Under `tenfold` a frame has 1.2 reports for each job, and a replica spent 2 µs on each, nearly all
+    of it cache misses on a dozen Python objects. Tightening the loop in Python hardly moved that. Leases let C merge a
+    whole frame, and leave the decisions in Python. A reducer's time for a job fell from 32 to 24 ms on 3 nodes, and from
+    39 to about 26 ms on 12. `tenfold`'s p99 went from 0.51 s to 0.18 s over steps 10 to 14.
+
+## What did not help
+
+Steady load, p99 in ms, four runs each on a quiet machine, in turn. None was kept.
+
+| Change | p99 |
+|---|---|
+| None | 22.6, 18.9, 19.6, 19.8 |
+| No archiving at all, as a bound on what better timing of it could gain | 20.7, 18.3, 18.4, 22.6 |
+| Sleep 0.5 ms before a flight, to wake less often | 21.7, 19.1, 17.7, 20.9 |
+| etcd writes its database every 2 s, not 0.1 s | 22.2, 18.7, 18.4, 21.1 |
+| etcd on two threads, with a lazier collector | 22.6, 18.5, 18.8, 21.8 |
+
+On the busy machine, huge pages for the heap, batch scheduling and no least pause showed nothing either. Latency
+there followed the load generator's own processor time in every variant: the host's speed decides more than these do.
 
 ## What is left
 
-A burst has all its reports on the replicas after about 40 ms. Pooling then takes 35 to 45 ms on each reducer, and
-the ledger 10 to 15 ms. The estimator is some hundreds of small numpy calls with no hot spot, so the next real gain
-is to pool many jobs in each call, or to port it whole. Both would cost the estimator its readability.
+A steady job's 13 ms, traced on the development machine: 6 until its last report is on the first replica, 2.3 to
+pool it cold, 1 more for the seal, 3 in the ledger, and 1.3 to the client. The ledger is within 0.2 ms of an empty
+transaction. What remains is mostly the cost of 600 messages, in the kernel and in cold Python. A burst fills all
+nine reducers from its first report to its last result, so only less processor time will shorten it.
 
 ## Wrong guesses
 
 - That a burst was bound by the disk. Nearly halving its bytes changed little.
 - That more reducers would keep helping. Past three a node, 12 cores are simply full.
 - That timings on a few reserved cores of a busy machine would predict a quiet one. They misled in both directions.
+- That the collapse came from long turns of the loop. They set it off, but the search of step 11 made it last a minute.
+- That porting the estimator would cost its readability. The array passes moved, and the decisions stayed in Python.

@@ -43,6 +43,27 @@ Batches were 1.6 ms late at p99, and 23 ms at worst.
 
 The surviving machines were 51 to 76% busy. Each reducer took 28 to 43% of a core, and at most 148 MB.
 
+### On one machine
+
+`benchmarks/scaling.py` gave each node one core of a quiet machine, with four 3-node clusters at once so that as many
+cores were busy. The p99 of every run, in seconds; the first two rows are `b59f6bb`, and the others `093f1b6`:
+
+| Nodes | p99 at each R |
+|---|---|
+| 3 | 90: 0.67, 0.40, 0.61; 110: 1.05, 0.55, 0.65; 130: 1.53, 0.65, 0.50; 150: 14.7, 1.10, 1.41 |
+| 12 | 320: 0.48, 0.79, 0.59; 380: 0.94, 0.76, 0.73 |
+| 3 | 110: 1.33, 0.55, 0.76; 120: 1.09, 0.84, 0.96; 130: 1.18, 0.90, 0.94; 140: 1.34, 0.99, 0.90 |
+| 12 | 420: 1.09, 0.94, 0.99 |
+
+That is 420 over four times 140, or 0.75. Nothing above 420 was tried. Before leases and the smaller share for the
+ledger's nodes, single runs on the development machine gave about 275 and 105, or 0.65. At 150, 2 to 19 of 3,600 jobs
+never became final. We infer that admission turned them away until their first reports had been refused as
+`unknown_job`, since the generator keeps to its schedule: an earlier overloaded run showed such refusals.
+
+A member of the ledger is charged a fifth of a replica for each job, from the ratio of their processor times. We also
+considered weighing reducers by their lag, which would follow slow machines too. We did not build it: a job's load
+comes 3 to 13 s after its placement, so it would answer a peak too late.
+
 ## The second attempt
 
 At `a4de156`:
@@ -224,6 +245,8 @@ A reducer also died once at start-up, and was restarted. A TLS connection had cl
 `RuntimeError`, and the reducer took that for a bug of its own.
 
 `4869b81` stops treating that error as fatal. The race has not been staged in a test.
+
+[Step 11 of the speed work](04-speed.md#the-steps) later found the cause, in the search for refusals after all.
 
 ## Wrong guesses
 

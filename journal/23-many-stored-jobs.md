@@ -42,8 +42,8 @@ the third node was back, and the listing never changed.
 Compaction used to rest 30 times as long as it had worked. Work grows with the history, so at 1,000 jobs a second
 each rest would, by our estimate, be longer than the last. It now runs when the ledger has grown by a sixteenth,
 which costs the same per
-job at any size. [The figures](../docs/performance.md#over-time) show a restart that still grows by about 0.9 s for
-each 100,000 jobs. If ledgers of millions become usual, the third option is the next step.
+job at any size. A restart then took 2.3 to 2.4 s, or 0.9 s more for each 100,000 jobs. The full walk described below
+took that to [today's figures](../docs/performance.md#over-time). If ledgers of millions become usual, the third option is the next step.
 
 ## Copying to an empty disk
 
