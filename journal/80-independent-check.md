@@ -7,7 +7,7 @@ the source. It was read only afterwards, to explain what follows.
 **Outcome:** in six runs with 262 faults, no result changed, no shard counted twice, and no job or saved report
 was lost. In the first two, two of 24 rules broke, on a flag and on a receipt. Neither changed an estimate. In run 3,
 which someone else made after both fixes, all 24 held. It found a stall of several seconds that no rule looks for.
-Runs 7 to 12 held all of 28 rules. Findings 5 and 6, on `/healthz`, came from reading the source.
+Runs 7 to 16 held all of 28 rules. Findings 5 to 7, on `/healthz`, and 8, on a restore, came from outside the runs.
 
 ## What is promised, and the rules for it
 
@@ -307,3 +307,41 @@ first well remain, with and without a restart. Each of these changes was then ma
 
 The last two guards have no test there. Nor does the new test pass through `server/main.py`, which connects damage to
 `lose_archive`: it calls that method itself.
+
+## Runs 15 and 16, on `2d53f7b`
+
+That commit answers finding 7. A checker who wrote neither the product nor the check repeated runs 13 and 14 with the same
+rules, load and seed, once each. **All 28 rules held in both, and all 35 forgeries were caught.**
+
+| | Run 15 | Run 16, upgrade |
+|---|---|---|
+| Faults, counted as before, and their time | 33 in 262 s | 22 in 170 s |
+| Empty disks; old ones; interruptions of their copies | 3; 3; 12 | 1; 1; 4 |
+| Calls | 491,493 | 384,070 |
+| Reports sent; saved | 1,453,786; 1,127,074 | 1,151,499; 882,518 |
+| Jobs closed, and restored into a new cluster | 23,881 | 19,420 |
+| Walks of the listing; backups | 52; 11 | 44; 9 |
+| Longest stop in saving: one node's fault; two or all | 0.3 s; 3.7 s | 0.2 s; 0.5 s |
+
+The runs shared sixteen cores with each other and with the trials below. They damage no archive page, so only the trials
+test the change. Each trial zeroes one old page of one node's archive of 3,000 jobs, on real nodes.
+
+**Finding 7 is fixed.** A backup leaves the file in place, and equals one made before the damage. The node stays well
+with its bad page, which is the late finding of rot that `docs/promises.md` describes. When a client's read finds the page,
+the node is still unwell until it holds all 3,000 again, which took 1.1 s. The commit's new test fails on its parent.
+
+### Finding 8: a restore that meets a damaged page now fails every time
+
+A restore writes through the supervisor, which no longer sets the file aside and still does not tell the reducer.
+
+| Restore of the same 3,000 jobs | On the parent, `630ab5c` | On `2d53f7b` |
+|---|---|---|
+| First try | fails, and sets the file aside | fails |
+| Second and third | succeed | **fail** |
+| After a restart of the node | succeeds | **fails** |
+| After every job's reports are read through that node | succeeds | succeeds |
+
+It exits with 1 and `n1 did not answer: 0 bytes read on a total of 4 expected bytes`, while the node is well. Only the
+node's log names the damaged file. No data was lost, and all 3,000 reads answered 200. But a restore is the runbook's remedy for
+lost reports, and it stops at that page. Having the supervisor tell the reducer of damage should mend this, and would let a
+backup start a repair too. That was not tried.
