@@ -44,3 +44,17 @@ def test_a_reader_that_cannot_ask_for_repair_leaves_a_spoiled_file_where_it_is(t
     with pytest.raises(OSError, match="archive"):
         asyncio.run(SqliteArchive(path).get(1))
     assert path.read_bytes() == spoiled
+
+
+def test_a_file_that_another_process_has_replaced_is_noticed_without_a_write(tmp_path):
+    async def run():
+        archive, repairs = SqliteArchive(path := tmp_path / "archive.db"), []
+        archive.on_damage = lambda: repairs.append(True)
+        await archive.put([(1, 5, b"one")])
+        path.replace(tmp_path / "archive.damaged")
+        await SqliteArchive(path).put([(2, 5, b"two")])
+        with pytest.raises(OSError, match="taken away"):
+            await archive.expire(0)
+        return repairs, await archive.lacking([1, 2])
+
+    assert asyncio.run(run()) == ([True], [1])

@@ -70,7 +70,9 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcd: etcd_
 
 async def _answer(node: Node, folder: DataFolder, keeper: Keeper, request: link.Request) -> object:
     if isinstance(request, link.PutCounted):
-        await SqliteArchive(folder.archive(request.reducer)).put(request.items)
+        archive = SqliteArchive(folder.archive(request.reducer))
+        archive.on_damage = lambda: None  # its reducer finds the file gone within seconds, and repairs it
+        await archive.put(request.items)
         return None
     if isinstance(request, link.GetCounted):
         copies = []

@@ -5,6 +5,7 @@ import logging
 import sqlite3
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -34,13 +35,14 @@ def _id(key: int) -> bytes:
 class SqliteArchive:
     """With `on_damage`, a damaged file is set aside, and that asks for its contents to be fetched again.
 
-    Only the archive's own reducer sets it, so the file never goes without the reducer knowing.
+    A mere reader leaves it unset. A file that another process has set aside is noticed at the next call.
     """
 
     def __init__(self, path: Path) -> None:
         self.on_damage: Callable[[], None] | None = None
         self._path = path
         self._db: sqlite3.Connection | None = None
+        self._inode = 0
         self._thread = ThreadPoolExecutor(1, "archive")
 
     async def put(self, items: Sequence[tuple[int, int, bytes]]) -> None:
@@ -80,6 +82,7 @@ class SqliteArchive:
     def _transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
         try:
             self._db = self._db or self._open()
+            self._check_unmoved()
             with self._db:
                 return work(self._db)
         except sqlite3.Error as error:
@@ -92,8 +95,18 @@ class SqliteArchive:
                     self._path.replace(self._path.with_suffix(".damaged"))
             raise
 
+    def _check_unmoved(self) -> None:
+        """SQLite itself looks only when it writes."""
+        with suppress(FileNotFoundError):
+            if self._path.stat().st_ino == self._inode:
+                return
+        error = sqlite3.OperationalError("the file has been taken away")
+        error.sqlite_errorcode = sqlite3.SQLITE_READONLY_DBMOVED
+        raise error
+
     def _open(self) -> sqlite3.Connection:
         db = sqlite3.connect(self._path)
+        self._inode = self._path.stat().st_ino
         [(version,)] = db.execute("PRAGMA user_version")
         if version > FORMAT:
             raise RuntimeError(
