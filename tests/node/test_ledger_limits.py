@@ -92,8 +92,7 @@ def partitioned_supervisors(sandbox, own, writer):
     own.start(*NAMES)
     for name in (victim, lagging):
         eventually(lambda name=name: f"and {holder} must answer" in waiting(own, name))
-    sandbox.heal()
-    sandbox.drop([holder], [victim])
+    sandbox.heal(lagging)
     eventually(lambda: own.ledger_pid(holder) is None and own.ledger_pid(lagging))
     sandbox.heal()
 

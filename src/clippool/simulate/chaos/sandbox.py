@@ -74,9 +74,10 @@ class Sandbox:
         for target in targets:
             self._nft(target, [f"add rule ip faults input ip saddr {{ {addresses} }} {chance} drop"])
 
-    def heal(self) -> None:
+    def heal(self, *targets: str) -> None:
+        """Lets these receive everything again; by default, all."""
         chain = "add chain ip faults input { type filter hook input priority 0; }"
-        for name in (*self.addresses, CLIENTS):
+        for name in targets or (*self.addresses, CLIENTS):
             self._nft(name, ["flush ruleset", "add table ip faults", chain])
 
     def _nft(self, name: str, lines: list[str]) -> None:
