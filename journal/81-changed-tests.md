@@ -110,3 +110,15 @@ each wait are unchanged, and a deal is thrown away only before the cut, when it 
 if that happens five times. It no longer fails on an occasional early backup, which was not its subject, and a second
 deal gives the workers longer to learn their mates, so it is no reliable guard for the stale group that `139387a`
 addresses. It passed in both of two runs at `1c46600`, which were not made under added load.
+
+## The partition that healed for a moment
+
+`partitioned_supervisors` failed once, and `8c72556` changed its set-up. The reviewer wrote neither. **The test was at
+fault, and the new one is as strict.** The old one healed every link and then cut one again. In between, the holder of
+the furthest log could hear every voter, and the guard then rightly lets it start. In the failed run it resumed 0.17 s
+after the other two had logged the waits that trigger the heal, and the wiped member never started.
+
+With a sleep of 1 s in that gap, the old set-up failed the same condition (given 10 s): the holder ran, and after the
+last heal the writer's check passed. The new set-up reaches the same cuts without the gap, and no assertion or limit
+changed. It passed once as committed, and once with a sleep of 3 s after its partial heal, during which the holder
+stayed down. None of these runs had a bug planted in the guard.
