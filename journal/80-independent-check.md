@@ -7,7 +7,7 @@ the source. It was read only afterwards, to explain what follows.
 **Outcome:** in six runs with 262 faults, no result changed, no shard counted twice, and no job or saved report
 was lost. In the first two, two of 24 rules broke, on a flag and on a receipt. Neither changed an estimate. In run 3,
 which someone else made after both fixes, all 24 held. It found a stall of several seconds that no rule looks for.
-Runs 7 to 16 held all of 28 rules. Findings 5 to 7, on `/healthz`, and 8, on a restore, came from outside the runs.
+Runs 7 to 18 held all of 28 rules. Findings 5 to 7 and 9, on `/healthz`, and 8, on a restore, came from outside the runs.
 
 ## What is promised, and the rules for it
 
@@ -345,3 +345,38 @@ It exits with 1 and `n1 did not answer: 0 bytes read on a total of 4 expected by
 node's log names the damaged file. No data was lost, and all 3,000 reads answered 200. But a restore is the runbook's remedy for
 lost reports, and it stops at that page. Having the supervisor tell the reducer of damage should mend this, and would let a
 backup start a repair too. That was not tried.
+
+## Runs 17 and 18, on `ab925e1`
+
+That commit answers finding 8. Another checker, who wrote neither the product nor the check, repeated runs 15 and 16 with the
+same rules, load and seed, once each. **All 28 rules held in both, and all 35 forgeries were caught.**
+
+| | Run 17 | Run 18, upgrade |
+|---|---|---|
+| Faults, counted as before, and their time | 33 in 244 s | 22 in 135 s |
+| Interruptions of the copies to bad disks | 12 | 4 |
+| Calls | 473,078 | 329,368 |
+| Reports sent; saved | 1,512,665; 1,101,225 | 918,369; 730,176 |
+| Jobs closed, and restored into a new cluster | 22,787 | 16,046 |
+| Walks of the listing; backups | 50; 12 | 41; 8 |
+| Longest stop in saving: one node's fault; two or all | 0.3 s; 5.7 s | 0.3 s; 0.3 s |
+
+The runs shared twenty cores with each other and with the trials below. They damage no archive page, so only the trials
+test the fix. Stops are measured within each fault's own time, so one that spans the start of a fault is missed. That may be why
+run 18's kill of all nodes shows only 0.3 s.
+
+### Finding 8 is fixed, but the node is called well for up to 5 s after it loses its archive
+
+The trials are the same as before. A backup leaves the damaged file in place. A client's read makes the node unwell until it
+holds all 3,000 jobs again, which took 0.7 s.
+
+**A restore no longer fails every time.** The first try sets the file aside and fails. The second and third succeed, as does
+one after a restart. With no second try, the idle node rebuilds its archive by itself. Every read of the 3,000 answered 200.
+
+- The first try still exits with `n1 did not answer: 0 bytes read on a total of 4 expected bytes`. That names neither the
+  cause nor the remedy, which is to run it again.
+- **Finding 9: `/healthz` answers 200 from when the restore sets the file aside until the reducer next uses it.** In six trials
+  that took 0.2, 1.0, 1.1, 2.2, 3.0 and 4.2 s, in which the node lacked most or all of its copies. It was then unwell for 0.5 to
+  1.1 s, until it was whole. By the source, an idle reducer uses its archive every 5 s, which bounds the gap. The other two nodes
+  had the copies, and nothing was lost. But the next disk may go once `/healthz` answers 200, and for those seconds that is not
+  safe. Having the supervisor tell the reducer should close the gap. That was not tried.
