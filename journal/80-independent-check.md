@@ -380,3 +380,20 @@ one after a restart. With no second try, the idle node rebuilds its archive by i
   1.1 s, until it was whole. By the source, an idle reducer uses its archive every 5 s, which bounds the gap. The other two nodes
   had the copies, and nothing was lost. But the next disk may go once `/healthz` answers 200, and for those seconds that is not
   safe. Having the supervisor tell the reducer should close the gap. That was not tried.
+
+## After run 18: one process owns an archive
+
+Findings 7, 8 and 9 had one cause: the supervisor opened a file that its reducer also had open. Each fix had added a case.
+The supervisor now passes a backup's reads and a restore's writes to the reducer, over the socket that is its standard
+input. The call that finds damage makes the node unwell, sets the file aside and goes on with an empty one, so a restore
+succeeds at the first try. `tests/node/test_backup.py` fails on `92b7d8c` with the error quoted above.
+
+| Option | For | Against |
+|---|---|---|
+| The supervisor tells the reducer of damage | Few lines | Two processes still share the file, and the news comes after the loss |
+| New messages between reducers | A channel that exists | A reducer of 0.2.0 ends on a message that it does not know |
+| **A channel from the supervisor** | Nothing changes between machines | A backup cannot read a node while one of its reducers is down, and turns to the next after 20 s |
+
+Only the last was built. With one, two and three nodes upgraded from 0.2.0, and with one rolled back, both releases'
+commands backed up and restored every job. The two guards that had no test after run 14 now have one each, which fails
+without it. The fix's author made these checks: the independent one has not been repeated.

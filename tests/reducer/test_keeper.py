@@ -173,3 +173,54 @@ def test_a_reducer_that_loses_its_archive_is_not_well_until_it_is_filled(monkeyp
         assert set(archive) == set(KEYS)
 
     run(scenario)
+
+
+def test_a_repair_does_not_count_if_the_archive_is_lost_again_during_it(monkeypatch):
+    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
+
+    async def scenario(world, machine):
+        archive = machine.disks[NAME].archive
+        for _ in range(2):
+            archive.clear()
+            world.processes[NAME].reducer.lose_archive()
+            await until(lambda: len(archive) >= 8)
+        await until(lambda: NAME not in world.waiting())
+        assert set(archive) == set(KEYS)
+
+    run(scenario)
+
+
+def test_a_quick_repair_goes_past_the_pages_that_an_unfinished_one_filled(monkeypatch):
+    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
+    scan, cut = fakes.Store.scan_together, []
+
+    async def scenario(world, machine):
+        async def scan_until_cut(store, spans):
+            is_repair = store._process.name == NAME and spans[0][0].startswith(b"done/")
+            if is_repair and len(archive) == 8 and not cut:
+                cut.append(True)
+                raise Unavailable("the ledger did not answer")
+            return await scan(store, spans)
+
+        archive = machine.disks[NAME].archive
+        await asyncio.sleep(5)  # the thorough repair that follows a start is over
+        monkeypatch.setattr(fakes.Store, "scan_together", scan_until_cut)
+        archive.clear()  # as if it had been cut off while they ran
+        world.processes[NAME].reducer.peers.on_change()
+        await asyncio.sleep(5)
+        assert cut and set(archive) == set(KEYS)
+
+    run(scenario)
+
+
+def test_the_other_reducers_hear_at_once_that_an_archive_is_lost():
+    async def scenario(world, machine):
+        heard = world.processes["n1/0"].reducer.peers.heartbeats
+        last = heard[NAME]
+        await until(lambda: heard[NAME] is not last)  # the next regular heartbeat is a whole tick away
+        machine.disks[NAME].archive.clear()
+        world.processes[NAME].reducer.lose_archive()
+        await asyncio.sleep(0.01)
+        assert heard[NAME].waiting_for == "copies of the reports of closed jobs"
+
+    run(scenario)

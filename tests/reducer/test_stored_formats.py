@@ -50,7 +50,7 @@ def test_an_open_job_comes_back_from_its_entry_and_its_log(folder, closed):
 
 
 def test_archived_reports_match_their_result(folder, closed):
-    reports = load(asyncio.run(SqliteArchive(folder / "archive.db").get(KEY)), Reports)
+    reports = load(asyncio.run(SqliteArchive(folder / "archive.db", pytest.fail).get(KEY)), Reports)
     assert reports.digest() == closed.digest
     assert reports.names == {key_of("w1"): "w1"}
 

@@ -12,7 +12,6 @@ MAX_REDUCERS_PER_NODE = PORTS_PER_NODE - 4
 
 # What a supervisor and its reducers agree on, beside `ReducerSettings`.
 EXIT_LOG_UNTRUSTED = 70  # a write failed, so the next start gets a new voucher
-ARCHIVE_FILE = "archive.db"  # in a reducer's folder
 WAITING_FILE = "waiting"  # in the node's folder, while the supervisor has a reason for /healthz to show
 
 

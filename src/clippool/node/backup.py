@@ -23,10 +23,10 @@ from clippool.ledger.values import load
 from clippool.model.cluster import Node
 from clippool.model.errors import Conflict, Invalid, Unavailable
 from clippool.model.files import sync_folder
-from clippool.node.link import GetCounted, PutCounted
 from clippool.node.operations import Operator
 from clippool.reducer.messages import Reports
 from clippool.reducer.placement import holders, reducers_of
+from clippool.server.supervised import GetCounted, PutCounted
 
 FORMAT = 1
 APPLICATION_ID = int.from_bytes(b"clip")
@@ -117,6 +117,7 @@ async def _fetch(operator: Operator, nodes: list[Node], jobs: dict[bytes, Closed
     copies: dict[bytes, bytes] = {}
     give_up_at = time.monotonic() + ARCHIVE_WAIT_S
     while True:
+        is_last_round = time.monotonic() > give_up_at  # a silent node may use up the wait
         for node in list(nodes):
             if not (wanted := [int(job, 16) for job in jobs if job not in copies]):
                 return copies
@@ -126,7 +127,7 @@ async def _fetch(operator: Operator, nodes: list[Node], jobs: dict[bytes, Closed
                         copies[job] = blob
             except Unavailable:
                 nodes.sort(key=lambda other: other is node)
-        if len(copies) == len(jobs) or time.monotonic() > give_up_at:
+        if len(copies) == len(jobs) or is_last_round:
             return copies
         await asyncio.sleep(0.2)
 

@@ -17,11 +17,16 @@ STEADY_AFTER_S = 10
 
 @contextlib.asynccontextmanager
 async def running(
-    command: list[str], env: dict[str, str], lock_fd: int, stop_timeout_s: float, stderr: int | None = None
+    command: list[str],
+    env: dict[str, str],
+    lock_fd: int,
+    stop_timeout_s: float,
+    stderr: int | None = None,
+    stdin: int = subprocess.DEVNULL,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """The child shares the lock on the data folder, so no supervisor can start while it lives."""
     child = await asyncio.create_subprocess_exec(
-        *tethered(command, signal.SIGKILL), stdin=subprocess.PIPE, stderr=stderr, env=env, pass_fds=[lock_fd]
+        *tethered(command, signal.SIGKILL), stdin=stdin, stderr=stderr, env=env, pass_fds=[lock_fd]
     )
     try:
         yield child

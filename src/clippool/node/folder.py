@@ -11,7 +11,7 @@ from typing import Literal
 
 import msgspec
 
-from clippool.model.cluster import ARCHIVE_FILE, WAITING_FILE, Node
+from clippool.model.cluster import WAITING_FILE, Node
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import write_whole
 from clippool.node.config import Config, read_json
@@ -54,9 +54,6 @@ class DataFolder:
 
     def reducer(self, index: int) -> Path:
         return self.path / f"reducer-{index}"
-
-    def archive(self, index: int) -> Path:
-        return self.reducer(index) / ARCHIVE_FILE
 
     def free_bytes(self) -> int:
         return shutil.disk_usage(self.path).free

@@ -1,4 +1,7 @@
-"""Calls to a supervisor: one request and one answer over mutual TLS, each as msgpack after its length."""
+"""Calls to a supervisor: one request and one answer over mutual TLS, each as msgpack after its length.
+
+An answer that is a string says why the request failed.
+"""
 
 import asyncio
 import contextlib
@@ -12,6 +15,7 @@ import msgspec
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
 from clippool.node.guard import Report
+from clippool.server.supervised import GetCounted, PutCounted
 from clippool.wire.sockets import tls_context
 
 log = logging.getLogger(__name__)
@@ -34,19 +38,6 @@ class Waive(msgspec.Struct, tag="waive"):
     gone: list[str]
 
 
-class GetCounted(msgspec.Struct, tag="get"):
-    """Answered with (job key, counted reports) for each copy in the node's archives."""
-
-    keys: list[int]
-
-
-class PutCounted(msgspec.Struct, tag="put"):
-    """Adds (job key, closing time, counted reports) to one reducer's archive."""
-
-    reducer: int
-    items: list[tuple[int, int, bytes]]
-
-
 Request = Ask | Waive | GetCounted | PutCounted
 
 
@@ -55,7 +46,10 @@ async def serve(node: Node, tls: Tls, handle: Callable[[Request], Awaitable[obje
         try:
             async with asyncio.timeout(TRANSFER_TIMEOUT_S):
                 request = msgspec.msgpack.decode(await _receive(reader), type=Request)
-                _send(writer, await handle(request))
+                try:
+                    _send(writer, await handle(request))
+                except Unavailable as error:
+                    _send(writer, str(error))
                 await reader.read(1)  # the caller hangs up once it has everything
         except (ConnectionError, EOFError, asyncio.CancelledError):
             pass
@@ -83,8 +77,8 @@ class Link:
                     node.host, node.supervisor_port, ssl=self._context
                 )
             try:
-                _send(writer, request)
-                return msgspec.msgpack.decode(await asyncio.wait_for(_receive(reader), timeout_s), type=kind)
+                answer = await asyncio.wait_for(exchange(reader, writer, request), timeout_s)
+                return decode_answer(node.name, answer, kind)
             finally:
                 writer.transport.abort()
         except (OSError, EOFError, ValueError) as error:
@@ -100,6 +94,18 @@ class Link:
 
         await asyncio.gather(*map(ask, nodes))
         return answers
+
+
+async def exchange(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, request: Request) -> bytes:
+    _send(writer, request)
+    return await _receive(reader)
+
+
+def decode_answer(sender: str, encoded: bytes, kind: type[T]) -> T:
+    answer: T | str = msgspec.msgpack.decode(encoded, type=kind | str)
+    if isinstance(answer, str):
+        raise Unavailable(f"{sender}: {answer}")
+    return answer
 
 
 def _send(writer: asyncio.StreamWriter, message: object) -> None:

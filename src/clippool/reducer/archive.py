@@ -33,16 +33,15 @@ def _id(key: int) -> bytes:
 
 
 class SqliteArchive:
-    """With `on_damage`, a damaged file is set aside, and that asks for its contents to be fetched again.
+    """Only one process may use the file.
 
-    A mere reader leaves it unset. A file that another process has set aside is noticed at the next call.
+    A call that finds it damaged sets it aside, and goes on with an empty one. `on_damage` is called on the
+    event loop, before any answer from the empty one.
     """
 
-    def __init__(self, path: Path) -> None:
-        self.on_damage: Callable[[], None] | None = None
-        self._path = path
+    def __init__(self, path: Path, on_damage: Callable[[], None]) -> None:
+        self._path, self._on_damage = path, on_damage
         self._db: sqlite3.Connection | None = None
-        self._inode = 0
         self._thread = ThreadPoolExecutor(1, "archive")
 
     async def put(self, items: Sequence[tuple[int, int, bytes]]) -> None:
@@ -72,41 +71,37 @@ class SqliteArchive:
         await self._run(lambda db: db.execute(query, [before_ms, MAX_EXPIRED_AT_ONCE]))
 
     async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
+        def attempt() -> T:
+            try:
+                return self._transact(work)
+            except sqlite3.Error as error:
+                if not _is_damage(error):
+                    raise
+                loop.call_soon_threadsafe(self._on_damage)
+                self._set_aside(error)
+            return self._transact(work)
+
+        loop = asyncio.get_running_loop()
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._thread, self._transact, work)
+            return await loop.run_in_executor(self._thread, attempt)
         except sqlite3.Error as error:
-            if self.on_damage and _is_damage(error):
-                self.on_damage()
             raise OSError(f"{self._path}: {error}") from error
 
     def _transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
-        try:
-            self._db = self._db or self._open()
-            self._check_unmoved()
-            with self._db:
-                return work(self._db)
-        except sqlite3.Error as error:
-            if self.on_damage and _is_damage(error):
-                logger.error(
-                    "%s is damaged, and will be rebuilt from the other replicas: %s", self._path, error
-                )
-                self._db = None
-                if error.sqlite_errorcode != sqlite3.SQLITE_READONLY_DBMOVED:
-                    self._path.replace(self._path.with_suffix(".damaged"))
-            raise
+        self._db = self._db or self._open()
+        with self._db:
+            return work(self._db)
 
-    def _check_unmoved(self) -> None:
-        """SQLite itself looks only when it writes."""
+    def _set_aside(self, error: sqlite3.Error) -> None:
+        logger.error("%s is damaged, and will be rebuilt from the other replicas: %s", self._path, error)
+        if self._db:
+            self._db.close()
+        self._db = None
         with suppress(FileNotFoundError):
-            if self._path.stat().st_ino == self._inode:
-                return
-        error = sqlite3.OperationalError("the file has been taken away")
-        error.sqlite_errorcode = sqlite3.SQLITE_READONLY_DBMOVED
-        raise error
+            self._path.replace(self._path.with_suffix(".damaged"))
 
     def _open(self) -> sqlite3.Connection:
         db = sqlite3.connect(self._path)
-        self._inode = self._path.stat().st_ino
         [(version,)] = db.execute("PRAGMA user_version")
         if version > FORMAT:
             raise RuntimeError(

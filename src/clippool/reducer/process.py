@@ -89,6 +89,7 @@ class Reducer:
         """It is not well again until a repair that began after this has finished."""
         self._archives_lost += 1
         self._repaired_once, self._repair_wanted = False, True
+        self._beat(stalled=True)  # the node's other reducers answer /healthz for it
 
     async def _start(self) -> None:
         replica, nonce = self.replica, self.ports.random.getrandbits(63)

@@ -20,12 +20,12 @@ import uvloop
 
 from clippool.ledger.etcd import EtcdStore
 from clippool.model import logs
-from clippool.model.cluster import ARCHIVE_FILE, EXIT_LOG_UNTRUSTED, ReducerSettings
+from clippool.model.cluster import EXIT_LOG_UNTRUSTED, ReducerSettings
 from clippool.reducer.archive import SqliteArchive
 from clippool.reducer.log import FileLog
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
-from clippool.server import dashboard, health, jobs, metrics, openapi, reports
+from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
 from clippool.server.assigning import Assigning
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
@@ -85,12 +85,12 @@ async def _serve(settings: ReducerSettings) -> None:
     log = FileLog(
         Path(settings.data_dir, "log"), lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error)
     )
-    archive = SqliteArchive(Path(settings.data_dir, ARCHIVE_FILE))
+    archive = SqliteArchive(Path(settings.data_dir, "archive.db"), lambda: reducer.lose_archive())
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node)
     network = TcpNetwork(name, settings.secret, settings.tls)
     ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random())
-    reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports)
-    reducer.on_membership, archive.on_damage = store.set_nodes, reducer.lose_archive
+    reducer: Reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports)
+    reducer.on_membership = store.set_nodes
     router = _router(reducer, settings)
     http = Http(router)
 
@@ -106,7 +106,7 @@ async def _serve(settings: ReducerSettings) -> None:
     stop = asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop.set)
     loop.add_signal_handler(signal.SIGINT, stop.set)
-    loop.add_reader(sys.stdin.fileno(), os._exit, 0)  # readable only at its end: the supervisor is gone
+    supervised.serve(archive)
     _keep_heap_warm()
     gc.collect()
     gc.freeze()

@@ -1,0 +1,100 @@
+"""Keeps one reducer process running, and passes calls to it."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import secrets
+import socket
+import sys
+from typing import TypeVar
+
+import msgspec
+
+from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
+from clippool.model.errors import Unavailable
+from clippool.node import link
+from clippool.node.children import Backoff, running
+from clippool.node.config import Config
+from clippool.node.folder import DataFolder
+from clippool.server.supervised import GetCounted, PutCounted
+
+log = logging.getLogger(__name__)
+
+STOP_TIMEOUT_S = 5
+ANSWER_TIMEOUT_S = 20
+RETRY_S = 0.05
+
+T = TypeVar("T")
+
+
+class ReducerProcess:
+    def __init__(self, config: Config, node: Node, folder: DataFolder, index: int) -> None:
+        self._config, self._node, self._folder, self._index = config, node, folder, index
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._turn = asyncio.Lock()
+        self._exchange: asyncio.Task[bytes] | None = None
+
+    async def run(self) -> None:
+        backoff, voucher = Backoff(), secrets.token_hex(16)
+        while True:
+            code = await self._run_once(voucher)
+            if code == EXIT_LOG_UNTRUSTED:
+                voucher = secrets.token_hex(16)
+            log.warning(
+                "a reducer ended, and will restart", extra={"reducer": self._index, "exit_code": code}
+            )
+            await backoff.wait()
+
+    async def call(self, request: GetCounted | PutCounted, kind: type[T]) -> T:
+        """Both are safe to repeat, so a call outlasts a restart."""
+        name = f"reducer {self._index}"
+        try:
+            async with asyncio.timeout(ANSWER_TIMEOUT_S), self._turn:
+                if self._exchange:  # its caller may have given up, but its answer still comes first
+                    await asyncio.wait([self._exchange])
+                while not (answer := await self._try(request)):
+                    await asyncio.sleep(RETRY_S)
+        except TimeoutError:
+            raise Unavailable(f"{name} did not answer within {ANSWER_TIMEOUT_S} s") from None
+        return link.decode_answer(name, answer, kind)
+
+    async def _try(self, request: GetCounted | PutCounted) -> bytes:
+        """Empty if no process runs, or if it ends first."""
+
+        async def exchange() -> bytes:
+            with contextlib.suppress(OSError, EOFError):
+                if self._streams:
+                    return await link.exchange(*self._streams, request)
+            return b""
+
+        self._exchange = asyncio.create_task(exchange())
+        return await asyncio.shield(self._exchange)
+
+    async def _run_once(self, voucher: str) -> int:
+        command = [sys.executable, "-P", "-m", "clippool.server"]
+        env, lock_fd = os.environ | {"OPENBLAS_NUM_THREADS": "1"}, self._folder.lock_fd
+        ours, theirs = socket.socketpair()
+        reader, writer = await asyncio.open_connection(sock=ours)
+        with theirs, contextlib.closing(writer):
+            writer.write(msgspec.json.encode(self._settings(voucher)) + b"\n")
+            async with running(command, env, lock_fd, STOP_TIMEOUT_S, stdin=theirs.fileno()) as child:
+                self._streams = reader, writer
+                code = await child.wait()
+                self._streams = None
+        return code
+
+    def _settings(self, voucher: str) -> ReducerSettings:
+        config, name, known = self._config, self._node.name, self._folder.known.nodes
+        return ReducerSettings(
+            node=name,
+            index=self._index,
+            nodes=known if any(each.name == name for each in known) else config.nodes,
+            data_dir=str(self._folder.reducer(self._index)),
+            tokens={token: [role] for role, token in config.secrets.tokens.items()},
+            secret=config.secrets.secret,
+            ledger_tls=config.tls(name),
+            tls=config.tls(name) if config.settings.tls else None,
+            tuning=config.settings.tuning,
+            voucher=voucher,
+        )

@@ -1,0 +1,92 @@
+"""Backups and restores that meet a damaged archive, or a reducer that is not well."""
+
+import json
+import os
+import signal
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+import clippool
+from tests.node.harness import cli, eventually
+
+JOBS = 300
+PAGE_BYTES = 16384
+
+
+def query(path, sql):
+    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True, timeout=30)) as db:
+        return db.execute(sql).fetchall()
+
+
+def archive_of(cluster, name):
+    return cluster.data_dir(name) / "reducer-0" / "archive.db"
+
+
+def copies_on(cluster, name):
+    return query(archive_of(cluster, name), "SELECT key, reports FROM counted ORDER BY key")
+
+
+@pytest.fixture
+def backup(own, tmp_path):
+    """Of jobs that every node has archived."""
+    with clippool.Client(own.urls, own.token) as client, client.reporter("w") as reporter:
+        for number in range(JOBS):
+            client.submit(f"job-{number}", shards=20, deadline_s=600)
+            reporter.report_many(f"job-{number}", range(20), [number / JOBS] * 20, 10, 20)
+        for number in range(JOBS):
+            client.job(f"job-{number}").result(timeout=60)
+    eventually(lambda: all(len(copies_on(own, name)) == JOBS for name in own.names))
+    cli("cluster", "backup", own.dir, tmp_path / "first.db")
+    return tmp_path / "first.db"
+
+
+def spoil_oldest_page(cluster, name):
+    """A start does not read it."""
+    cluster.stop(name)
+    path = archive_of(cluster, name)
+    [(oldest,)] = query(path, "SELECT reports FROM counted ORDER BY rowid LIMIT 1")
+    content = bytearray(path.read_bytes())
+    start = content.index(oldest) // PAGE_BYTES * PAGE_BYTES
+    content[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
+    path.write_bytes(content)
+    cluster.start(name)
+    cluster.wait_healthy()
+    assert not path.with_suffix(".damaged").exists()
+
+
+@pytest.mark.parametrize("verb", ["restore", "backup"])
+def test_meeting_a_damaged_archive_succeeds_and_leaves_the_node_unwell_or_whole(own, backup, verb):
+    spoil_oldest_page(own, "n1")
+    file = backup if verb == "restore" else backup.with_name("second.db")
+    assert json.loads(cli("cluster", verb, own.dir, file, "--json").stdout)["jobs"] == JOBS
+    own.wait_healthy("n1")
+    assert copies_on(own, "n1") == copies_on(own, "n2")
+    assert archive_of(own, "n1").with_suffix(".damaged").exists()
+    assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+
+
+def test_both_outlast_the_restart_of_a_reducer(own, backup):
+    for verb, file in ("restore", backup), ("backup", backup.with_name("second.db")):
+        for name in own.names:
+            os.kill(eventually(lambda name=name: own.reducer_pids(name))[0], signal.SIGKILL)
+        cli("cluster", verb, own.dir, file)
+        assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+
+
+def test_a_backup_passes_over_a_paused_reducer_whose_late_answer_confuses_no_restore(own, backup):
+    [pid] = own.reducer_pids("n1")
+    os.kill(pid, signal.SIGSTOP)
+    cli("cluster", "backup", own.dir, file := backup.with_name("second.db"))
+    assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+    os.kill(pid, signal.SIGCONT)
+    cli("cluster", "restore", own.dir, file)
+
+
+def test_a_restore_says_why_an_archive_cannot_be_written(own, backup):
+    with closing(sqlite3.connect(archive_of(own, "n2"), timeout=30)) as db:
+        db.execute("BEGIN IMMEDIATE")
+        said = cli("cluster", "restore", own.dir, backup, code=1).stderr
+    assert "n2" in said and "archive.db: database is locked" in said
+    cli("cluster", "restore", own.dir, backup)
