@@ -10,9 +10,11 @@ import pytest
 
 import clippool
 from clippool.model.cluster import Tls
+from clippool.model.errors import Conflict
 from clippool.node import config
 from clippool.node.link import Link
 from clippool.node.local import LocalCluster
+from clippool.node.ports import reserve_block_of
 from tests.node.harness import PATIENCE_S, cli, command, eventually
 
 
@@ -48,6 +50,15 @@ def test_a_taken_port_is_named(tmp_path):
     with socket.create_server(("127.0.0.1", port)):
         assert f":{port}: Address already in use" in cli("node", tmp_path, "--name", "n1", code=1).stderr
     unstarted.close()
+
+
+def test_a_reused_folder_reserves_its_ports_and_does_not_start_on_taken_ones(tmp_path):
+    LocalCluster(tmp_path).close()
+    reused = LocalCluster(tmp_path)
+    port = reused.config.node("n1").port
+    assert reserve_block_of(port) is None
+    with socket.create_server(("127.0.0.1", port)), pytest.raises(Conflict, match=f":{port}: "), reused:
+        pass
 
 
 def test_up_serves_stops_cleanly_and_logs_json_with_no_secret(tmp_path):

@@ -84,7 +84,7 @@ async def restore(operator: Operator, path: Path) -> Summary:
         jobs = _in_order_of_time(db)
         while page := dict(islice(jobs, PAGE_KEYS)):
             for group in _groups({job: _closed_in(path, value) for job, value in page.items()}):
-                writes = [_restore_result(operator.ledger, job, page[job]) for job in group]
+                writes = [_restore_result(operator.ledger, job, page[job], group[job]) for job in group]
                 agreed = dict(zip(group, await asyncio.gather(*writes), strict=True))
                 summary.conflicting += [group[job].job.id for job in group if not agreed[job]]
                 restored = {job: closed for job, closed in group.items() if agreed[job]}
@@ -132,9 +132,9 @@ async def _fetch(operator: Operator, nodes: list[Node], jobs: dict[bytes, Closed
         await asyncio.sleep(0.2)
 
 
-async def _restore_result(ledger: Store, job: bytes, value: bytes) -> bool:
+async def _restore_result(ledger: Store, job: bytes, value: bytes, closed: Closed) -> bool:
     """The index entries are derived, since a backup that 0.1.0 made of a later ledger lacks most of them."""
-    puts = {CLOSED + job: value, **index_entries(int(job, 16), load(value, Closed))}
+    puts = {CLOSED + job: value, **index_entries(int(job, 16), closed)}
     _, stored = await ledger.commit(Txn({OPEN + job: 0, CLOSED + job: 0}, puts))
     return stored is not None and stored.value == value
 

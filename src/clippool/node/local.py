@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import random
 import shutil
 import signal
 import socket
@@ -18,12 +17,12 @@ from typing import Self
 
 import psutil
 
-from clippool.model.cluster import PORTS_PER_NODE, Tuning
+from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
 from clippool.node import config, etcd_program
+from clippool.node.ports import LOOPBACK, reserve_block_of, reserve_free_block
 from clippool.node.tether import CLIPPOOL, tethered
 
-PORT_BLOCKS = range(10_000, 32_000, 200)  # below the ports that the kernel gives to outgoing connections
 HEALTHY_TIMEOUT_S = 60
 STOP_TIMEOUT_S = 15
 POLL_EVERY_S = 0.02
@@ -52,18 +51,24 @@ class LocalCluster:
         self._prefix = prefix
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._reservation: socket.socket | None = None
-        if not config.exists(self.dir):
-            port, self._reservation = _reserve_ports()
-            hosts = hosts or ["127.0.0.1"] * nodes
+        if config.exists(self.dir):
+            self._reservation = reserve_block_of(self.config.nodes[0].port)
+        else:
+            port, self._reservation = reserve_free_block()
+            hosts = hosts or [LOOPBACK] * nodes
             config.create(
                 self.dir, hosts, port=port, reducers=reducers, ledger_members=ledger_members, tuning=tuning
             )
 
     def __enter__(self) -> Self:
+        from clippool.node.supervisor import check_ports
+
         etcd_program.find()  # a first download should be seen, and not count against the wait
         try:
-            for name in self.names:
-                self.start(name)
+            for node in self.config.nodes:
+                if node.host == LOOPBACK and not self.is_running(node.name):
+                    check_ports(node)  # or another cluster's answers would pass for ours
+            self.start(*self.names)
             self.wait_healthy()
         except BaseException:
             self.close()
@@ -231,18 +236,3 @@ class LocalCluster:
             if name in self._processes:
                 with contextlib.suppress(ProcessLookupError):
                     os.killpg(self._processes[name].pid, number)
-
-
-def _reserve_ports() -> tuple[int, socket.socket]:
-    """A free block. Its last port, which no node uses, stays bound so that others pass the block by."""
-    for first in random.SystemRandom().sample(PORT_BLOCKS, len(PORT_BLOCKS)):
-        reservation = None
-        try:
-            reservation = socket.create_server(("127.0.0.1", first + PORT_BLOCKS.step - 1))
-            for port in range(first, first + config.MAX_NODES_PER_HOST * PORTS_PER_NODE):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first, reservation
-        except OSError:
-            if reservation:
-                reservation.close()
-    raise Unavailable("no block of loopback ports is free")
