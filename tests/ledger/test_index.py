@@ -32,6 +32,10 @@ class Store:
             sorted(v for k, v in state.items() if start <= k < end)[:limit] for start, end, limit in spans
         ]
 
+    async def scan(self, start, end, *, limit):
+        [found] = await self.scan_together([(start, end, limit)])
+        return found
+
     async def commit(self, txn):
         self.late.append(txn)
         await asyncio.sleep(0)

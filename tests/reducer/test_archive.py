@@ -1,8 +1,14 @@
 import asyncio
+import re
+import sqlite3
+from contextlib import closing
+from random import Random
 
 import pytest
 
 from clippool.reducer.archive import SqliteArchive
+
+PAGE_BYTES = 16384
 
 
 def test_only_reports_past_their_time_expire(tmp_path):
@@ -35,3 +41,54 @@ def test_a_file_that_is_spoiled_or_taken_away_starts_afresh_and_asks_for_repair(
         return list(repairs), await archive.lacking([1, 2])
 
     assert asyncio.run(run()) == ([True], [1])
+
+
+def keys_in(path, on_damage=pytest.fail):
+    return asyncio.run(SqliteArchive(path, on_damage).keys()).tolist()
+
+
+@pytest.fixture
+def filled(tmp_path):
+    """The file, its keys, and where one of them lies in their index."""
+    random, path = Random(0), tmp_path / "archive.db"
+    keys = sorted([0, 2**64 - 1, *(random.getrandbits(64) for _ in range(5000))])
+    asyncio.run(
+        SqliteArchive(path, pytest.fail).put([(key, 0, b"") for key in random.sample(keys, len(keys))])
+    )
+    with closing(sqlite3.connect(path)) as db:
+        db.execute("VACUUM")  # leaves no stale bytes
+    return (
+        path,
+        keys,
+        re.search(b"\x03\x1c[\x01\x02]" + re.escape(keys[99].to_bytes(8)), path.read_bytes()).start(),
+    )
+
+
+def overwrite(path, offset, content):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(content)
+
+
+def test_keys_come_in_order(filled, tmp_path):
+    path, keys, _ = filled
+    assert keys_in(path) == keys
+    assert keys_in(tmp_path / "empty.db") == []
+
+
+def test_keys_vouches_for_none_once_rot_has_put_one_out_of_order(filled):
+    path, _, at = filled
+    overwrite(path, at + 3, b"\xff")
+    assert keys_in(path) == []
+
+
+def test_keys_leaves_out_one_whose_length_has_rotted(filled):
+    path, keys, at = filled
+    overwrite(path, at + 1, b"\x1a")
+    assert keys_in(path) == keys[:99] + keys[100:]
+
+
+def test_keys_finds_a_damaged_page_of_the_index(filled):
+    (path, _, at), repairs = filled, []
+    overwrite(path, at - at % PAGE_BYTES, bytes(PAGE_BYTES))
+    assert keys_in(path, lambda: repairs.append(True)) == [] and repairs

@@ -144,14 +144,15 @@ def test_a_new_copy_does_not_pass_for_proof_that_the_older_ones_are_here(monkeyp
     world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
 
 
-def test_a_start_finds_a_lacking_copy_behind_whole_pages(monkeypatch):
+@pytest.mark.parametrize("lacking", range(JOBS))
+def test_a_start_finds_a_lacking_copy_behind_whole_pages(monkeypatch, lacking):
     monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
 
     async def scenario(world, machine):
         world.shut_down(machine)
         disk = machine.disks[NAME]
         disk.segments.clear()
-        del disk.archive[KEYS[0]]
+        del disk.archive[KEYS[lacking]]
         await asyncio.sleep(3)
         world.boot(machine)
         await asyncio.sleep(0.001)

@@ -4,6 +4,8 @@ import asyncio
 import copy
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from clippool.ledger.store import Stored
 from clippool.model.errors import Unavailable
 from clippool.reducer.tasks import resolve
@@ -175,6 +177,10 @@ class Archive:
     async def lacking(self, keys):
         await asyncio.sleep(self._process.write_s())
         return [key for key in keys if key not in self._stored]
+
+    async def keys(self):
+        await asyncio.sleep(self._process.write_s())
+        return np.array(sorted(self._stored), np.uint64)
 
     async def expire(self, before_ms):
         pass

@@ -7,8 +7,10 @@ etcd walks every key of a range whatever the limit, and every key that it has wh
 are soon folded into pages. An entry is never changed or dropped, and each fold moves it in one transaction.
 """
 
-from bisect import bisect_right
-from typing import NamedTuple
+from bisect import bisect_left
+from operator import attrgetter
+
+import msgspec
 
 from clippool.ledger.store import PAST_ALL, Span, Store, Stored, Txn
 from clippool.ledger.values import dump, load
@@ -20,14 +22,26 @@ MAX_FOLDED_PER_SCAN = 16_384
 _END_OF_TIME_MS = 2**48 - 1
 _LAST_PAGE = b"~"  # follows every cursor
 
-_Entries = list[tuple[bytes, bytes]]  # (cursor, value), ascending
+_place = attrgetter("place")
 
 
-class Indexed(NamedTuple):
-    cursor: str
-    key: int
-    at_ms: int
+class Indexed(msgspec.Struct, array_like=True, gc=False):
+    """An entry, as a page stores it. A reducer's start reads every one, so it is parsed only on demand."""
+
+    place: bytes  # the cursor
     value: bytes
+
+    @property
+    def cursor(self) -> str:
+        return self.place.decode()
+
+    @property
+    def key(self) -> int:
+        return int(self.place[12:], 16)
+
+    @property
+    def at_ms(self) -> int:
+        return _END_OF_TIME_MS - int(self.place[:12], 16)
 
 
 class Index:
@@ -45,18 +59,15 @@ class Index:
             [_span(self._loose, start, limit), _span(self._pages, start, limit // MIN_PAGE_ENTRIES + 2)]
         )
         entries = _merged(self._entries(loose), pages)
-        first = bisect_right(entries, (start, b""))
-        return [
-            Indexed(cursor.decode(), int(cursor[12:], 16), _END_OF_TIME_MS - int(cursor[:12], 16), value)
-            for cursor, value in entries[first : first + limit]
-        ]
+        first = bisect_left(entries, start, key=_place)
+        return entries[first : first + limit]
 
     async def has_pages(self, store: Store) -> bool:
         return any(await store.read([self._pages + _LAST_PAGE]))
 
     async def fold(self, store: Store) -> bool:
         """Moves loose entries into pages. False if there were too few. Safe beside any other call."""
-        [found] = await store.scan_together([_span(self._loose, b"", MAX_FOLDED_PER_SCAN)])
+        found = await store.scan(self._loose, self._loose + PAST_ALL, limit=MAX_FOLDED_PER_SCAN)
         if len(found) < MIN_PAGE_ENTRIES:
             return False
         loose = self._entries(found)
@@ -64,24 +75,24 @@ class Index:
             del loose[: await self._fold_into_one_page(store, loose[:MAX_FOLDED_PER_COMMIT])]
         return True
 
-    async def _fold_into_one_page(self, store: Store, loose: _Entries) -> int:
+    async def _fold_into_one_page(self, store: Store, loose: list[Indexed]) -> int:
         """Tries to move those that belong with the first, and returns how many they are.
 
         A page's bounds change only when it is rewritten, so its revision is all that needs a guard.
         """
-        [pages] = await store.scan_together([_span(self._pages, loose[0][0], 1)])
+        pages = await store.scan(self._pages + loose[0].place, self._pages + PAST_ALL, limit=1)
         key, revision = (pages[0].key, pages[0].revision) if pages else (self._pages + _LAST_PAGE, 0)
-        taken = [entry for entry in loose if self._pages + entry[0] <= key]
+        taken = [entry for entry in loose if self._pages + entry.place <= key]
         entries, puts = _merged(taken, pages), {}
         while len(entries) >= 2 * MIN_PAGE_ENTRIES:
             head, entries = entries[:MIN_PAGE_ENTRIES], entries[MIN_PAGE_ENTRIES:]
-            puts[self._pages + head[-1][0]] = dump(head)
+            puts[self._pages + head[-1].place] = dump(head)
         puts[key] = dump(entries)
-        await store.commit(Txn({key: revision}, puts, [self._loose + cursor for cursor, _ in taken]))
+        await store.commit(Txn({key: revision}, puts, [self._loose + entry.place for entry in taken]))
         return len(taken)
 
-    def _entries(self, loose: list[Stored]) -> _Entries:
-        return [(stored.key[len(self._loose) :], stored.value) for stored in loose]
+    def _entries(self, loose: list[Stored]) -> list[Indexed]:
+        return [Indexed(stored.key[len(self._loose) :], stored.value) for stored in loose]
 
 
 ACCEPTED, DONE = Index(b"accepted/"), Index(b"done/")
@@ -91,8 +102,8 @@ def _span(prefix: bytes, start: bytes, limit: int) -> Span:
     return Span(prefix + start, prefix + PAST_ALL, limit)
 
 
-def _merged(loose: _Entries, pages: list[Stored]) -> _Entries:
-    entries = dict(loose)
+def _merged(loose: list[Indexed], pages: list[Stored]) -> list[Indexed]:
+    entries = list(loose)
     for page in pages:
-        entries.update(load(page.value, _Entries))
-    return sorted(entries.items())
+        entries += load(page.value, list[Indexed])
+    return sorted({entry.place: entry for entry in entries}.values(), key=_place)

@@ -9,6 +9,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
 FORMAT = 1
 MAX_EXPIRED_AT_ONCE = 5_000
 MAX_KEYS_PER_QUERY = 500
@@ -65,6 +68,17 @@ class SqliteArchive:
         ids = list(map(_id, keys))
         found = await self._run(present)
         return [key for key in keys if _id(key) not in found]
+
+    async def keys(self) -> NDArray[np.uint64]:
+        """None of them if rot has put the index out of order, since `get` may then miss one that is there."""
+        sound = "SELECT key FROM counted WHERE typeof(key) = 'blob' AND length(key) = 8 ORDER BY key"
+
+        def read(db: sqlite3.Connection) -> NDArray[np.uint64]:
+            [(digits,)] = db.execute(f"SELECT group_concat(hex(key), '') FROM ({sound})")
+            keys = np.frombuffer(bytes.fromhex(digits or ""), ">u8").astype(np.uint64)
+            return keys if (keys[:-1] < keys[1:]).all() else keys[:0]
+
+        return await self._run(read)
 
     async def expire(self, before_ms: int) -> None:
         query = "DELETE FROM counted WHERE rowid IN (SELECT rowid FROM counted WHERE closed_ms < ? LIMIT ?)"

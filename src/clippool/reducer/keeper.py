@@ -5,13 +5,15 @@ Reports are served only if they match the digest in the ledger, so any reducer's
 
 import asyncio
 import logging
+from bisect import bisect_left
 from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
-from clippool.ledger.index import DONE
-from clippool.ledger.jobs import sealed_by
+from clippool.ledger.index import DONE, Indexed
 from clippool.ledger.records import Closed, in_groups
 from clippool.ledger.values import dump, load
 from clippool.model.errors import Expired, Unavailable
@@ -24,12 +26,14 @@ from clippool.reducer.peers import Peers
 from clippool.reducer.placement import holders
 from clippool.reducer.ports import Ports
 from clippool.reducer.replica import Replica
+from clippool.reducer.share import Share
 from clippool.reducer.table import names_in
 
 ARCHIVE_AFTER_S = 0.5  # jobs tend to close together, and their results come first
 MAX_ARCHIVE_BYTES = 4 * 2**20
 MAX_UNARCHIVED_SHARDS = 5_000_000
 REPAIR_PAGE = 1_000
+MAX_PAGES_READ_AT_ONCE = 16
 REST_PER_WHOLE_PAGE_S = 0.1
 REPAIR_LANES = 2  # one fetches while the other writes
 MAX_JOBS_PER_FETCH = 128
@@ -49,6 +53,7 @@ class Keeper:
         self.lacking = 0  # copies that the last repair could not get
         self._replica, self._directory, self._peers, self._keep_s = replica, directory, peers, keep_s
         self._archive, self._clock = ports.archive, ports.clock
+        self._last_share = Share(peers.name, peers.nodes)
         self._gap_until = ""  # the cursor that an unfinished repair had reached
         replica.on_finished = self._on_finished
         peers.answer(Fetch, lambda _sender, fetch: self._own_copy(fetch.key, fetch.digest))
@@ -118,7 +123,7 @@ class Keeper:
             raise Unavailable(
                 f"no reducer has the reports of job {closed.job.id}; restore them from a backup"
             )
-        if self._peers.name in holders(key, closed.reducers, self._peers.nodes) and key not in self.finished:
+        if self.should_fetch(key, closed.reducers):
             await self._put([(key, closed.closed_ms, dump(reports))])
         return reports
 
@@ -176,13 +181,16 @@ class Keeper:
         A start is never quick: its disk may be old, and neither clocks nor restores keep jobs in order.
         """
         cursor, lacking, since_ms = "", 0, self._keep_since_ms()
-        while page := await DONE.newest(self._directory.ledger.store, cursor, REPAIR_PAGE):
-            kept = [job for job in page if job.at_ms >= since_ms]
-            mine = [job.key for job in kept if self.should_fetch(job.key, sealed_by(job.value))]
-            keys, is_last = await self._archive.lacking(mine), len(kept) < REPAIR_PAGE
+        archived = await self._archive.keys() if at_start else np.empty(0, np.uint64)
+        store, unread, pages = self._directory.ledger.store, list[Indexed](), 1
+        while unread := unread or await DONE.newest(store, cursor, pages * REPAIR_PAGE):
+            page, unread = unread[:REPAIR_PAGE], unread[REPAIR_PAGE:]
+            kept = page[: bisect_left(page, True, key=lambda job: job.at_ms < since_ms)]
+            mine = [key for key in self._share().among(kept) if key not in self.finished]
+            keys, is_last = await self._archive.lacking(_not_in(archived, mine)), len(kept) < REPAIR_PAGE
             if at_start and not cursor:
                 keys += await self._spoiled([key for key in mine[:VERIFIED_AT_START] if key not in keys])
-            cursor = page[-1].cursor
+            cursor, pages = page[-1].cursor, 1 if keys else min(2 * pages, MAX_PAGES_READ_AT_ONCE)
             if keys and not is_last:
                 self._gap_until = max(self._gap_until, cursor)
             lacking += await self._fetch_all(keys)
@@ -212,7 +220,12 @@ class Keeper:
         return [key for key, job in closed.items() if not await self._own_copy(key, job.digest)]
 
     def should_fetch(self, key: int, sealers: Sequence[str]) -> bool:
-        return key not in self.finished and self._peers.name in holders(key, sealers, self._peers.nodes)
+        return key not in self.finished and self._share().has(key, sealers)
+
+    def _share(self) -> Share:
+        if self._last_share.nodes is not self._peers.nodes:
+            self._last_share = Share(self._peers.name, self._peers.nodes)
+        return self._last_share
 
     async def _fetch_all(self, keys: list[int]) -> int:
         """Returns how many may still be had later."""
@@ -236,6 +249,11 @@ class Keeper:
             else:
                 logger.error("no reducer has the reports of job %s", job.job.id)
         return later if await self._put(items) else len(closed)
+
+
+def _not_in(ascending: NDArray[np.uint64], keys: list[int]) -> list[int]:
+    sought = np.array(keys, np.uint64)
+    return list(sought[ascending.searchsorted(sought) == ascending.searchsorted(sought, "right")].tolist())
 
 
 def _names_hold(reports: Reports) -> bool:

@@ -5,6 +5,9 @@ from dataclasses import dataclass
 from random import Random
 from typing import Protocol, TypeVar
 
+import numpy as np
+from numpy.typing import NDArray
+
 from clippool.ledger.store import Store
 from clippool.model.cluster import Node
 
@@ -64,6 +67,9 @@ class Archive(Protocol):
     async def get(self, key: int) -> bytes | None: ...
 
     async def lacking(self, keys: Sequence[int]) -> list[int]: ...
+
+    async def keys(self) -> NDArray[np.uint64]:
+        """Ascending, and far cheaper than asking `lacking` of each. It may leave some out."""
 
     async def expire(self, before_ms: int) -> None: ...
 
