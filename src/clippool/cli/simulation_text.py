@@ -41,6 +41,8 @@ def print_load(summary: dict[str, Any]) -> None:
                 f"a fault-free run {error['fault_free']:.2f}",
             ),
         ]
+    if fates := summary.get("not_final"):
+        fields.append(("not final", _tally(fates)))
     if "service_cpu_s" in summary:
         per_million, rss_mb = summary["service_cpu_s_per_million_reports"], summary["peak_reducer_rss_mb"]
         fields.append(

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.client import AsyncClient
 from clippool.client.audit import pool_reports
@@ -17,6 +18,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.pooling import pool
 from clippool.simulate.generator import Handed
+from clippool.simulate.rollouts import Floats
 from clippool.simulate.schedule import Sends, due_s, honest_rows, rows_of, sends_of
 from clippool.simulate.team import Outcome, digest_of
 from clippool.simulate.workload import ROLLOUTS_PER_SHARD, Workload, worker_name
@@ -73,8 +75,6 @@ def audit(load: Workload, outcome: Outcome, job: Job, reports: list[CountedRepor
         return Audit(f"{job.id}: {wrong}")
     counted = np.zeros(job.spec.shards, bool)
     counted[[report.shard for report in reports]] = True
-    offered = sends["shard"][np.isin(sends["sender"], handed.workers) & (due <= handed.until_s)]
-    refused = handed.refused["shard"][handed.refused["job"] == key_of(job.id)]
     healthy = sends["shard"][sends["healthy"]]
 
     # The result equals `pool` of its reports, so this is what the service gives when those shards are honest.
@@ -84,9 +84,15 @@ def audit(load: Workload, outcome: Outcome, job: Job, reports: list[CountedRepor
     estimates += [_estimate(honest[counted], job.spec), _estimate(honest, job.spec)]
     stderr = metric.spread / math.sqrt(ROLLOUTS_PER_SHARD * job.spec.shards)
     errors = (np.array(estimates, float) - metric.truth) / stderr
-    lost = len(np.setdiff1d(offered[~counted[offered]], refused))
+    lost = saved_but_missing(job, counted, sends, due, handed)
     found = Audit(None, len(healthy), int(counted[healthy].sum()), lost, *errors.tolist())
     return found._replace(job=outcome.job, missing=job.result.missing)
+
+
+def saved_but_missing(job: Job, counted: NDArray[np.bool_], sends: Sends, due: Floats, handed: Handed) -> int:
+    offered = sends["shard"][np.isin(sends["sender"], handed.workers) & (due <= handed.until_s)]
+    refused = handed.refused["shard"][handed.refused["job"] == key_of(job.id)]
+    return len(np.setdiff1d(offered[~counted[offered]], refused))
 
 
 def _as_sent(load: Workload, sends: Sends) -> set[CountedReport]:

@@ -24,6 +24,7 @@ from clippool.simulate.meter import Meter
 from clippool.simulate.parts import Record
 from clippool.simulate.processes import Child, allow_many_connections
 from clippool.simulate.team import Outcome, run_team
+from clippool.simulate.unfinished import Fate, find_fates
 from clippool.simulate.workload import PATIENCE_S, SLOWDOWN, Ints, Workload
 
 DEFAULT_PROCESSES = 6
@@ -70,6 +71,7 @@ class Round(NamedTuple):
     handed: Handed
     outcomes: list[Outcome]
     audits: list[gates.Audit]
+    fates: Counter[Fate]
     usage: dict[str, float]
     progress: list[dict[str, float]]
 
@@ -129,7 +131,9 @@ def run_round(
         count = min(where.most_processes, math.ceil(len(final) / 20))
         auditors = [spawn(gates.audit_jobs, load, final[first::count], handed) for first in range(count)]
         audits = [audit for child in auditors for audit in child.receive()]
-    return Round(load, where, len(generators), handed, outcomes, audits, usage, watch.progress)
+        unfinished = [outcome for outcome in outcomes if outcome.status != "final"]
+        fates = spawn(find_fates, load, unfinished, handed).receive() if unfinished else Counter()
+    return Round(load, where, len(generators), handed, outcomes, audits, fates, usage, watch.progress)
 
 
 def _check_unused(load: Workload) -> None:
@@ -268,6 +272,7 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
         "latency": percentiles([outcome.latency_s for outcome in outcomes]),
         "p99_s_by_round": [percentiles([o.latency_s for o in one.outcomes])["p99_s"] for one in rounds],
         "closed_by": dict(Counter(outcome.closed_by or outcome.status for outcome in outcomes)),
+        "not_final": dict(sum((one.fates for one in rounds), Counter[Fate]())),
         "error_in_stderrs": {
             "ours": gates.rms(audits, "error"),
             "plain_mean": gates.rms(audits, "plain_mean_error"),

@@ -31,6 +31,7 @@ class Outcome(NamedTuple):
     map_end_s: float
     seen_s: float
     digest: bytes
+    accepted_s: float = -math.inf  # when its submit returned; inf if it never did
 
     @property
     def latency_s(self) -> float:
@@ -101,12 +102,14 @@ class _Team:
 
     async def _record(self, job: int, submitted: bool) -> None:
         phase = self._phases.pop(job, None) or map_phase(self._load, job)
+        accepted_s = -math.inf if submitted else math.inf
         try:
             async with asyncio.timeout(None) as limit:
                 minder = asyncio.create_task(self._mind(job, phase, limit))
                 try:
                     if not submitted:
                         await self._submit(job)
+                        accepted_s = time.monotonic() - self.start_at.result()
                     handle = self._client(job).job(self._load.job_id(job))
                     while (seen := await handle.status(wait=MAX_WAIT_S)).result is None:
                         pass
@@ -115,10 +118,10 @@ class _Team:
                     minder.cancel()
         except (ClippoolError, TimeoutError) as error:
             why = error.code if isinstance(error, ClippoolError) else "timed_out"
-            self.outcomes.append(Outcome(job, why, None, phase.end_s, math.inf, b""))
+            self.outcomes.append(Outcome(job, why, None, phase.end_s, math.inf, b"", accepted_s))
         else:
-            cause = seen.result.closed_by
-            self.outcomes.append(Outcome(job, seen.status, cause, phase.end_s, seen_s, digest_of(seen)))
+            cause, digest = seen.result.closed_by, digest_of(seen)
+            self.outcomes.append(Outcome(job, seen.status, cause, phase.end_s, seen_s, digest, accepted_s))
 
     async def _mind(self, job: int, phase: MapPhase, limit: asyncio.Timeout) -> None:
         """Once the clock has started: bounds the wait, and calls `close` on time."""
