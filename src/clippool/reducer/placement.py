@@ -23,14 +23,19 @@ class Turns:
     def __init__(self) -> None:
         self.holding: dict[str, float] = defaultdict(float)
         self.leading: dict[str, float] = defaultdict(float)
+        self._nodes: Sequence[Node] = ()
+        self._beside_ledger: dict[str, tuple[Node, int]] = {}
 
-    def take(self, reducers: Sequence[str], shards: int, nodes: Iterable[Node]) -> None:
+    def take(self, reducers: Sequence[str], shards: int, nodes: Sequence[Node]) -> None:
+        """A change of membership must come as a new `nodes`."""
+        if nodes is not self._nodes:
+            self._nodes, self._beside_ledger = nodes, reducers_of(node for node in nodes if node.ledger)
         for given, names in (self.holding, reducers), (self.leading, reducers[:1]):
             for name in given:
                 given[name] *= FADE
             for name in names:
                 given[name] += shards
-        for name, (node, _) in reducers_of(node for node in nodes if node.ledger).items():
+        for name, (node, _) in self._beside_ledger.items():
             self.holding[name] += min(LEDGER_SHARE * shards, MAX_LEDGER_SHARDS) / node.reducers
 
 
