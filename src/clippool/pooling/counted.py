@@ -79,6 +79,7 @@ def pool_counted(
         flags = _flags(fit, judged, share) | {"undecided": spread.undecided}
 
     def shards_of(flagged: ReportSet) -> ShardSet:
+        """Natively, since sorting for `ShardSet.of_sorted` would add 5% to pooling a job of 2,000 shards."""
         if not flagged:
             return ShardSet()
         firsts, lasts, count = shard_ranges(shards, order, flagged)
