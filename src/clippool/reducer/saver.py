@@ -45,6 +45,10 @@ MIN_PAUSE_S, MAX_PAUSE_S = 0.001, 0.035
 PAUSE_S_PER_FRAME, PAUSE_S_PER_JOB, MAX_PAUSE_FOR_JOBS_S = 0.001, 0.0001, 0.011
 ALLOWANCE_S = 0.2
 
+# A crowd of workers that report on one job at once is most likely ending its map phase. Their receipts cost as
+# much as their reports did, and a team is waiting for the result, so the receipts give way to it.
+CROWD_REQUESTS, CROWD_JOBS, CROWD_WAITS_S = 4, 2, 0.015
+
 
 class Route(NamedTuple):
     """All that the quick path needs of an open job."""
@@ -227,8 +231,14 @@ class Saver:
         """Every job is saved or set aside."""
         if flight.timer:
             flight.timer.cancel()
+        if len(flight.requests) >= CROWD_REQUESTS and len(flight.runs) <= CROWD_JOBS:
+            self._loop.call_later(CROWD_WAITS_S, self._answer_all, flight, flight.let_go())
+        else:
+            self._answer_all(flight, flight.let_go())
+
+    def _answer_all(self, flight: Flight, requests: list[Request]) -> None:
         unusual = {*flight.aside, *flight.troubled}
-        for request in flight.let_go():
+        for request in requests:
             if unusual and (keys := unusual.intersection(jobs_in(request.rows))):
                 self._tasks.spawn(self._answer_alone(flight, request, sorted(keys)))
             else:
