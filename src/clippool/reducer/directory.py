@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable
 
 from clippool.ledger.jobs import JobLedger, Standing
 from clippool.ledger.records import Closed, Entry
+from clippool.model.errors import Unavailable
 from clippool.reducer.messages import News
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.tasks import Tasks, resolve, within
@@ -37,6 +38,8 @@ class Directory:
         # Late news must never reopen a closed job, whose replicas would then save reports that cannot count.
         self._tombstones: OrderedDict[int, int] = OrderedDict()
         self._forgotten_revision = 0
+        self._turn = asyncio.Lock()
+        self._next_turn: tuple[set[int], asyncio.Future[dict[int, Standing] | Unavailable]] | None = None
         peers.handle(News, self._on_news)
 
     def hear(self, key: int, entry: Entry) -> None:
@@ -84,6 +87,24 @@ class Directory:
             some = wanted[at : at + LOOKUPS_AT_ONCE]
             found.update(zip(some, await asyncio.gather(*map(self.look_up, some)), strict=True))
         return found
+
+    async def look_up_in_turn(self, keys: Iterable[int]) -> dict[int, Standing] | Unavailable:
+        """Callers share the next round of look-ups, so any number of them leave the ledger room for results.
+
+        None joins a round that has begun, which may have read the ledger before a job was accepted.
+        """
+        if self._next_turn:
+            self._next_turn[0].update(keys)
+            return await self._next_turn[1]
+        self._next_turn = set(keys), asyncio.get_running_loop().create_future()
+        wanted, found = self._next_turn
+        async with self._turn:
+            self._next_turn = None
+            try:
+                found.set_result(await self.look_up_all(sorted(wanted)))
+            except Unavailable as error:
+                found.set_result(error)
+        return await found
 
     def look_up_soon(self, key: int) -> None:
         if key not in self._tombstones:

@@ -141,12 +141,18 @@ class Saver:
         is_more = bool(queue)
         self.reports_received += (count := size // REPORT.itemsize)
         flight, routes = Flight(requests, assigned, self.stamp(count)), self._routes
+        strangers: dict[int, bytes] = {}
         for key, run in flight.runs.items():
             route = routes.get(key)
             if route and (assigned or not route.needs_ticket) and keep_valid(run, route.limits) is run:
                 flight.squeezed[key] = squeeze(run)
-            else:
+            elif route or key in self._directory.closed:
                 self._set_aside(flight, key)
+            else:
+                strangers[key] = run
+        if strangers:
+            flight.aside |= dict.fromkeys(strangers, self._loop.create_future())
+            self._tasks.spawn(self._identify(flight, strangers))
         flight.unsaved.update(flight.squeezed)
         self._pace(jobs=len(flight.unsaved), frames=self._send(flight, 0))
         if is_more:
@@ -213,6 +219,20 @@ class Saver:
             flight.aside[key] = self._loop.create_future()
             self._tasks.spawn(self._see_through(flight, key, flight.runs[key], is_closing))
 
+    async def _identify(self, flight: Flight, runs: dict[int, bytes]) -> None:
+        """Jobs that this process has not heard of. A fleet may report to thousands that do not exist."""
+        identified = flight.aside[next(iter(runs))]
+        found = await self._directory.look_up_in_turn(runs)
+        for key, run in runs.items():
+            job = found if isinstance(found, Unavailable) else found[key]
+            if isinstance(job, Entry):
+                flight.aside[key] = self._loop.create_future()
+                self._tasks.spawn(self._see_through(flight, key, run, is_closing=False))
+            else:
+                flight.troubled[key] = job
+                del flight.aside[key]
+        resolve(identified)
+
     async def _see_through(self, flight: Flight, key: int, run: bytes, is_closing: bool) -> None:
         try:
             if is_closing:
@@ -247,7 +267,7 @@ class Saver:
     async def _answer_alone(self, flight: Flight, request: Request, keys: Iterable[int]) -> None:
         jobs: dict[int, Standing] = {}
         for key in keys:
-            if key in flight.aside:
+            while key in flight.aside:
                 await flight.aside[key]
             if key in flight.troubled:
                 if isinstance(fate := flight.troubled[key], Unavailable):
