@@ -40,9 +40,10 @@ FIRST_RETRY_S = 0.01
 MAX_SHARED_ROUTES = 4096
 
 # A flight costs about the same however few reports it carries. So each one draws on an allowance of time:
-# a burst goes out at once, and a steady trickle is gathered for up to `MAX_PAUSE_S`.
+# a burst goes out at once, and a steady trickle is gathered for up to `MAX_PAUSE_S`. A flight draws more for
+# each *strand*, a worker with a job of its own: a lone worker gains nothing by waiting, nor does a job's end.
 MIN_PAUSE_S, MAX_PAUSE_S = 0.001, 0.035
-PAUSE_S_PER_FRAME, PAUSE_S_PER_JOB, MAX_PAUSE_FOR_JOBS_S = 0.001, 0.0001, 0.011
+PAUSE_S_PER_FRAME, PAUSE_S_PER_STRAND = 0.001, 0.0005
 ALLOWANCE_S = 0.2
 
 # A crowd of workers that report on one job at once is most likely ending its map phase. Their receipts cost as
@@ -154,7 +155,7 @@ class Saver:
             flight.aside |= dict.fromkeys(strangers, self._loop.create_future())
             self._tasks.spawn(self._identify(flight, strangers))
         flight.unsaved.update(flight.squeezed)
-        self._pace(jobs=len(flight.unsaved), frames=self._send(flight, 0))
+        self._pace(strands=min(len(requests), len(flight.unsaved)), frames=self._send(flight, 0))
         if is_more:
             self._flush_in_turn(assigned)
 
@@ -181,9 +182,9 @@ class Saver:
                 self._peers.ask(reducer, append, partial(self._on_votes, flight, reducer, keys))
         return len(keys_by_reducer)
 
-    def _pace(self, frames: int, jobs: int) -> None:
+    def _pace(self, frames: int, strands: int) -> None:
         now = self._clock.now()
-        cost_s = frames * PAUSE_S_PER_FRAME + min(jobs * PAUSE_S_PER_JOB, MAX_PAUSE_FOR_JOBS_S)
+        cost_s = frames * PAUSE_S_PER_FRAME + strands * PAUSE_S_PER_STRAND
         self._paid_until = min(max(self._paid_until, now - ALLOWANCE_S), now) + min(cost_s, MAX_PAUSE_S)
         self._next_flush_at = max(self._paid_until, now + MIN_PAUSE_S)
 
