@@ -14,6 +14,8 @@ from clippool.wire.sockets import tls_context
 CALL_TIMEOUT_S = 2.0
 STATUS_TIMEOUT_S = 0.5
 ASK_EVERY_S = 0.02
+# A ledger that keeps committing is only busy, and elects no one so soon. Questions would add to its load.
+ASK_BUSY_EVERY_S = 0.12
 
 _SERVICES = {
     **dict.fromkeys(["Txn", "Range", "Compact"], "KV"),
@@ -71,6 +73,7 @@ class Members:
         self._prefer = prefer
         self._statuses: dict[Member, Any] = {}
         self._asking: dict[Member, asyncio.Task[None]] = {}
+        self._heard_at: dict[Member, float] = {}
         self.all: list[Member] = []
         self.route: Route
         self.set_nodes(nodes)
@@ -100,12 +103,13 @@ class Members:
 
     async def _ask(self, member: Member) -> None:
         status = await member.status() if member in self.all else None
+        earlier, now, is_busy = self._statuses.pop(member, None), asyncio.get_running_loop().time(), False
         if status is not None and status.leader and not status.isLearner and member in self.all:
-            self._statuses[member] = status
-        else:
-            self._statuses.pop(member, None)
+            if earlier is not None and now - self._heard_at[member] < 2 * ASK_BUSY_EVERY_S:
+                is_busy = status.raftIndex > earlier.raftIndex
+            self._statuses[member], self._heard_at[member] = status, now
         self.route = self._best_route()
-        await asyncio.sleep(ASK_EVERY_S)
+        await asyncio.sleep(ASK_BUSY_EVERY_S if is_busy else ASK_EVERY_S)
         del self._asking[member]
 
     def _best_route(self) -> Route:

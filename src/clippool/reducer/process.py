@@ -33,6 +33,7 @@ MAX_MEAN_LAG_S = 0.25
 MAX_LAG_TO_COMPARE_S = 0.02  # past this, what looks like a gap is mostly still in a queue
 RESCAN_S = 1.0
 RESCANS_PER_S = 6  # of the whole cluster, while nothing suggests that news was lost
+RESCANNED_JOBS_PER_S = 15_000  # the same, at most: every busy reducer suspects lost news
 REJOIN_S = 0.05
 COMPARE_ALL_EVERY_TICKS = 20
 LEDGER_SILENT_AFTER_S = 3.0
@@ -64,7 +65,7 @@ class Reducer:
         self._started = self._repaired_once = self._disk_is_low = False
         self._repair_wanted, self._thorough_at, self._repaired_for = True, -math.inf, -1
         self._archives_lost = 0
-        self._next_rescan_at = -math.inf
+        self._rescanned_at, self._doubts_news = -math.inf, False
         self._said_waiting: str | None = None
         peers.on_death, peers.on_change = self._disturb, self._review
         directory.on_closed.append(self._notice_lacking)
@@ -97,7 +98,8 @@ class Reducer:
         while True:
             try:
                 incarnation = await self.directory.ledger.new_incarnation(self.name, nonce)
-                await self._rescan()
+                await self._hear_ledger()
+                await self.directory.rescan()
                 found = await self.directory.look_up_all(logged)
                 break
             except Unavailable:
@@ -113,6 +115,7 @@ class Reducer:
         replica.past.records.clear()
         self._started = True
         self._beat(stalled=True)
+        self.tasks.every(RESCAN_S, self._hear_ledger)
         self.tasks.every(RESCAN_S, self._rescan)
         self.tasks.every(REJOIN_S, lambda: self.catch_up.rejoin_all(self.membership))
         self.tasks.every(
@@ -160,21 +163,29 @@ class Reducer:
 
     def _review(self) -> None:
         """Another replica may now be first, and jobs may have closed unseen."""
-        self._repair_wanted, self._next_rescan_at = True, -math.inf
+        self._repair_wanted = self._doubts_news = True
         for job in list(self.replica.jobs.values()):
             self.sealer.review(job)
 
-    async def _rescan(self) -> None:
+    async def _hear_ledger(self) -> None:
         stored = await read_membership(self.ports.store, fresh=False)
         if stored and stored[1] > self._membership_revision:
             self.membership, self._membership_revision = stored
             self.peers.set_nodes(self.membership.nodes)
             self.on_membership(self.membership.nodes)
             self.repair_thoroughly()
-        if self._now() >= self._next_rescan_at or not self._started:
-            await self.directory.rescan()
-            self._next_rescan_at = self._now() + len(self.peers.everyone) / RESCANS_PER_S - RESCAN_S
         self._ledger_heard_at = self._now()
+
+    async def _rescan(self) -> None:
+        share_s = len(self.directory.open) / RESCANNED_JOBS_PER_S
+        if not self._doubts_news:
+            share_s = max(share_s, 1 / RESCANS_PER_S)
+        if self._now() - self._rescanned_at >= share_s * len(self.peers.everyone):
+            self._rescanned_at, self._doubts_news = self._now(), False
+            try:
+                await self.directory.rescan()
+            except Unavailable:
+                self._doubts_news = True
 
     async def _inherit(self) -> None:
         """Finish taking over an earlier job's reports, should the acceptor have died first."""
