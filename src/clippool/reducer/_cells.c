@@ -4,6 +4,7 @@
 #include <structmember.h>
 
 #define LOOK_AHEAD 32 /* jobs and shards come in no order, so nearly every one misses the cache */
+#define THIN_RUN 4 /* reports; a longer run looks ahead by itself */
 #define LEAST_SQUEEZED_BYTES 20
 #define GET(field) memcpy(&(field), at, sizeof(field)), at += sizeof(field)
 
@@ -190,9 +191,10 @@ static PyObject *add_leased(PyObject *module, PyObject *args) {
         for (Py_ssize_t i = 0; i < some; i++) {
             PyObject *run = PyList_GET_ITEM(runs, first + i);
             Cells *cells = leased(found[i], run, now);
-            const char *at = cells ? PyBytes_AS_STRING(run) : NULL;
+            if (!cells) continue;
+            const char *at = PyBytes_AS_STRING(run), *end = at + PyBytes_GET_SIZE(run);
             Row row = {0};
-            if (at && next_row(&row, at, at + PyBytes_GET_SIZE(run)) && row.values.shard < cells->shards)
+            for (int left = THIN_RUN; left && (at = next_row(&row, at, end)) && row.values.shard < cells->shards; left--)
                 prefetch(cells, row.values.shard);
         }
         for (Py_ssize_t i = 0; votes && i < some; i++) {

@@ -74,14 +74,20 @@ static int is_valid(Values v, Limits job) {
            v.estimate <= job.high && v.precision > 0 && v.n >= 1 && v.n < INFINITY && v.n == floor(v.n);
 }
 
+static size_t count_valid(PyObject *run, Limits limits) {
+    const Row *rows = (const Row *)PyBytes_AS_STRING(run);
+    size_t valid = 0;
+    for (size_t i = 0; i < PyBytes_GET_SIZE(run) / sizeof(Row); i++) valid += is_valid(rows[i].values, limits);
+    return valid;
+}
+
 static PyObject *keep_valid(PyObject *module, PyObject *const *args, Py_ssize_t given) {
     if (given != 2 || !PyBytes_Check(args[0]) || !PyBytes_Check(args[1]) || PyBytes_GET_SIZE(args[1]) != sizeof(Limits))
         return PyErr_Format(PyExc_TypeError, "expected a run and packed limits");
     PyObject *run = args[0];
     Limits limits = *(const Limits *)PyBytes_AS_STRING(args[1]);
     const Row *rows = (const Row *)PyBytes_AS_STRING(run);
-    size_t count = PyBytes_GET_SIZE(run) / sizeof(Row), valid = 0;
-    for (size_t i = 0; i < count; i++) valid += is_valid(rows[i].values, limits);
+    size_t count = PyBytes_GET_SIZE(run) / sizeof(Row), valid = count_valid(run, limits);
     if (valid == count) return Py_NewRef(run);
     PyObject *kept = PyBytes_FromStringAndSize(NULL, valid * sizeof(Row));
     if (!kept) return NULL;
@@ -112,10 +118,50 @@ static PyObject *squeeze(PyObject *module, PyObject *run) {
     return _PyBytes_Resize(&squeezed, at - PyBytes_AS_STRING(squeezed)) ? NULL : squeezed;
 }
 
+/* Adds a job to a reducer's share, which is made if need be. Returns 0 with an error set. */
+static int add_to_share(PyObject *shares, PyObject *reducer, PyObject *job, PyObject *run, size_t place, size_t jobs) {
+    PyObject *share = PyDict_GetItem(shares, reducer);
+    if (!share) {
+        share = Py_BuildValue("[][]N", PyObject_CallFunction((PyObject *)&PyByteArray_Type, "n", jobs / 8 + 1));
+        int added = share && PyDict_SetItem(shares, reducer, share) == 0;
+        Py_XDECREF(share);
+        if (!added) return 0;
+    }
+    PyByteArray_AS_STRING(PyTuple_GET_ITEM(share, 2))[place / 8] |= 1 << place % 8;
+    return PyList_Append(PyTuple_GET_ITEM(share, 0), job) == 0 && PyList_Append(PyTuple_GET_ITEM(share, 1), run) == 0;
+}
+
+static PyObject *deal(PyObject *module, PyObject *args) {
+    PyObject *runs, *routes, *job, *run;
+    int assigned;
+    if (!PyArg_ParseTuple(args, "O!O!p", &PyDict_Type, &runs, &PyDict_Type, &routes, &assigned)) return NULL;
+    PyObject *shares = PyDict_New();
+    for (Py_ssize_t at = 0, place = 0; shares && PyDict_Next(runs, &at, &job, &run); place++) {
+        PyObject *route = PyDict_GetItem(routes, job), *reducers, *limits;
+        if (!route) continue;
+        if (!PyBytes_Check(run) || !PyTuple_Check(route) || PyTuple_GET_SIZE(route) != 3 ||
+            !PyTuple_Check(reducers = PyTuple_GET_ITEM(route, 0)) || !PyBytes_Check(limits = PyTuple_GET_ITEM(route, 1)) ||
+            PyBytes_GET_SIZE(limits) != sizeof(Limits)) {
+            Py_DECREF(shares);
+            return PyErr_Format(PyExc_TypeError, "expected a run and a route");
+        }
+        if (!assigned && PyTuple_GET_ITEM(route, 2) != Py_False) continue;
+        if (count_valid(run, *(const Limits *)PyBytes_AS_STRING(limits)) < PyBytes_GET_SIZE(run) / sizeof(Row)) continue;
+        PyObject *squeezed = squeeze(module, run);
+        int dealt = squeezed != NULL;
+        for (Py_ssize_t i = 0; dealt && i < PyTuple_GET_SIZE(reducers); i++)
+            dealt = add_to_share(shares, PyTuple_GET_ITEM(reducers, i), job, squeezed, place, PyDict_GET_SIZE(runs));
+        Py_XDECREF(squeezed);
+        if (!dealt) Py_CLEAR(shares);
+    }
+    return shares;
+}
+
 static PyMethodDef methods[] = {
     {"split_by_job", split_by_job, METH_VARARGS, NULL},
     {"keep_valid", FAST(keep_valid), METH_FASTCALL, NULL},
     {"squeeze", squeeze, METH_O, NULL},
+    {"deal", deal, METH_VARARGS, NULL},
     {NULL},
 };
 

@@ -151,19 +151,20 @@ class Replica:
         if not append.names.keys() <= self.names.keys():
             self.names.update(append.names)
         leased = add_leased(self._tables if self._has_room() else {}, keys, runs, stamp, now)
-        refused: set[int] = set()
+        refused: list[int] = []
 
         def add(at: int) -> int:
             job = self._writable(key := keys[at])
             if job and not job.sealed:
                 return self._add(job, runs[at], stamp, now)
-            refused.add(at)
+            refused.append(at)
             return SEALED if job or key in self._directory.closed else ABSTAIN
 
         votes = Votes([add(at) if vote is None else vote for at, vote in enumerate(leased)])
         if refused:
-            taken = [at for at in range(len(keys)) if at not in refused]
-            append = Append(stamp, [keys[at] for at in taken], [runs[at] for at in taken], append.names)
+            append = Append(stamp, keys.copy(), runs.copy(), append.names)
+            for at in reversed(refused):
+                del append.keys[at], append.runs[at]
         if append.keys:
             self._log.append(encode(append))
             self._log.when_durable(partial(reply, votes))

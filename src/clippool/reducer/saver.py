@@ -7,10 +7,9 @@ answered together. Any other job is set aside and seen through alone, and holds 
 import asyncio
 import math
 import sys
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Iterable
 from functools import lru_cache, partial
-from typing import NamedTuple
 
 from clippool.ledger.jobs import Standing
 from clippool.ledger.records import Closed, Entry
@@ -19,7 +18,7 @@ from clippool.model.job import Failure
 from clippool.model.report import Refusal
 from clippool.model.rows import REPORT
 from clippool.reducer.directory import Directory
-from clippool.reducer.flight import Done, Flight, Request
+from clippool.reducer.flight import Done, Flight, JobSet, Request, Route, Share, places_in
 from clippool.reducer.messages import Append, Message, Note, Votes
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
@@ -46,17 +45,9 @@ MIN_PAUSE_S, MAX_PAUSE_S = 0.001, 0.035
 PAUSE_S_PER_FRAME, PAUSE_S_PER_STRAND = 0.001, 0.0005
 ALLOWANCE_S = 0.2
 
-# A crowd of workers that report on one job at once is most likely ending its map phase. Their receipts cost as
-# much as their reports did, and a team is waiting for the result, so the receipts give way to it.
+# A crowd of workers that report on one job at once is most likely ending its map phase. Their receipts cost
+# as much as their reports did, and a team is waiting for the result, so the receipts give way to it.
 CROWD_REQUESTS, CROWD_JOBS, CROWD_WAITS_S = 4, 2, 0.015
-
-
-class Route(NamedTuple):
-    """All that the quick path needs of an open job."""
-
-    reducers: tuple[str, ...]
-    limits: bytes
-    needs_ticket: bool
 
 
 _shared_route = lru_cache(MAX_SHARED_ROUTES)(Route)  # a few that jobs share stay in the processor's cache
@@ -141,46 +132,34 @@ class Saver:
             size += len(request.rows)
         is_more = bool(queue)
         self.reports_received += (count := size // REPORT.itemsize)
-        flight, routes = Flight(requests, assigned, self.stamp(count)), self._routes
+        flight = Flight(requests, assigned, self.stamp(count))
+        shares = flight.deal(self._routes)
         strangers: dict[int, bytes] = {}
-        for key, run in flight.runs.items():
-            route = routes.get(key)
-            if route and (assigned or not route.needs_ticket) and keep_valid(run, route.limits) is run:
-                flight.squeezed[key] = squeeze(run)
-            elif route or key in self._directory.closed:
+        for key in flight.undealt():
+            if key in self._routes or key in self._directory.closed:
                 self._set_aside(flight, key)
             else:
-                strangers[key] = run
+                strangers[key] = flight.runs[key]
         if strangers:
             flight.aside |= dict.fromkeys(strangers, self._loop.create_future())
             self._tasks.spawn(self._identify(flight, strangers))
-        flight.unsaved.update(flight.squeezed)
-        self._pace(strands=min(len(requests), len(flight.unsaved)), frames=self._send(flight, 0))
+        strands = min(len(requests), flight.unsaved.bit_count())
+        self._send(flight, shares, 0)
+        self._pace(len(shares), strands)
         if is_more:
             self._flush_in_turn(assigned)
 
-    def _send(self, flight: Flight, patiences: int) -> int:
-        """Send the unsaved jobs to those of their replicas that owe no answer. Returns how many frames."""
+    def _send(self, flight: Flight, shares: dict[str, Share], patiences: int) -> None:
+        """Send their shares to those of the replicas that owe no answer."""
         if not flight.unsaved:
             self._land(flight)
-            return 0
+            return
         flight.timer = self._loop.call_later(PATIENCE_S, self._on_overdue, flight, patiences + 1)
-        keys_by_reducer: dict[str, list[int]] = defaultdict(list)
-        routes, entries = self._routes, self._directory.open
-        for key in flight.unsaved:
-            for reducer in routes[key].reducers:
-                keys_by_reducer[reducer].append(key)
-        for reducer in sorted(keys_by_reducer, key=self._peers.name.__eq__):  # its own share comes last
-            if not flight.unsaved or reducer in flight.awaited:
-                continue
-            keys = keys_by_reducer[reducer]
-            if patiences:
-                keys = [key for key in keys if not flight.has_vote(key, reducer, entries[key].epoch)]
-            if keys:
+        for reducer in sorted(shares, key=self._peers.name.__eq__):  # its own share comes last
+            if flight.unsaved and reducer not in flight.awaited:
                 flight.awaited.add(reducer)
-                append = Append(flight.stamp, keys, [flight.squeezed[key] for key in keys], flight.names)
-                self._peers.ask(reducer, append, partial(self._on_votes, flight, reducer, keys))
-        return len(keys_by_reducer)
+                append, jobs = shares[reducer]
+                self._peers.ask(reducer, append, partial(self._on_votes, flight, reducer, jobs))
 
     def _pace(self, frames: int, strands: int) -> None:
         now = self._clock.now()
@@ -188,32 +167,37 @@ class Saver:
         self._paid_until = min(max(self._paid_until, now - ALLOWANCE_S), now) + min(cost_s, MAX_PAUSE_S)
         self._next_flush_at = max(self._paid_until, now + MIN_PAUSE_S)
 
-    def _on_votes(self, flight: Flight, reducer: str, keys: list[int], answer: Votes | None) -> None:
-        if not (unsaved := flight.unsaved):
+    def _on_votes(self, flight: Flight, reducer: str, jobs: JobSet, answer: Votes | None) -> None:
+        if not flight.unsaved:
             return
         flight.awaited.discard(reducer)
-        for key in flight.count_votes(reducer, keys, answer.votes) if answer else ():
-            self._set_aside(flight, key, is_closing=True)
-        if len(unsaved) <= FEW_JOBS and not flight.awaited:
-            for key in list(unsaved):
+        if sealed := answer and flight.count_votes(reducer, jobs, answer.votes):
+            for key in flight.give_up(sealed):
+                self._set_aside(flight, key, is_closing=True)
+        if flight.unsaved.bit_count() <= FEW_JOBS and not flight.awaited:
+            for key in flight.give_up(flight.unsaved):
                 self._set_aside(flight, key)
-        if not unsaved:
+        if not flight.unsaved:
             self._land(flight)
 
     def _on_overdue(self, flight: Flight, patiences: int) -> None:
-        are_few = len(flight.unsaved) <= FEW_JOBS
-        for key in list(flight.unsaved):
-            if are_few or key not in self._directory.open:
+        are_few, routes = flight.unsaved.bit_count() <= FEW_JOBS, {}
+        for place in places_in(flight.unsaved).tolist():
+            key = flight.keys[place]
+            if are_few or not (entry := self._directory.open.get(key)):
                 self._set_aside(flight, key)
             elif patiences == MAX_PATIENCES:
-                flight.unsaved.remove(key)
-                flight.troubled[key] = _no_quorum(self._directory.open[key])
+                flight.troubled[key] = _no_quorum(entry)
+            else:
+                silent = (name for name in entry.reducers if not flight.has_vote(place, name, entry.epoch))
+                routes[key] = self._routes[key]._replace(reducers=tuple(silent))
+                continue
+            flight.unsaved ^= 1 << place
         if patiences % RESEND_EVERY_PATIENCES == 0:
             flight.awaited.clear()
-        self._send(flight, patiences)
+        self._send(flight, flight.deal(routes), patiences)
 
     def _set_aside(self, flight: Flight, key: int, is_closing: bool = False) -> None:
-        flight.unsaved.discard(key)
         if closed := self._directory.closed.get(key):
             _note_fate(flight, key, flight.runs[key], closed)
         else:

@@ -30,7 +30,7 @@ ROW = np.dtype(
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
 _LIMITS = struct.Struct("<Qdd")
 
-split_by_job, keep_valid, squeeze = _rows.split_by_job, _rows.keep_valid, _rows.squeeze
+split_by_job, keep_valid, squeeze, deal = _rows.split_by_job, _rows.keep_valid, _rows.squeeze, _rows.deal
 add_leased = _cells.add_leased
 
 
