@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from clippool.ledger.records import Entry
 from clippool.model.spec import Spec, key_of
 from clippool.reducer.held import LEASE_S, HeldJob
+from clippool.reducer.leases import HOOKS, Leases
 from clippool.reducer.messages import Append
-from clippool.reducer.table import ROW, Table, add_leased, squeeze
+from clippool.reducer.table import ROW, Table, squeeze
 from tests.seeded.world import World
 
 EPOCH = 3
@@ -20,24 +21,25 @@ def run_of(*shards):
     return squeeze(np.array([(shard, 0, 0.5, 1, 1, 7) for shard in shards], ROW).tobytes())
 
 
-def leased_job(key=1, voter=True):
+def leased_job(key=1, voter=True, leases=None):
     job = HeldJob(key, Entry("job", Spec(shards=100, deadline_s=60, min_coverage=0.5), 0, 0, (), EPOCH), 0)
-    job.voter = voter
-    job.lease(0)
+    job.voter, job.leases = voter, leases or Leases()
+    job.leases.grant(job, 0)
     return job
 
 
 def offer(job, shards, now=0.01):
-    [vote] = add_leased({job.key: job.table}, [job.key], [run_of(*shards)], 1, now)
+    [vote] = job.leases.add([job.key], [run_of(*shards)], 1, now)
     return vote
 
 
 def test_leased_runs_are_merged_as_any_others_and_the_rest_are_left():
-    jobs = {key: leased_job(key) for key in range(100)}
+    leases = Leases()
+    jobs = {key: leased_job(key, leases=leases) for key in range(100)}
     keys = list(range(50, 150))
     runs = [run_of(key % 100, 3, 3) for key in keys]
     stale = jobs[50].table.digest()
-    votes = add_leased({key: job.table for key, job in jobs.items()}, keys, runs, 9, 0.01)
+    votes = leases.add(keys, runs, 9, 0.01)
     assert votes == [EPOCH] * 50 + [None] * 50
     for key, run in zip(keys[:50], runs, strict=False):
         (plain := Table(100)).add(run, 9)
@@ -47,7 +49,17 @@ def test_leased_runs_are_merged_as_any_others_and_the_rest_are_left():
     assert jobs[49].table.count == 0
 
 
-@pytest.mark.parametrize("end", [HeldJob.end_lease, lambda job: job.seal("cancelled", 0)])
+def test_jobs_that_share_a_hook_never_get_each_others_reports():
+    first = leased_job(2**64 - 1)
+    second = leased_job(first.key - HOOKS, leases=first.leases)
+    first.leases.forget(first)
+    assert (offer(first, [1]), offer(second, [2])) == (None, EPOCH)
+    assert first.table.count == 0 and second.table.rows()["shard"].tolist() == [2]
+
+
+@pytest.mark.parametrize(
+    "end", [HeldJob.end_lease, lambda job: job.seal("cancelled", 0), lambda job: job.leases.forget(job)]
+)
 def test_an_ended_lease_takes_nothing(end):
     job = leased_job()
     end(job)

@@ -15,6 +15,7 @@ typedef struct {
     Row *rows;
     Stamp *stamps;
     Py_ssize_t shards, count, merges, gathered, lease_below, lease_vote;
+    unsigned long long lease_key;
     double lease_until, changed_at;
     Py_buffer row_view, stamp_view;
 } Cells;
@@ -141,7 +142,7 @@ static PyMethodDef cells_methods[] = {
 static PyMemberDef cells_members[] = {
     MEMBER(count, T_PYSSIZET, READONLY), MEMBER(merges, T_PYSSIZET, READONLY), MEMBER(gathered, T_PYSSIZET, 0),
     MEMBER(lease_below, T_PYSSIZET, 0),  MEMBER(lease_vote, T_PYSSIZET, 0),    MEMBER(lease_until, T_DOUBLE, 0),
-    MEMBER(changed_at, T_DOUBLE, 0),     {NULL},
+    MEMBER(changed_at, T_DOUBLE, 0),     MEMBER(lease_key, T_ULONGLONG, 0),    {NULL},
 };
 
 static PyTypeObject CellsType = {
@@ -155,50 +156,57 @@ static PyTypeObject CellsType = {
     .tp_members = cells_members,
 };
 
-/* The cells, if their lease covers this run. */
-static Cells *leased(PyObject *found, PyObject *run, double now) {
-    if (!found || !PyObject_TypeCheck(found, &CellsType) || !PyBytes_Check(run)) return NULL;
-    Cells *cells = (Cells *)found;
+/* What hangs on the hook, if it is this job's cells and their lease covers this run. */
+static Cells *leased(PyObject *hung, uint64_t key, PyObject *run, double now) {
+    if (!PyObject_TypeCheck(hung, &CellsType) || !PyBytes_Check(run)) return NULL;
+    Cells *cells = (Cells *)hung;
     Py_ssize_t most_reports = PyBytes_GET_SIZE(run) / LEAST_SQUEEZED_BYTES;
-    return now < cells->lease_until && cells->count + most_reports < cells->lease_below ? cells : NULL;
+    int holds = cells->lease_key == key && now < cells->lease_until;
+    return holds && cells->count + most_reports < cells->lease_below ? cells : NULL;
 }
 
-/* Returns the vote, None if the lease does not cover the run, or NULL with an error set. */
-static PyObject *add_if_leased(PyObject *found, PyObject *run, uint64_t stamp, double now) {
-    Cells *cells = leased(found, run, now);
-    if (!cells) return Py_NewRef(Py_None);
+/* Unless it is inlined, the compiler drops the call as having no effect. */
+static inline Py_ALWAYS_INLINE void prefetch_thin(Cells *cells, PyObject *run) {
+    const char *at = PyBytes_AS_STRING(run), *end = at + PyBytes_GET_SIZE(run);
+    Row row = {0};
+    for (int left = THIN_RUN; left && (at = next_row(&row, at, end)) && row.values.shard < cells->shards; left--)
+        prefetch(cells, row.values.shard);
+}
+
+/* Returns the vote, or NULL with an error set. */
+static PyObject *add_under_lease(Cells *cells, PyObject *run, uint64_t stamp, double now) {
     Py_ssize_t fresh = add_squeezed(cells, run, stamp);
     if (fresh > 0) cells->gathered += fresh, cells->changed_at = now;
     return fresh < 0 ? NULL : PyLong_FromSsize_t(cells->lease_vote);
 }
 
+/* Each pass over a few jobs asks the memory for what the next pass reads. */
 static PyObject *add_leased(PyObject *module, PyObject *args) {
-    PyObject *by_key, *keys, *runs, *found[LOOK_AHEAD];
-    unsigned long long stamp;
+    PyObject *hooks, *keys, *runs, **hook[LOOK_AHEAD];
+    unsigned long long stamp, key[LOOK_AHEAD];
     double now;
-    if (!PyArg_ParseTuple(args, "O!O!O!Kd", &PyDict_Type, &by_key, &PyList_Type, &keys, &PyList_Type, &runs, &stamp, &now))
+    if (!PyArg_ParseTuple(args, "O!O!O!Kd", &PyList_Type, &hooks, &PyList_Type, &keys, &PyList_Type, &runs, &stamp, &now))
         return NULL;
     Py_ssize_t count = PyList_GET_SIZE(keys);
-    if (count != PyList_GET_SIZE(runs)) return PyErr_Format(PyExc_ValueError, "expected a run for each job");
+    if (count != PyList_GET_SIZE(runs) || !PyList_GET_SIZE(hooks))
+        return PyErr_Format(PyExc_ValueError, "expected hooks, and a run for each job");
     PyObject *votes = PyList_New(count);
     for (Py_ssize_t first = 0; votes && first < count; first += LOOK_AHEAD) {
         Py_ssize_t some = Py_MIN(LOOK_AHEAD, count - first);
+        PyObject **run = &PyList_GET_ITEM(runs, first);
+        Cells *cells;
         for (Py_ssize_t i = 0; i < some; i++) {
-            PyObject *key = PyList_GET_ITEM(keys, first + i);
-            found[i] = PyLong_CheckExact(key) ? PyDict_GetItem(by_key, key) : NULL;
-            if (found[i]) __builtin_prefetch(found[i], 1), __builtin_prefetch(&((Cells *)found[i])->changed_at, 1);
+            key[i] = PyLong_AsUnsignedLongLong(PyList_GET_ITEM(keys, first + i));
+            __builtin_prefetch(hook[i] = &PyList_GET_ITEM(hooks, key[i] & (PyList_GET_SIZE(hooks) - 1)));
         }
-        for (Py_ssize_t i = 0; i < some; i++) {
-            PyObject *run = PyList_GET_ITEM(runs, first + i);
-            Cells *cells = leased(found[i], run, now);
-            if (!cells) continue;
-            const char *at = PyBytes_AS_STRING(run), *end = at + PyBytes_GET_SIZE(run);
-            Row row = {0};
-            for (int left = THIN_RUN; left && (at = next_row(&row, at, end)) && row.values.shard < cells->shards; left--)
-                prefetch(cells, row.values.shard);
-        }
+        if (PyErr_Occurred()) Py_CLEAR(votes);
+        for (Py_ssize_t i = 0; i < some; i++)
+            __builtin_prefetch(*hook[i], 1), __builtin_prefetch(&((Cells *)*hook[i])->changed_at, 1);
+        for (Py_ssize_t i = 0; i < some; i++)
+            if ((cells = leased(*hook[i], key[i], run[i], now))) prefetch_thin(cells, run[i]);
         for (Py_ssize_t i = 0; votes && i < some; i++) {
-            PyObject *vote = add_if_leased(found[i], PyList_GET_ITEM(runs, first + i), stamp, now);
+            cells = leased(*hook[i], key[i], run[i], now);
+            PyObject *vote = cells ? add_under_lease(cells, run[i], stamp, now) : Py_NewRef(Py_None);
             if (vote) PyList_SET_ITEM(votes, first + i, vote);
             else Py_CLEAR(votes);
         }

@@ -13,7 +13,8 @@ class Cells:
     def merges(self) -> int:
         """Goes up whenever the rows may have changed."""
 
-    # A lease lets `add_leased` take runs unasked, until that time and while the count stays below that.
+    # A lease lets `add_leased` take a job's runs unasked, until a time and while the count is below a limit.
+    lease_key: int
     lease_until: float
     lease_below: int
     lease_vote: int
@@ -28,6 +29,6 @@ class Cells:
         """The same for whole rows, each with its own stamp."""
 
 def add_leased(
-    cells: dict[int, C], keys: list[int], runs: list[bytes], first_stamp: int, now: float, /
+    hooks: list[C | None], keys: list[int], runs: list[bytes], first_stamp: int, now: float, /
 ) -> list[int | None]:
-    """Merge each squeezed run that its job's lease covers, and give the lease's vote. Else give None."""
+    """As `Leases.add`. The number of hooks is a power of two."""

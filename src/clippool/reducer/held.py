@@ -107,6 +107,7 @@ class HeldJob(Contents):
         """
         if self.voter and not self.sealed:
             table = self.table
+            table.lease_key = self.key
             table.lease_until, table.lease_below, table.lease_vote = now + LEASE_S, self.min_shards, self.vote
 
     def end_lease(self) -> None:

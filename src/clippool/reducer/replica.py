@@ -11,6 +11,7 @@ from functools import partial
 from clippool.ledger.records import Closed, Entry
 from clippool.reducer.directory import Directory
 from clippool.reducer.held import Contents, HeldJob
+from clippool.reducer.leases import Leases
 from clippool.reducer.messages import (
     ABSTAIN,
     SEALED,
@@ -29,7 +30,6 @@ from clippool.reducer.messages import (
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Ports
 from clippool.reducer.replay import Replayed
-from clippool.reducer.table import Table, add_leased
 from clippool.reducer.tasks import resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20
@@ -41,7 +41,7 @@ class Replica:
         self.behind: dict[int, HeldJob] = {}  # those of `jobs` on which it cannot vote yet
         self.changed: dict[int, HeldJob] = {}  # those whose peers have not been told of a change
         self.handed_to: dict[int, str] = {}  # by job: a new replica that has not yet claimed its slot
-        self._tables: dict[int, Table] = {}  # those of `jobs`
+        self._leases = Leases()
         self.incarnation = 0
         self.past = Replayed(ports.log)
         self.names = self.past.names  # of workers, by key
@@ -68,7 +68,6 @@ class Replica:
         job = self.jobs.get(key)
         if not job:
             job = self.jobs[key] = HeldJob(key, entry, self._now())
-            self._tables[key] = job.table
             self.past.restore(job, self._now())
         job.end_lease()
         job.entry = entry
@@ -99,9 +98,9 @@ class Replica:
         self.behind.pop(key, None)
         self.changed.pop(key, None)
         self.handed_to.pop(key, None)
-        self._tables.pop(key, None)
         job = self.jobs.pop(key, None)
         if job:
+            self._leases.forget(job)
             job.voter = job.claimed = False
             self.on_review(job)
         return job
@@ -150,7 +149,7 @@ class Replica:
         now, stamp, keys, runs = self._now(), append.stamp, append.keys, append.runs
         if not append.names.keys() <= self.names.keys():
             self.names.update(append.names)
-        leased = add_leased(self._tables if self._has_room() else {}, keys, runs, stamp, now)
+        leased = self._leases.add(keys, runs, stamp, now) if self._has_room() else [None] * len(keys)
         refused: list[int] = []
 
         def add(at: int) -> int:
@@ -179,7 +178,7 @@ class Replica:
             if job.table.count >= job.min_shards:
                 self.review(job)
             else:
-                job.lease(now)
+                self._leases.grant(job, now)
         return job.vote
 
     def _on_note(self, _sender: str, note: Note, reply: Reply) -> None:

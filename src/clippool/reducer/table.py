@@ -31,7 +31,6 @@ CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differe
 _LIMITS = struct.Struct("<Qdd")
 
 split_by_job, keep_valid, squeeze, deal = _rows.split_by_job, _rows.keep_valid, _rows.squeeze, _rows.deal
-add_leased = _cells.add_leased
 
 
 def limits_of(spec: Spec) -> bytes:
