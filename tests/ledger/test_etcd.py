@@ -186,3 +186,27 @@ def test_an_overdue_commit_is_sent_again_only_when_the_leader_changes(monkeypatc
         assert view["sent to"] == [1, 3]
 
     asyncio.run(test())
+
+
+@pytest.mark.parametrize("commits", [False, True])
+def test_a_ledger_is_asked_who_leads_less_often_while_it_commits(monkeypatch, commits):
+    asked = []
+
+    class CountingMember(SilentMember):
+        async def status(self):
+            asked.append(self.id)
+            status = await super().status()
+            status.raftIndex = len(asked) * commits
+            return status
+
+    monkeypatch.setattr(members, "Member", CountingMember)
+    monkeypatch.setattr(members, "ASK_BUSY_EVERY_S", 60)
+
+    async def test():
+        node = Node(name="n1", host="h", port=1, reducers=1, ledger=True)
+        store = EtcdStore([node], {"leader": 1, "term": 2, "sent to": []}, "n1")
+        with pytest.raises(Unavailable):
+            await store.commit(Txn({b"a": 0}, {b"a": b""}))
+
+    asyncio.run(test())
+    assert len(asked) == 2 if commits else len(asked) > 2
