@@ -225,3 +225,22 @@ def test_the_other_reducers_hear_at_once_that_an_archive_is_lost():
         assert heard[NAME].waiting_for == "copies of the reports of closed jobs"
 
     run(scenario)
+
+
+def test_a_start_ends_although_the_ledger_is_too_slow_for_reading_ahead(monkeypatch):
+    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
+    scan = fakes.Store.scan_together
+
+    async def scan_if_short(store, spans):
+        if spans[0][0].startswith(b"done/") and spans[0][2] > keeper.REPAIR_PAGE:
+            raise Unavailable("the ledger did not answer")
+        return await scan(store, spans)
+
+    async def scenario(world, machine):
+        monkeypatch.setattr(fakes.Store, "scan_together", scan_if_short)
+        world.shut_down(machine)
+        world.boot(machine)
+        await asyncio.sleep(10)
+        assert not world.waiting()
+
+    run(scenario)

@@ -54,6 +54,7 @@ class Keeper:
         self._replica, self._directory, self._peers, self._keep_s = replica, directory, peers, keep_s
         self._archive, self._clock = ports.archive, ports.clock
         self._last_share = Share(peers.name, peers.nodes)
+        self._max_pages_read = MAX_PAGES_READ_AT_ONCE
         self._gap_until = ""  # the cursor that an unfinished repair had reached
         replica.on_finished = self._on_finished
         peers.answer(Fetch, lambda _sender, fetch: self._own_copy(fetch.key, fetch.digest))
@@ -169,9 +170,13 @@ class Keeper:
         sought = self.owed - self.finished.keys()
         try:
             self.lacking = await self._repair_pages(thorough, at_start)
+            self._max_pages_read = MAX_PAGES_READ_AT_ONCE
             if not self.lacking:
                 self.owed -= sought
                 self._gap_until = ""
+        except Unavailable:
+            self._max_pages_read = 1  # on a slow link, a long read may never be in time
+            raise
         except OSError as error:
             raise Unavailable(str(error)) from error
 
@@ -190,7 +195,7 @@ class Keeper:
             keys, is_last = await self._archive.lacking(_not_in(archived, mine)), len(kept) < REPAIR_PAGE
             if at_start and not cursor:
                 keys += await self._spoiled([key for key in mine[:VERIFIED_AT_START] if key not in keys])
-            cursor, pages = page[-1].cursor, 1 if keys else min(2 * pages, MAX_PAGES_READ_AT_ONCE)
+            cursor, pages = page[-1].cursor, 1 if keys else min(2 * pages, self._max_pages_read)
             if keys and not is_last:
                 self._gap_until = max(self._gap_until, cursor)
             lacking += await self._fetch_all(keys)
