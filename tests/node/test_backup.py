@@ -1,5 +1,6 @@
 """Backups and restores that meet a damaged archive, or a reducer that is not well."""
 
+import asyncio
 import json
 import os
 import signal
@@ -9,6 +10,14 @@ from contextlib import closing
 import pytest
 
 import clippool
+from clippool.ledger import admin
+from clippool.ledger.index import ACCEPTED, DONE
+from clippool.ledger.jobs import CLOSED
+from clippool.ledger.records import Closed
+from clippool.ledger.store import PAST_ALL
+from clippool.ledger.values import load
+from clippool.node.backup import PAGE_KEYS
+from clippool.node.local import LocalCluster
 from tests.node.harness import cli, eventually
 
 JOBS = 300
@@ -90,3 +99,27 @@ def test_a_restore_says_why_an_archive_cannot_be_written(own, backup):
         said = cli("cluster", "restore", own.dir, backup, code=1).stderr
     assert "n2" in said and "archive.db: database is locked" in said
     cli("cluster", "restore", own.dir, backup)
+
+
+def ask_ledger(cluster, question):
+    async def ask():
+        async with admin.connect(cluster.config.nodes, cluster.config.tls()) as ledger:
+            ledger.give_up_after_s = 60
+            return await question(ledger)
+
+    return asyncio.run(ask())
+
+
+def test_a_backup_has_the_ledgers_index_entries_and_is_restored_oldest_first(own, backup, tmp_path):
+    entries = {
+        (b"%016x" % entry.key, index.key(entry.at_ms, entry.key), entry.value)
+        for index in (ACCEPTED, DONE)
+        for entry in ask_ledger(own, lambda ledger, index=index: index.newest(ledger, "", JOBS))
+    }
+    assert len(entries) == 2 * JOBS and set(query(backup, "SELECT * FROM indexes")) == entries
+    own.close()
+    with LocalCluster(tmp_path / "new", reducers=1) as new:
+        cli("cluster", "restore", new.dir, backup)
+        results = ask_ledger(new, lambda ledger: ledger.scan(CLOSED, CLOSED + PAST_ALL))
+    times = [load(result.value, Closed).closed_ms for result in sorted(results, key=lambda one: one.revision)]
+    assert max(times[:PAGE_KEYS]) <= min(times[PAGE_KEYS:])

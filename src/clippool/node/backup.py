@@ -34,6 +34,7 @@ PAGE_KEYS = 200
 MAX_SHARDS_AT_ONCE = 500_000
 ARCHIVE_WAIT_S = 10  # reducers archive a job a second or so after it closes
 
+# `indexes` orders a restore, and 0.1.0 restores the listing from it.
 _SCHEMA = f"""
 PRAGMA application_id = {APPLICATION_ID};
 PRAGMA user_version = {FORMAT};
