@@ -43,7 +43,7 @@ Compaction used to rest 30 times as long as it had worked. Work grows with the h
 each rest would, by our estimate, be longer than the last. It now runs when the ledger has grown by a sixteenth,
 which costs the same per
 job at any size. A restart then took 2.3 to 2.4 s, or 0.9 s more for each 100,000 jobs. The full walk described below
-took that to [today's figures](../docs/performance.md#over-time). If ledgers of millions become usual, the third option is the next step.
+added to that, and [has its own entry](24-start-up.md). If ledgers of millions become usual, the third option is the next step.
 
 ## Copying to an empty disk
 
