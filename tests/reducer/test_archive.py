@@ -92,3 +92,11 @@ def test_keys_finds_a_damaged_page_of_the_index(filled):
     (path, _, at), repairs = filled, []
     overwrite(path, at - at % PAGE_BYTES, bytes(PAGE_BYTES))
     assert keys_in(path, lambda: repairs.append(True)) == [] and repairs
+
+
+def test_a_copy_whose_type_has_rotted_is_still_read_as_bytes(tmp_path):
+    archive = SqliteArchive(path := tmp_path / "archive.db", pytest.fail)
+    asyncio.run(archive.put([(1, 0, b"\xff\x00\xfe")]))
+    with closing(sqlite3.connect(path)) as db, db:
+        db.execute("UPDATE counted SET reports = CAST(reports AS TEXT)")  # one bit of its header
+    assert asyncio.run(archive.get(1)) == b"\xff\x00\xfe"

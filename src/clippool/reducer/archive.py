@@ -52,9 +52,9 @@ class SqliteArchive:
         await self._run(lambda db: db.executemany("INSERT OR REPLACE INTO counted VALUES (?, ?, ?)", rows))
 
     async def get(self, key: int) -> bytes | None:
-        query = "SELECT reports FROM counted WHERE key = ?"
+        query = "SELECT CAST(reports AS BLOB) FROM counted WHERE key = ?"  # rot may have changed its type
         found = await self._run(lambda db: db.execute(query, [_id(key)]).fetchone())
-        return bytes(found[0]) if found else None
+        return found[0] if found else None
 
     async def lacking(self, keys: Sequence[int]) -> list[int]:
         def present(db: sqlite3.Connection) -> set[bytes]:
