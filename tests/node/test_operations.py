@@ -2,6 +2,8 @@
 
 import json
 import os
+import shutil
+import signal
 import sqlite3
 import subprocess
 from pathlib import Path
@@ -153,3 +155,48 @@ def test_restore_refuses_what_is_no_backup(cluster, tmp_path, kind):
     elif kind == "other database":
         sqlite3.connect(file).execute("CREATE TABLE jobs (x)").connection.close()
     assert str(file) in cli("cluster", "restore", cluster.dir, file, code=1).stderr
+
+
+def test_removing_a_dead_node_waits_until_its_stand_in_has_the_copies(own):
+    with connect(own) as client:
+        client.submit("old", shards=SHARDS, deadline_s=600)
+        report(client, "old", range(SHARDS))
+        client.job("old").result(timeout=60)
+    cli("cluster", "add", own.dir)
+    own.start("n4")
+    own.wait_healthy()
+    own.wipe("n3")
+    archive = sqlite3.connect(own.data_dir("n4") / "reducer-0" / "archive.db", isolation_level=None)
+    archive.execute("BEGIN IMMEDIATE")  # so that n4 cannot store its copy
+    stuck = subprocess.run(command("cluster", "remove", own.dir, "n3", "--timeout", 8), capture_output=True)
+    assert stuck.returncode and b"n4/0 to copy the reports" in stuck.stderr
+    archive.execute("ROLLBACK")
+    cli("cluster", "remove", own.dir, "n3", "--timeout", 120)
+    assert archive.execute("SELECT count(*) FROM counted").fetchone() == (1,)
+    archive.close()
+
+
+def test_a_dead_node_that_may_have_a_last_copy_is_removed_only_after_accept_loss(own):
+    with connect(own) as client:
+        client.submit("old", shards=SHARDS, deadline_s=600)
+        report(client, "old", range(SHARDS))
+        result = client.job("old").result(timeout=60)
+    own.stop(*own.names)
+    for name in own.names:
+        shutil.rmtree(own.data_dir(name) / "reducer-0")
+    own.start(*own.names)
+    own.wait_healthy()
+    own.wipe("n3")
+    cli("cluster", "accept-loss", own.dir)  # too early to cover n3
+    cli("cluster", "add", own.dir)
+    own.start("n4")
+    own.wait_healthy("n4")
+    os.kill(own.reducer_pids("n1")[0], signal.SIGKILL)
+    stuck = subprocess.run(command("cluster", "remove", own.dir, "n3", "--timeout", 8), capture_output=True)
+    assert stuck.returncode and b"the reports of closed jobs" in stuck.stderr
+
+    cli("cluster", "accept-loss", own.dir)
+    cli("cluster", "remove", own.dir, "n3", "--timeout", 120)
+    own.wait_healthy()
+    with connect(own) as client:
+        assert own.names == ["n1", "n2", "n4"] and client.job("old").result(timeout=60) == result

@@ -129,7 +129,10 @@ def ledger(
 
 @verbs.command()
 def accept_loss(folder: Folder) -> None:
-    """Let open jobs that have lost two of their three disks go on. Saved reports of theirs may be gone."""
+    """Let open jobs that have lost two of their three disks go on. Saved reports of theirs may be gone.
+
+    It also gives up any last copies of closed jobs' reports on nodes that are draining and down.
+    """
     _run(folder, lambda operator: operator.accept_loss())
     print("Jobs that are open now go on with the reports that are left. Send their missing shards again.")
 

@@ -62,6 +62,9 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[Node]
     # Open jobs accepted before this ledger revision may go on although two of their three disks are lost.
     accept_loss_before: int = 0
+    given_up: list[
+        str
+    ] = []  # draining nodes that are not waited for, even if they may have a job's last copy
 
 
 class Tls(msgspec.Struct, frozen=True):
@@ -104,7 +107,7 @@ class ReducerHealth(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     node: str
     live: bool
-    waiting_for: str | None  # why it cannot serve
+    waiting_for: str | None  # why it cannot serve, or leave
     open_jobs: int
     short_of: str | None  # why it takes no new jobs
 

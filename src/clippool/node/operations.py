@@ -130,7 +130,13 @@ class Operator:
 
     async def accept_loss(self) -> None:
         revision = await self.ledger.revision()
-        await self._change(lambda membership: replace(membership, accept_loss_before=revision + 1))
+        running = await self.link.reports(await self.nodes())
+
+        def accepting(membership: Membership) -> Membership:
+            gone = [node.name for node in membership.nodes if node.draining and node.name not in running]
+            return replace(membership, accept_loss_before=revision + 1, given_up=gone)
+
+        await self._change(accepting)
 
     async def recover(self, gone: list[str]) -> None:
         """Starts the ledger from the furthest log that is left, and takes the seats of the `gone` away."""
@@ -171,7 +177,12 @@ class Operator:
         await self.nodes()
 
     async def _change_nodes(self, change: Callable[[list[Node]], list[Node]]) -> None:
-        await self._change(lambda membership: replace(membership, nodes=change(membership.nodes)))
+        def changed(membership: Membership) -> Membership:
+            nodes = change(membership.nodes)
+            gone = [node.name for node in nodes if node.draining and node.name in membership.given_up]
+            return replace(membership, nodes=nodes, given_up=gone)
+
+        await self._change(changed)
 
     async def _change(self, change: Callable[[Membership], Membership]) -> None:
         membership = await self.ledger.change_membership(self.config.nodes, change)

@@ -5,6 +5,7 @@ Reports are served only if they match the digest in the ledger, so any reducer's
 
 import asyncio
 import logging
+import math
 from bisect import bisect_left
 from collections.abc import Sequence
 from contextlib import suppress
@@ -23,7 +24,7 @@ from clippool.reducer.directory import Directory
 from clippool.reducer.held import Contents
 from clippool.reducer.messages import Fetch, Nothing, Reports
 from clippool.reducer.peers import Peers
-from clippool.reducer.placement import holders
+from clippool.reducer.placement import holders, node_of
 from clippool.reducer.ports import Ports
 from clippool.reducer.replica import Replica
 from clippool.reducer.share import Share
@@ -38,6 +39,7 @@ REST_PER_WHOLE_PAGE_S = 0.1
 REPAIR_LANES = 2  # one fetches while the other writes
 MAX_JOBS_PER_FETCH = 128
 MAX_SHARDS_PER_FETCH = 128_000
+SAY_WHY_LACKING_EVERY_S = 30
 VERIFIED_AT_START = 100  # the newest jobs may have only two copies yet, so neither may rot unseen
 
 logger = logging.getLogger(__name__)
@@ -51,10 +53,12 @@ class Keeper:
         self.problem: str | None = None
         self.owed: set[int] = set()  # those of which its disk may have held one of only two copies
         self.lacking = 0  # copies that the last repair could not get
+        self.given_up: Sequence[str] = ()  # nodes whose silence means that they have no copy
         self._replica, self._directory, self._peers, self._keep_s = replica, directory, peers, keep_s
         self._archive, self._clock = ports.archive, ports.clock
         self._last_share = Share(peers.name, peers.nodes)
         self._max_pages_read = MAX_PAGES_READ_AT_ONCE
+        self._said_at = -math.inf
         self._gap_until = ""  # the cursor that an unfinished repair had reached
         replica.on_finished = self._on_finished
         peers.answer(Fetch, lambda _sender, fetch: self._own_copy(fetch.key, fetch.digest))
@@ -98,6 +102,8 @@ class Keeper:
         for reducer in sorted(likely, key=lambda name: not self._peers.is_live(name)):
             if reducer != self._peers.name:
                 answer = None
+                if not self._peers.is_live(reducer) and node_of(reducer) in self.given_up:
+                    continue
                 if self._peers.is_started(reducer):
                     timeout_s = transfer_timeout_s(closed.job.spec.shards)
                     answer = await self._peers.call(reducer, Fetch(key, closed.digest), timeout_s)
@@ -249,11 +255,17 @@ class Keeper:
                 items.append((key, job.closed_ms, dump(copy)))
             elif isinstance(copy, Unavailable):
                 later += 1
+                self._say_why_lacking(copy)
             elif copy:
                 raise copy
             else:
                 logger.error("no reducer has the reports of job %s", job.job.id)
         return later if await self._put(items) else len(closed)
+
+    def _say_why_lacking(self, why: Unavailable) -> None:
+        if self._clock.now() - self._said_at > SAY_WHY_LACKING_EVERY_S:
+            self._said_at = self._clock.now()
+            logger.warning("%s. Bring it back, or drain its node and run `clippool cluster accept-loss`", why)
 
 
 def _not_in(ascending: NDArray[np.uint64], keys: list[int]) -> list[int]:

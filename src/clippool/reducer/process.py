@@ -19,7 +19,7 @@ from clippool.reducer.held import HeldJob
 from clippool.reducer.keeper import Keeper
 from clippool.reducer.messages import Heartbeat, encode
 from clippool.reducer.peers import Peers
-from clippool.reducer.placement import node_of
+from clippool.reducer.placement import node_of, staying
 from clippool.reducer.ports import Ports
 from clippool.reducer.reclaim import Reclaimer
 from clippool.reducer.replica import MAX_LOG_BACKLOG_BYTES, Replica
@@ -172,6 +172,7 @@ class Reducer:
         if stored and stored[1] > self._membership_revision:
             self.membership, self._membership_revision = stored
             self.peers.set_nodes(self.membership.nodes)
+            self.keeper.given_up = self.membership.given_up
             self.on_membership(self.membership.nodes)
             self.repair_thoroughly()
         self._ledger_heard_at = self._now()
@@ -261,14 +262,17 @@ class Reducer:
             return f"{spare} to take over its new jobs"
         if not self._repaired_once or self.keeper.owed:
             return "copies of the reports of closed jobs"
-        return self._waiting_to_leave()
+        return self._waiting_to_leave(self.name)
 
-    def _waiting_to_leave(self) -> str | None:
-        if any(node.draining and node.name == node_of(self.name) for node in self.membership.nodes):
-            leaving = {node.name for node in self.membership.nodes if node.draining}
-            for name in self.peers.everyone:
-                heartbeat = self.peers.heartbeats.get(name, Heartbeat())
-                if node_of(name) not in leaving and heartbeat.repaired_for < self._membership_revision:
+    def _waiting_to_leave(self, reducer: str) -> str | None:
+        """A dead reducer does not wait for another dead one, so that they can be removed in turn."""
+        leaving = {node.name for node in self.membership.nodes if node.draining}
+        if node_of(reducer) in leaving:
+            for name in staying(self.membership.nodes):
+                is_behind = (
+                    self.peers.heartbeats.get(name, Heartbeat()).repaired_for < self._membership_revision
+                )
+                if is_behind and (self.peers.is_live(reducer) or self.peers.is_live(name)):
                     return f"{name} to copy the reports of closed jobs"
         return None
 
@@ -280,7 +284,7 @@ class Reducer:
                 name=name,
                 node=node_of(name),
                 live=live,
-                waiting_for=heartbeat.waiting_for if live else None,
+                waiting_for=heartbeat.waiting_for if live else self._waiting_to_leave(name),
                 open_jobs=heartbeat.open_jobs,
                 short_of=heartbeat.short_of if live else None,
             )
