@@ -43,6 +43,18 @@ def test_a_file_that_is_spoiled_or_taken_away_starts_afresh_and_asks_for_repair(
     assert asyncio.run(run()) == ([True], [1])
 
 
+def test_a_file_that_is_taken_away_is_noticed_without_a_write(tmp_path):
+    async def run():
+        repairs = []
+        archive = SqliteArchive(tmp_path / "archive.db", lambda: repairs.append(True))
+        await archive.put([(1, 5, b"one")])
+        (tmp_path / "archive.db").unlink()
+        await archive.expire(0)
+        return list(repairs), await archive.lacking([1])
+
+    assert asyncio.run(run()) == ([True], [1])
+
+
 def keys_in(path, on_damage=pytest.fail):
     return asyncio.run(SqliteArchive(path, on_damage).keys()).tolist()
 

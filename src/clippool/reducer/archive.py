@@ -88,8 +88,8 @@ class SqliteArchive:
         def attempt() -> T:
             try:
                 return self._transact(work)
-            except sqlite3.Error as error:
-                if not _is_damage(error):
+            except (sqlite3.Error, FileNotFoundError) as error:
+                if isinstance(error, sqlite3.Error) and not _is_damage(error):
                     raise
                 loop.call_soon_threadsafe(self._on_damage)
                 self._set_aside(error)
@@ -103,10 +103,11 @@ class SqliteArchive:
 
     def _transact(self, work: Callable[[sqlite3.Connection], T]) -> T:
         self._db = self._db or self._open()
+        self._path.stat()  # SQLite notices that its file has gone only when it writes
         with self._db:
             return work(self._db)
 
-    def _set_aside(self, error: sqlite3.Error) -> None:
+    def _set_aside(self, error: Exception) -> None:
         logger.error("%s is damaged, and will be rebuilt from the other replicas: %s", self._path, error)
         if self._db:
             self._db.close()
@@ -127,7 +128,7 @@ class SqliteArchive:
 
 def _is_damage(error: sqlite3.Error) -> bool:
     """The file is corrupt, or has been taken away."""
-    code = error.sqlite_errorcode
+    code: int = getattr(error, "sqlite_errorcode", 0)  # the errors of Python's own wrapper have none
     return code == sqlite3.SQLITE_READONLY_DBMOVED or code & 0xFF in (
         sqlite3.SQLITE_CORRUPT,
         sqlite3.SQLITE_NOTADB,
