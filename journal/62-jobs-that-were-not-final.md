@@ -47,8 +47,11 @@ an earlier read may predate the job. Runs are in the order made:
 | for each flight | 3,278 | 619 | 0 | 0 |
 | shared | 4,064 | 0 | 0 | 0 |
 
-With shared rounds no call got 503. The other jobs were accepted too late, but for 4 that became final after their teams
-had given up. We did not build a cache of absent jobs: it would answer `unknown_job` for one accepted a moment ago.
+In those three runs with shared rounds, no submit, close or read got 503. The other jobs were accepted too late, but for 4
+that became final after their teams had given up. Two later runs at `5b7c41f` had no stuck job and no unanswered report either.
+One made 4,110 jobs final. The other, in which the generator also ran late, made 3,490 final and refused 214.
+
+We did not build a cache of absent jobs: it would answer `unknown_job` for one accepted a moment ago.
 
 ## What `simulate` says
 
