@@ -51,29 +51,48 @@ def backup(own, tmp_path):
     return tmp_path / "first.db"
 
 
-def spoil_oldest_page(cluster, name):
-    """A start does not read it."""
+def set_aside(cluster, name):
+    return list(archive_of(cluster, name).parent.glob("archive.damaged*"))
+
+
+def spoil_old_page(cluster, name, job=0):
+    """A start does not read it: it rewrites the newest jobs, so those are first moved far from it."""
     cluster.stop(name)
     path = archive_of(cluster, name)
-    [(oldest,)] = query(path, "SELECT reports FROM counted ORDER BY rowid LIMIT 1")
+    rows = query(path, "SELECT * FROM counted ORDER BY closed_ms, key")
+    with closing(sqlite3.connect(path)) as db:
+        db.execute("DELETE FROM counted")
+        db.executemany("INSERT INTO counted VALUES (?, ?, ?)", rows)
+        db.commit()
+        db.execute("VACUUM")
     content = bytearray(path.read_bytes())
-    start = content.index(oldest) // PAGE_BYTES * PAGE_BYTES
+    start = content.index(rows[job][2]) // PAGE_BYTES * PAGE_BYTES
     content[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
     path.write_bytes(content)
     cluster.start(name)
     cluster.wait_healthy()
-    assert not path.with_suffix(".damaged").exists()
+    assert not set_aside(cluster, name)
 
 
 @pytest.mark.parametrize("verb", ["restore", "backup"])
 def test_meeting_a_damaged_archive_succeeds_and_leaves_the_node_unwell_or_whole(own, backup, verb):
-    spoil_oldest_page(own, "n1")
+    spoil_old_page(own, "n1")
     file = backup if verb == "restore" else backup.with_name("second.db")
     assert json.loads(cli("cluster", verb, own.dir, file, "--json").stdout)["jobs"] == JOBS
     own.wait_healthy("n1")
     assert copies_on(own, "n1") == copies_on(own, "n2")
-    assert archive_of(own, "n1").with_suffix(".damaged").exists()
+    assert set_aside(own, "n1")
     assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+
+
+def test_a_bad_page_on_every_node_loses_no_job_that_has_a_good_copy(own, backup):
+    copies = copies_on(own, "n1")
+    for at, name in enumerate(own.names):
+        spoil_old_page(own, name, job=50 * at)
+    cli("cluster", "backup", own.dir, file := backup.with_name("second.db"))
+    assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+    own.wait_healthy()
+    assert all(copies_on(own, name) == copies for name in own.names if set_aside(own, name))
 
 
 def test_both_outlast_the_restart_of_a_reducer(own, backup):

@@ -106,6 +106,25 @@ def test_keys_finds_a_damaged_page_of_the_index(filled):
     assert keys_in(path, lambda: repairs.append(True)) == [] and repairs
 
 
+def test_files_set_aside_are_read_until_their_reports_expire(tmp_path):
+    async def run():
+        repairs, path = [], tmp_path / "archive.db"
+        for first in 0, 10:
+            archive = SqliteArchive(path, lambda: repairs.append(True))
+            await archive.put([(first + at, 0, bytes([first + at + 1]) * 9000) for at in range(3)])
+            at = path.read_bytes().index(bytes([first + 1]) * 9000)
+            overwrite(path, at - at % PAGE_BYTES, bytes(PAGE_BYTES))
+            archive = SqliteArchive(path, lambda: repairs.append(True))
+            assert await archive.get(first) is None
+        assert len(repairs) == 2 and await archive.lacking([2, 12]) == [2, 12]
+        await archive.expire(before_ms=1)
+        assert [await archive.get(2), await archive.get(12)] == [b"\3" * 9000, b"\15" * 9000]
+        await archive.expire(before_ms=2**60)
+        assert await archive.get(2) is None and not list(tmp_path.glob("*damaged*"))
+
+    asyncio.run(run())
+
+
 def test_a_copy_whose_type_has_rotted_is_still_read_as_bytes(tmp_path):
     archive = SqliteArchive(path := tmp_path / "archive.db", pytest.fail)
     asyncio.run(archive.put([(1, 0, b"\xff\x00\xfe")]))

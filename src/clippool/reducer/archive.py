@@ -3,9 +3,10 @@
 import asyncio
 import logging
 import sqlite3
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -35,11 +36,18 @@ def _id(key: int) -> bytes:
     return key.to_bytes(8, "big")
 
 
+def _blob_in(db: sqlite3.Connection, key: int) -> bytes | None:
+    query = "SELECT CAST(reports AS BLOB) FROM counted WHERE key = ?"  # rot may have changed its type
+    found = db.execute(query, [_id(key)]).fetchone()
+    return found[0] if found else None
+
+
 class SqliteArchive:
     """Only one process may use the file.
 
     A call that finds it damaged sets it aside, and goes on with an empty one. `on_damage` is called on the
-    event loop, before any answer from the empty one.
+    event loop, before any answer from the empty one. `get` still looks in the files set aside, since the
+    other replicas may have damage of their own.
     """
 
     def __init__(self, path: Path, on_damage: Callable[[], None]) -> None:
@@ -52,9 +60,19 @@ class SqliteArchive:
         await self._run(lambda db: db.executemany("INSERT OR REPLACE INTO counted VALUES (?, ?, ?)", rows))
 
     async def get(self, key: int) -> bytes | None:
-        query = "SELECT CAST(reports AS BLOB) FROM counted WHERE key = ?"  # rot may have changed its type
-        found = await self._run(lambda db: db.execute(query, [_id(key)]).fetchone())
-        return found[0] if found else None
+        return await self._run(lambda db: _blob_in(db, key) or self._salvage(key))
+
+    def _salvage(self, key: int) -> bytes | None:
+        for path in reversed(self._damaged()):
+            uri = f"{path.absolute().as_uri()}?immutable=1"
+            with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as db:
+                if blob := _blob_in(db, key):
+                    return blob
+        return None
+
+    def _damaged(self) -> list[Path]:
+        """Oldest first."""
+        return sorted(self._path.parent.glob(f"{self._path.stem}.damaged*"))
 
     async def lacking(self, keys: Sequence[int]) -> list[int]:
         def present(db: sqlite3.Connection) -> set[bytes]:
@@ -82,7 +100,15 @@ class SqliteArchive:
 
     async def expire(self, before_ms: int) -> None:
         query = "DELETE FROM counted WHERE rowid IN (SELECT rowid FROM counted WHERE closed_ms < ? LIMIT ?)"
-        await self._run(lambda db: db.execute(query, [before_ms, MAX_EXPIRED_AT_ONCE]))
+
+        def delete(db: sqlite3.Connection) -> None:
+            db.execute(query, [before_ms, MAX_EXPIRED_AT_ONCE])
+            for path in self._damaged():
+                with suppress(FileNotFoundError):
+                    if path.stat().st_mtime * 1000 < before_ms:
+                        path.unlink()
+
+        await self._run(delete)
 
     async def _run(self, work: Callable[[sqlite3.Connection], T]) -> T:
         def attempt() -> T:
@@ -113,7 +139,7 @@ class SqliteArchive:
             self._db.close()
         self._db = None
         with suppress(FileNotFoundError):
-            self._path.replace(self._path.with_suffix(".damaged"))
+            self._path.replace(self._path.with_suffix(f".damaged-{time.time_ns()}"))
 
     def _open(self) -> sqlite3.Connection:
         db = sqlite3.connect(self._path)

@@ -247,8 +247,17 @@ class Keeper:
 
         return sum(await asyncio.gather(*(lane() for _ in range(REPAIR_LANES))))
 
+    async def _any_copy(self, key: int, closed: Closed) -> Reports | None:
+        """The last one may be in an archive that this reducer has set aside."""
+        try:
+            return await self._peers_copy(key, closed) or await self._own_copy(key, closed.digest)
+        except Unavailable:
+            if reports := await self._own_copy(key, closed.digest):
+                return reports
+            raise
+
     async def _fetch(self, closed: dict[int, Closed]) -> int:
-        copies = await asyncio.gather(*map(self._peers_copy, closed, closed.values()), return_exceptions=True)
+        copies = await asyncio.gather(*map(self._any_copy, closed, closed.values()), return_exceptions=True)
         items, later = [], 0
         for (key, job), copy in zip(closed.items(), copies, strict=True):
             if isinstance(copy, Reports):

@@ -62,8 +62,8 @@ async def _answer(archive: Archive, request: GetCounted | PutCounted) -> list[tu
             return str(error)
         return None
     copies = []
-    with suppress(OSError):  # the caller turns to another copy
-        for key in request.keys:
+    for key in request.keys:
+        with suppress(OSError):  # the caller turns to another copy
             if blob := await archive.get(key):
                 copies.append((key, blob))
     return copies
