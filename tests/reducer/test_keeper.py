@@ -244,3 +244,18 @@ def test_a_start_ends_although_the_ledger_is_too_slow_for_reading_ahead(monkeypa
         assert not world.waiting()
 
     run(scenario)
+
+
+def test_a_replica_that_never_heard_of_a_job_gets_its_copy_without_any_fault_to_prompt_it(monkeypatch):
+    async def scenario(world, machine):
+        reducer, key = world.processes[NAME].reducer, key_of("unheard")
+        with monkeypatch.context() as deaf:
+            deaf.setattr(reducer.directory, "learn", lambda *_: None)
+            deaf.setattr(reducer.directory, "look_up", lambda _: asyncio.sleep(0))
+            await world.call(lambda other: close(other.desk, "unheard"), "n1/0")
+            await asyncio.sleep(0.5)
+        assert key not in reducer.directory.closed
+        await asyncio.sleep(15)
+        assert key in machine.disks[NAME].archive
+
+    run(scenario)

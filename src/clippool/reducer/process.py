@@ -37,6 +37,7 @@ RESCANNED_JOBS_PER_S = 15_000  # the same, at most: every busy reducer suspects 
 REJOIN_S = 0.05
 COMPARE_ALL_EVERY_TICKS = 20
 LEDGER_SILENT_AFTER_S = 3.0
+REPAIR_EVERY_S = 10.0  # a job may open and close between two rescans, with all news of it lost
 THOROUGH_REPAIR_EVERY_S = 3600.0
 
 logger = logging.getLogger(__name__)
@@ -65,7 +66,7 @@ class Reducer:
         self._started = self._repaired_once = self._disk_is_low = False
         self._repair_wanted, self._thorough_at, self._repaired_for = True, -math.inf, -1
         self._archives_lost = 0
-        self._rescanned_at, self._doubts_news = -math.inf, False
+        self._rescanned_at, self._doubts_news, self._missed_news = -math.inf, False, False
         self._said_waiting: str | None = None
         peers.on_death, peers.on_change = self._disturb, self._review
         directory.on_closed.append(self._notice_lacking)
@@ -116,7 +117,7 @@ class Reducer:
         self._started = True
         self._beat(stalled=True)
         self.tasks.every(RESCAN_S, self._hear_ledger)
-        self.tasks.every(RESCAN_S, self._rescan)
+        self.tasks.every(TICK_S, self._rescan)
         self.tasks.every(REJOIN_S, lambda: self.catch_up.rejoin_all(self.membership))
         self.tasks.every(
             RESCAN_S, lambda: self.catch_up.replace_absent(self.membership, self.tuning.replace_after_s)
@@ -125,6 +126,7 @@ class Reducer:
         self.tasks.every(RESCAN_S / 2, self._archive)
         self.tasks.every(RESCAN_S, Reclaimer(replica, self.keeper, self.ports, started).run)
         self.tasks.every(TICK_S, self._repair)
+        self.tasks.every(REPAIR_EVERY_S, self._want_repair)
         self.tasks.every(5 * RESCAN_S, self._take_stock)
 
     async def _tick(self) -> None:
@@ -134,6 +136,7 @@ class Reducer:
         self._ticks += 1
         if lag_s > STALL_S or self._is_alone():
             self._disturb()
+        self._missed_news |= bool(self.cut_off_from())
         self._beat(stalled=lag_s > STALL_S)
         everything = self._ticks % COMPARE_ALL_EVERY_TICKS == 0
         if everything or self.mean_lag_s < MAX_LAG_TO_COMPARE_S:
@@ -181,10 +184,12 @@ class Reducer:
         share_s = len(self.directory.open) / RESCANNED_JOBS_PER_S
         if not self._doubts_news:
             share_s = max(share_s, 1 / RESCANS_PER_S)
-        if self._now() - self._rescanned_at >= share_s * len(self.peers.everyone):
+        is_back = self._missed_news and not self.cut_off_from()
+        if is_back or self._now() - self._rescanned_at >= max(share_s * len(self.peers.everyone), RESCAN_S):
             self._rescanned_at, self._doubts_news = self._now(), False
             try:
                 await self.directory.rescan()
+                self._missed_news &= not is_back
             except Unavailable:
                 self._doubts_news = True
 
@@ -197,6 +202,9 @@ class Reducer:
     async def _archive(self) -> None:
         if not await self.keeper.archive_finished():
             self._repair_wanted = True
+
+    async def _want_repair(self) -> None:
+        self._repair_wanted = True
 
     def _notice_lacking(self, key: int, closed: Closed) -> None:
         """It may stand in for a replica that has left, or have missed the whole job."""
@@ -254,6 +262,8 @@ class Reducer:
             return reason
         if not self._started:
             return "its own start"
+        if self._missed_news:
+            return "news of the open jobs"
         for job in self.replica.behind.values():
             return job.waiting_for or "the reports of its open jobs"
         if self.ports.log.oldest_segment < self.replica.past.first_sound_segment:
