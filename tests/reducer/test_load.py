@@ -8,7 +8,7 @@ from clippool.ledger.jobs import JobLedger
 from clippool.model.report import PACKED
 from clippool.model.spec import Spec, key_of
 from clippool.reducer import process, saver
-from tests.reducer.test_keeper import NAME, run
+from tests.reducer.test_keeper import NAME, run, until
 
 
 @pytest.mark.parametrize(("workers", "jobs", "is_held"), [(8, 1, True), (1, 1, False), (8, 8, False)])
@@ -32,6 +32,46 @@ def test_only_a_crowd_on_one_job_gets_its_receipts_after_the_result(monkeypatch,
         assert await receipts == [[]] * workers and not reducer.saver.backlog_bytes
 
     run(lambda world, _machine: world.call(on_reducer, NAME))
+
+
+def test_a_crowd_that_keeps_coming_is_not_held_again(monkeypatch):
+    monkeypatch.setattr(saver, "CROWD_WAITS_S", 1)
+
+    async def on_reducer(reducer):
+        await reducer.desk.submit("busy", Spec(shards=100, deadline_s=600))
+        now, waits_s = reducer.ports.clock.now, []
+        for first in 0, 8:
+            began = now()
+            rows = [PACKED.pack(key_of("busy"), first + at, 0, 0.5, 50, 20) for at in range(8)]
+            await asyncio.gather(*(reducer.saver.save("w", one) for one in rows))
+            waits_s.append(now() - began)
+        assert waits_s[0] >= 1 > waits_s[1]
+
+    run(lambda world, _machine: world.call(on_reducer, NAME))
+
+
+def test_a_reducer_that_was_cut_off_is_well_only_once_it_has_heard_of_new_jobs(monkeypatch):
+    async def scenario(world, machine):
+        def submit(job_id):
+            return world.call(
+                lambda reducer: reducer.desk.submit(job_id, Spec(shards=9, deadline_s=900)), "n1/0"
+            )
+
+        await submit("open")
+        monkeypatch.setattr(process, "RESCANNED_JOBS_PER_S", 0.001)
+        links = [link for other in ("n1", "n2") for link in (("n0", other), (other, "n0"))]
+        world.cuts.update(links)
+        machine.troubles["no ledger"] += 1
+        await asyncio.sleep(1)
+        await submit("missed")
+        await asyncio.sleep(2)
+        world.cuts.subtract(links)
+        machine.troubles["no ledger"] -= 1
+        reducer = world.processes[NAME].reducer
+        await until(lambda: not reducer.waiting_for())
+        assert reducer.replica.jobs[key_of("missed")].voter
+
+    run(scenario)
 
 
 def test_a_slow_rescan_does_not_make_a_reducer_turn_clients_away(monkeypatch):

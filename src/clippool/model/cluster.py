@@ -62,9 +62,8 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[Node]
     # Open jobs accepted before this ledger revision may go on although two of their three disks are lost.
     accept_loss_before: int = 0
-    given_up: list[
-        str
-    ] = []  # draining nodes that are not waited for, even if they may have a job's last copy
+    # Draining nodes that are not waited for, even if they may have a job's last copy.
+    given_up: list[str] = []
 
 
 class Tls(msgspec.Struct, frozen=True):
@@ -88,7 +87,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 
 class ReducerSettings(msgspec.Struct, frozen=True, kw_only=True):
-    """`python -m clippool.server` reads this as a line of JSON, and exits when its standard input closes."""
+    """`python -m clippool.server` reads this as a line of JSON, before the calls of `server.supervised`."""
 
     node: str
     index: int

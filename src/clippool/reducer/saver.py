@@ -47,7 +47,9 @@ ALLOWANCE_S = 0.2
 
 # A crowd of workers that report on one job at once is most likely ending its map phase. Their receipts cost
 # as much as their reports did, and a team is waiting for the result, so the receipts give way to it.
+# A crowd that keeps coming is only a busy job, so it is held for one wave in each `WAVE_EVERY_S`.
 CROWD_REQUESTS, CROWD_JOBS, CROWD_WAITS_S = 4, 2, 0.015
+WAVE_S, WAVE_EVERY_S = 0.05, 2.0
 
 
 _shared_route = lru_cache(MAX_SHARED_ROUTES)(Route)  # a few that jobs share stay in the processor's cache
@@ -62,6 +64,7 @@ class Saver:
         self._loop = asyncio.get_running_loop()
         self._queues: tuple[deque[Request], deque[Request]] = deque(), deque()
         self._routes: dict[int, Route] = {}
+        self._wave_at: dict[int, float] = {}  # by open job
         self._next_stamp = 1
         self._next_flush_at = self._paid_until = -math.inf
         directory.on_entry.append(self._add_route)
@@ -73,6 +76,7 @@ class Saver:
 
     def _drop_route(self, key: int, _closed: Closed) -> None:
         self._routes.pop(key, None)
+        self._wave_at.pop(key, None)
 
     def submit(self, worker: str, rows: bytes, done: Done, assigned: bool = False) -> None:
         """Save packed reports. `assigned`: their tickets have been checked."""
@@ -192,7 +196,7 @@ class Saver:
                 silent = (name for name in entry.reducers if not flight.has_vote(place, name, entry.epoch))
                 routes[key] = self._routes[key]._replace(reducers=tuple(silent))
                 continue
-            flight.unsaved ^= 1 << place
+            flight.give_up(1 << place)
         if patiences % RESEND_EVERY_PATIENCES == 0:
             flight.awaited.clear()
         self._send(flight, flight.deal(routes), patiences)
@@ -236,10 +240,19 @@ class Saver:
         """Every job is saved or set aside."""
         if flight.timer:
             flight.timer.cancel()
-        if len(flight.requests) >= CROWD_REQUESTS and len(flight.runs) <= CROWD_JOBS:
+        is_crowd = len(flight.requests) >= CROWD_REQUESTS and len(flight.keys) <= CROWD_JOBS
+        if is_crowd and any(map(self._is_in_wave, flight.keys)):
             self._loop.call_later(CROWD_WAITS_S, self._answer_all, flight, flight.let_go())
         else:
             self._answer_all(flight, flight.let_go())
+
+    def _is_in_wave(self, key: int) -> bool:
+        if key not in self._routes:
+            return False
+        now = self._clock.now()
+        if now - self._wave_at.get(key, -math.inf) > WAVE_EVERY_S:
+            self._wave_at[key] = now
+        return now - self._wave_at[key] < WAVE_S
 
     def _answer_all(self, flight: Flight, requests: list[Request]) -> None:
         unusual = {*flight.aside, *flight.troubled}
