@@ -56,7 +56,7 @@ def set_aside(cluster, name):
 
 
 def spoil_old_page(cluster, name, job=0):
-    """A start does not read it: it rewrites the newest jobs, so those are first moved far from it."""
+    """A start does not read it: that may touch the newest 200 jobs, which are first moved far away."""
     cluster.stop(name)
     path = archive_of(cluster, name)
     rows = query(path, "SELECT * FROM counted ORDER BY closed_ms, key")
@@ -88,7 +88,7 @@ def test_meeting_a_damaged_archive_succeeds_and_leaves_the_node_unwell_or_whole(
 def test_a_bad_page_on_every_node_loses_no_job_that_has_a_good_copy(own, backup):
     copies = copies_on(own, "n1")
     for at, name in enumerate(own.names):
-        spoil_old_page(own, name, job=50 * at)
+        spoil_old_page(own, name, job=25 * at)
     cli("cluster", "backup", own.dir, file := backup.with_name("second.db"))
     assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
     own.wait_healthy()
