@@ -3,15 +3,101 @@
 ## The problem
 
 The targets: throughput grows at 0.8 of linear or better from 3 to 12 nodes, `tenfold` has a p99 of 1 s, and
-600 separate worker machines get their results through the loss of a node. On separate machines, at `093f1b6` (0.2.0):
+600 separate worker machines get their results through the loss of a node. On separate machines:
 
-- **Throughput missed**: under 0.67 of linear from 3 to 12 nodes. The one rate tried on 12 failed narrowly, so
-  that is an upper bound. From 3 to 6 nodes it was 0.83 to 0.88.
-- **`tenfold` was met** on 3, 6 and 12 nodes.
-- **600 worker machines were not measured**, since they could not be had. With 600 workers on 254 machines, the
-  p99 through the loss of the ledger's leader was 0.23 s, and the worst job took 0.81 s.
+- **600 worker machines were met**, at `92b7d8c` (0.2.0). With 606, the p99 through the loss of the ledger's leader
+  was 0.33 s, and the worst job took 1.01 s. That is one run.
+- **Throughput missed**: 0.54 of linear from 3 to 12 nodes at `92b7d8c`, and 0.86 from 3 to 6. At `ad31cb4`, with two
+  reducers a node in place of three, it was 0.65 from 3 to 12.
+- **`tenfold` was met** on 3, 6 and 12 nodes, at `093f1b6` in [the third attempt](#the-third-attempt).
 
 ## The latest runs
+
+Service machines had 4 cores, TLS, three replicas and a ledger of three. All were virtual, and their traffic passed
+through user-space tunnels on the same cores. One Python loop took 32 to 107 ms on them. It changed by a factor of two
+on one machine from one run to the next, so no machine can be called fast or slow.
+
+### 606 worker machines
+
+`staggered --duration 100 --workers 606` ran on 6 nodes of three reducers, at `92b7d8c`. Each worker had a machine of one
+core, and the teams had another. The machine of the ledger's leader was destroyed at about 52 s. We polled the
+members four times a second: it last answered, as leader, at 52.0 s, and another member led at 52.7 s.
+
+Over 2,000 jobs and 4.06 million reports the p50 was 161 ms, the p99 334 ms and the worst 1,015 ms. `combine` passed every
+gate over the 607 parts, and 99.999% of healthy shards were counted. The 20 jobs that took over 0.25 s all ended their map
+phase between 51.9 and 52.7 s. The p99 is the fastest of those, so it would be 0.24 s with one fewer.
+
+| Map phase ended in the 10 s up to, s | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| p99, ms | 178 | 193 | 215 | 204 | **859** | 208 | 211 | 217 | 212 | 228 |
+
+- Batches were 1.5 ms late at p99, and 52 ms at worst. The latest worker's p99 was 4.6 ms.
+- Round trips to the nodes took 2.8 ms at the median, 8.6 ms at p99 and 24 ms at worst, over 35,659 probes.
+- The surviving nodes were 67 to 74% busy, before and after the loss. Each reducer took 37 to 47% of a core, and at most
+  135 MB when sampled. The workers' machines were 6% busy at the median, and 17% at most.
+- Workers' clocks differed from the teams' by -104 to 22 ms, so each was set to the teams' before the run.
+- Each worker probed each node every 10 s. That also kept its tunnels open: on this network, the first packet to a
+  peer after 30 s of silence can take seconds. We did not run without the probes.
+
+A rehearsal with 2 workers and jobs of 100 shards lost its leader in the same way. It passed, with a p99 of 189 ms and a
+worst of 508 ms. We did not ask for more than 606 machines, since a run on 990 would have cost too much.
+
+### Throughput
+
+The [method](#method) is that of the second attempt. The load came from four machines of 8 cores, none over 39% busy, in
+22 parts with `--teams 5`. Batches were at most 4.2 ms late at p99, and round trips took 2 to 3 ms at the median. Every run
+passed the six gates. The 3- and 6-node clusters used the first of the twelve machines.
+
+| Build | Reducers a node | Nodes | p99 at each R, every run | Highest R | Of linear |
+|---|---|---|---|---|---|
+| `92b7d8c` | 3 | 3 | 140: 0.78 s; 150: 1.30 s; 160: 1.26 and 1.14 s† | 140 | |
+| | | 6 | 240: 0.96 s; 270: 1.02 s | 240 | 0.86 |
+| | | 12 | 300: 0.96, 0.74 and 1.01 s†; 330: 1.28 s; 400: 6.00 s† | 300 | **0.54** |
+| | 2 | 3 | 160: 0.87 s | 160 or more | |
+| | | 12 | 400: 0.82 s | 400 or more | |
+| `ad31cb4` | 3 | 3 | 200: 1.08 s | under 200 | |
+| | | 12 | 400: 1.16 s; 480: 1.54 s | under 400 | |
+| | 2 | 3 | 200: 0.81 s; 220: 1.14 s | 200 | |
+| | | 12 | 520: 0.87 s; 580: 1.55 s | 520 | **0.65** |
+
+† On another set of twelve machines, up to an hour earlier.
+
+The steps allow 0.50 to 0.59 for the first ratio, and 0.59 to 0.73 for the second. Most rates had one run, and those
+that had more differ by up to 0.27 s. Each size did worse than in the third attempt, where 12 nodes took 1.09 s at 450. The code
+between the two changed only how archives are checked and set aside, so we infer that the machines differed. Compare
+builds only on the same machines.
+
+- **Two reducers beat three on 4 cores**, at both sizes and in both builds. `init` picks three there. With three, the
+  machines were 69 to 91% busy, and reducers stayed under 80% of a core. With two, the machines were 56 to 88% busy, and
+  reducers reached 95%. We infer that fewer reducers send fewer and fuller frames. The tunnels make each packet
+  dear, so a real network may favour three. We tried neither one reducer nor other machine sizes.
+- **Much of the cost does not follow the rate.** Three nodes were 67 to 83% busy at R = 75, and 75 to 88% at 160. With
+  three reducers, 30 to 41% of each machine's time went to the kernel, and the tunnels took about 0.4 of a core.
+- **On 12 nodes, the ledger's leader has one of the fullest machines.** At `92b7d8c` its etcd took 45% of a core at R = 75, 75 to 86%
+  at 300, and 100 to 107% at 400. At `ad31cb4` it took 78% at 400, and 85 to 99% at 480 to 580.
+- **In the run that took 6 s**, reducers logged "waiting for a quorum of the ledger" 120 times, with no election.
+  At 300 on the same machines they logged it twice.
+- **Busy neighbours do not explain the miss.** We ran four 3-node clusters at once on the twelve machines, at `92b7d8c` and
+  R = 140 each, with one load machine each. Their p99s were 0.57, 0.68, 0.91 and 1.20 s. So the machines that carried 300
+  jobs a second as one cluster carried about 560 as four.
+
+Two more runs at `92b7d8c` had a profiler on one reducer of each node, and were stopped before their audit. Their worst
+p99 of 10 s was 0.50 s on 3 nodes and 1.51 s on 12. No one function explains the difference:
+
+| Percent of a reducer's wall time, at the same load a node | 3 nodes, R = 75 | 12 nodes, R = 300 |
+|---|---|---|
+| The event loop's native code | 19.6 | 17.8 |
+| Writing the log, in its thread | 16.5 | 16.2 |
+| Appending | 11.5 | 10.6 |
+| Sending flights | 7.5 | 9.3 |
+| Writing to peers | 4.6 | 6.6 |
+| Learning of jobs | 1.5 | 3.6 |
+| Counting votes | 1.7 | 3.1 |
+| Answering workers | 5.6 | 1.4 |
+
+## The third attempt
+
+At `093f1b6`, throughput was under 0.67 of linear from 3 to 12 nodes, and only 254 worker machines could be had.
 
 The [method](#method) is that of the second attempt, with no profiler. Every service machine had 4 cores. One
 Python loop took 65 to 89 ms on the ten that were timed, though two of them had taken 131 and 147 ms a quarter
@@ -258,3 +344,5 @@ A reducer also died once at start-up, and was restarted. A TLS connection had cl
   the seed. No job of that rehearsal that we saw end was final.
 - That heartbeats among all reducers would matter. They took 0.1% of a core with 12 reducers.
 - That waiting for results would be the long part of a step. The audit takes 4 to 7 ms a job on 8 cores.
+- That 12 nodes would pass at 400, since 450 had failed narrowly. On other machines, 400 took 6 s.
+- That the twelve machines slowed each other down. As four clusters they carried nearly twice the load.
