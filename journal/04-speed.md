@@ -1,7 +1,7 @@
 # Speed: each bottleneck, and what was tried
 
 The goal was half the p99 of PostgreSQL used as a log. 0.1.0 reached 1.6x on `burst` and 1.8x on steady load.
-0.2.0 reaches 2.1x and 1.9x, so steady load is still missed. Two tools did the finding: py-spy on a reducer, and a throwaway trace of when each job was
+0.2.0 reached 2.1x and 1.9x, and 0.3.0 reaches 2.5x and 2.4x. Two tools did the finding: py-spy on a reducer, and a throwaway trace of when each job was
 flushed, sealed, pooled and committed. The development machine often had a load average near 100, so steps were
 judged by profiles, and only some were timed on a quiet machine.
 
@@ -18,6 +18,7 @@ judged by profiles, and only some were timed on a quiet machine.
 | `52e31c7` | step 7, prefetching | 152 to 158 | 24 to 25 | 221 to 298, 37 to 53 |
 | `848db9c` | steps 10 to 12; 0.1.0 took 164 to 192 and 25 to 28 beside it | 113 to 126 | 22 to 30 | 227 to 365, 46 to 56 |
 | `093f1b6` | steps 13 and 14 | 100 to 108 | 21 to 22 | 199 to 264, 37 to 43 |
+| `4d56461` | steps 15 to 19 | 104 to 107 | 18.0 to 18.8 | 227 to 290, 39 to 48 |
 
 ## The steps
 
@@ -67,9 +68,52 @@ judged by profiles, and only some were timed on a quiet machine.
     whole frame, and leave the decisions in Python. A reducer's time for a job fell from 32 to 24 ms on 3 nodes, and from
     39 to about 26 ms on 12. `tenfold`'s p99 went from 0.51 s to 0.18 s over steps 10 to 14.
 
+Steps 15 and 16 were found with a third tool, `experiments/in_turns.py`, which changes the variant every second
+within one run. The machine then drifts alike for all, and 400 jobs a variant show 0.5 ms at the median on a busy machine.
+
+15. **Receipts got in the result's way.** A trace showed a closing job waiting for a core while nine reducers answered
+    600 workers, and the workers read those answers. Nobody's result waits for a receipt, so a crowd's receipts are now held.
+    Steady load, 360 to 440 jobs a cell, p50 and p90 in ms:
+
+    | Receipts | First run | Second run |
+    |---|---|---|
+    | At once | 13.9, 16.7 | 14.2, 18.0 |
+    | Held 12 ms: always; for flights of 4 or more requests; of 8 or more | 12.0, 14.1 | 12.5, 15.6; 12.5, 15.6; 12.8, 16.6 |
+    | For 4 or more, held 8 ms; 20 ms | | 12.8, 17.2; 12.5, 15.5 |
+    | At once, with no log at all (a bound) | 12.3, 15.7 | |
+    | Held, with no log (a bound) | 11.5, 14.1 | |
+
+    We chose 4 requests and 15 ms. The last row shows that a native log writer could gain 0.5 ms, so none was built.
+    The cost falls on receipts, which the benchmark does not time. Review found that 16 workers flushing to one busy job
+    went from 8 to 20 ms a flush, so a job's receipts are now held for 50 ms in any 2 s: 6 ms at the median, 21 at p99.
+    The gain needs reports that arrive together. `staggered` and `burst` have none of it.
+16. **Flights were still too thin.** Under `staggered`, a reducer's share of a core, and p50 and p90 in ms:
+
+    | Change | Core | Latency |
+    |---|---|---|
+    | None | 55% | 132, 137 |
+    | **Draw 0.5 ms, not 0.1, for each worker with a job of its own** | 29% | 130, 136 |
+    | That, and gather writes to peers for 4 ms | 26% | 142, 148 |
+    | That, and gather the log's blocks for 4 ms | 26% | 130, 139 |
+
+    Gathering the log would slow every lone report by 4 ms, or need a second allowance, for a tenth more. Charging more
+    for each frame did as well as the chosen way, but would have cut a lone worker's flushes to a third.
+17. **A busy cluster loaded its own ledger.** On 12 nodes etcd answered 482 questions about its leader each second, and
+    242 transactions: any answer 50 ms overdue set them off. They now slow down while the ledger keeps committing, and
+    were 205 to 331 a second. A leader that stops gracefully under such load is noticed after 84 to 123 ms, from 18 to 39.
+    Every reducer that lagged also rescanned all open jobs each second, and told clients that it was cut off if that was
+    slow. Rescans now have a budget. Our first version let a reducer that had been cut off report well up to 15 s before it
+    knew of new jobs; it now rescans at once. We did not pace transactions: that would slow a client that submits in a loop.
+18. **The cost of a job in a flight.** With more nodes, each flight has fewer reports of each job. Handling those runs
+    was a third of a reducer's time on 12 nodes. Dealing is now native, and votes are counted on bitmaps: those two went
+    from 15% of samples to 8%.
+19. **Leased tables hang in a list.** A dict cannot be read ahead, and each look-up missed the cache three times. Look-ups
+    and merging went from 16% of samples to 12%. GCC dropped a function that only prefetched, until it was inlined.
+    Huge pages showed nothing again (31.6 and 30.9 ms a job, against 32.0 and 31.4).
+
 ## What did not help
 
-Steady load, p99 in ms, four runs each on a quiet machine, in turn. None was kept.
+Steady load at 0.2.0, p99 in ms, four runs each on a quiet machine, in turn. None was kept.
 
 | Change | p99 |
 |---|---|
@@ -84,9 +128,9 @@ there followed the load generator's own processor time in every variant: the hos
 
 ## What is left
 
-A steady job's 13 ms, traced on the development machine: 6 until its last report is on the first replica, 2.3 to
-pool it cold, 1 more for the seal, 3 in the ledger, and 1.3 to the client. The ledger is within 0.2 ms of an empty
-transaction. What remains is mostly the cost of 600 messages, in the kernel and in cold Python. A burst fills all
+A steady job's 13 ms, traced on the development machine before step 15: 6 until its last report is on the first
+replica, 1.5 to pool it cold, 1.2 more for the seal, 3 in the ledger, and 1 to the client. The ledger is within 0.2 ms
+of an empty transaction. What remains is mostly the cost of 600 messages, in the kernel and in cold Python. A burst fills all
 nine reducers from its first report to its last result, so only less processor time will shorten it.
 
 ## Wrong guesses
@@ -95,4 +139,8 @@ nine reducers from its first report to its last result, so only less processor t
 - That more reducers would keep helping. Past three a node, 12 cores are simply full.
 - That timings on a few reserved cores of a busy machine would predict a quiet one. They misled in both directions.
 - That the collapse came from long turns of the loop. They set it off, but the search of step 11 made it last a minute.
+- That steady load's last 2 ms were in cold code or the log. They were in work that no result needed.
+- That uvloop queued our writes behind pooling. It writes at once.
+- That py-spy's lines were costs. With a node on one core, any call that lets go of the interpreter's lock collects the
+  log thread's time. `perf` told them apart.
 - That porting the estimator would cost its readability. The array passes moved, and the decisions stayed in Python.
