@@ -16,8 +16,10 @@ from clippool.ledger.jobs import CLOSED
 from clippool.ledger.records import Closed
 from clippool.ledger.store import PAST_ALL
 from clippool.ledger.values import load
+from clippool.node import backup as backing_up
 from clippool.node.backup import PAGE_KEYS
 from clippool.node.local import LocalCluster
+from clippool.node.operations import operate
 from tests.node.harness import cli, eventually
 
 JOBS = 300
@@ -93,6 +95,32 @@ def test_a_bad_page_on_every_node_loses_no_job_that_has_a_good_copy(own, backup)
     assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
     own.wait_healthy()
     assert all(copies_on(own, name) == copies for name in own.names if set_aside(own, name))
+
+
+def test_a_node_whose_archive_has_gone_is_unwell_while_it_cannot_get_the_copies(own, backup):
+    copies = copies_on(own, "n1")
+    with closing(sqlite3.connect(archive_of(own, "n2"), timeout=30)) as second:
+        second.execute("BEGIN EXCLUSIVE")
+        with closing(sqlite3.connect(archive_of(own, "n3"), timeout=30)) as third:
+            third.execute("BEGIN EXCLUSIVE")
+            archive_of(own, "n1").unlink()
+            eventually(lambda: "copies of the reports" in (own.trouble("n1") or ""))
+    own.wait_healthy("n1")
+    assert copies_on(own, "n1") == copies
+
+
+def test_a_backup_waits_only_once_for_old_jobs_that_have_no_copy(own, backup, monkeypatch):
+    for name in own.names:
+        with closing(sqlite3.connect(archive_of(own, name), timeout=30)) as db, db:
+            db.execute("DELETE FROM counted")
+    monkeypatch.setattr(backing_up, "PAGE_KEYS", 3)  # a wait for each page would take 100 s
+    monkeypatch.setattr(backing_up, "ARCHIVE_WAIT_S", 1)
+
+    async def back_up():
+        async with asyncio.timeout(60), operate(own.config, print, 60) as operator:
+            return await backing_up.back_up(operator, backup.with_name("second.db"))
+
+    assert len(asyncio.run(back_up()).without_reports) == JOBS
 
 
 def test_both_outlast_the_restart_of_a_reducer(own, backup):

@@ -96,11 +96,14 @@ async def restore(operator: Operator, path: Path) -> Summary:
 
 async def _copy_closed(operator: Operator, db: sqlite3.Connection, summary: Summary) -> None:
     nodes, still_open = await operator.nodes(), set(summary.open)
+    first_revision, began_at = await operator.ledger.revision(), time.monotonic()
     async for page in _pages(operator.ledger, CLOSED):
+        now = time.monotonic()
+        closed_by = {one.key[-16:]: now if one.revision > first_revision else began_at for one in page}
         values = {found.key[-16:]: found.value for found in page}
         for group in _groups({job: load(value, Closed) for job, value in values.items()}):
             kept = {job: closed for job, closed in group.items() if not _expired(operator, closed)}
-            copies = await _fetch(operator, nodes, kept)
+            copies = await _fetch(operator, nodes, kept, closed_by)
             db.executemany(
                 "INSERT INTO jobs VALUES (?, ?, ?)", [(j, values[j], copies.get(j)) for j in group]
             )
@@ -113,12 +116,17 @@ async def _copy_closed(operator: Operator, db: sqlite3.Connection, summary: Summ
     summary.open = sorted(still_open)
 
 
-async def _fetch(operator: Operator, nodes: list[Node], jobs: dict[bytes, Closed]) -> dict[bytes, bytes]:
-    """A good copy of each job's reports, from whichever node has one. Silent nodes move to the end."""
+async def _fetch(
+    operator: Operator, nodes: list[Node], jobs: dict[bytes, Closed], closed_by: dict[bytes, float]
+) -> dict[bytes, bytes]:
+    """A good copy of each job's reports, from whichever node has one. Silent nodes move to the end.
+
+    It waits for a silent node, and for a job to be archived. `closed_by` is a time by which each had closed.
+    """
     copies: dict[bytes, bytes] = {}
     give_up_at = time.monotonic() + ARCHIVE_WAIT_S
     while True:
-        is_last_round = time.monotonic() > give_up_at  # a silent node may use up the wait
+        asked_at, all_answered = time.monotonic(), True  # a silent node may use up the wait
         for node in list(nodes):
             if not (wanted := [int(job, 16) for job in jobs if job not in copies]):
                 return copies
@@ -128,7 +136,9 @@ async def _fetch(operator: Operator, nodes: list[Node], jobs: dict[bytes, Closed
                         copies[job] = blob
             except Unavailable:
                 nodes.sort(key=lambda other: other is node)
-        if len(copies) == len(jobs) or is_last_round:
+                all_answered = False
+        archived_by = [closed_by[job] + ARCHIVE_WAIT_S for job in jobs if job not in copies]
+        if not archived_by or asked_at > (max(archived_by) if all_answered else give_up_at):
             return copies
         await asyncio.sleep(0.2)
 
