@@ -259,3 +259,19 @@ def test_a_replica_that_never_heard_of_a_job_gets_its_copy_without_any_fault_to_
         assert key in machine.disks[NAME].archive
 
     run(scenario)
+
+
+def test_reports_that_no_reducer_has_are_sought_again_only_once_a_peer_has_changed(monkeypatch):
+    async def scenario(world, machine):
+        reducer, seek, sought = world.processes[NAME].reducer, keeper.Keeper._peers_copy, []
+        monkeypatch.setattr(keeper.Keeper, "_peers_copy", lambda *args: sought.append(1) or seek(*args))
+        disks = [disk for one in world.machines.values() for disk in one.disks.values()]
+        copies = [disk.archive.pop(KEYS[0]) for disk in disks]
+        await asyncio.sleep(60)
+        assert len(sought) == len(disks)
+        disks[-1].archive[KEYS[0]] = copies[-1]
+        reducer.peers.on_change()
+        await asyncio.sleep(2)
+        assert KEYS[0] in machine.disks[NAME].archive
+
+    run(scenario)

@@ -53,6 +53,7 @@ class Keeper:
         self.problem: str | None = None
         self.owed: set[int] = set()  # those of which its disk may have held one of only two copies
         self.lacking = 0  # copies that the last repair could not get
+        self.denied: set[int] = set()  # no reducer had these, so a routine repair does not ask again
         self.given_up: Sequence[str] = ()  # nodes whose silence means that they have no copy
         self._replica, self._directory, self._peers, self._keep_s = replica, directory, peers, keep_s
         self._archive, self._clock = ports.archive, ports.clock
@@ -174,6 +175,8 @@ class Keeper:
     async def repair(self, thorough: bool, at_start: bool = False) -> None:
         """Fetch the copies that are lacking here, newest first."""
         sought = self.owed - self.finished.keys()
+        if thorough or at_start:
+            self.denied.clear()
         try:
             self.lacking = await self._repair_pages(thorough, at_start)
             self._max_pages_read = MAX_PAGES_READ_AT_ONCE
@@ -198,6 +201,7 @@ class Keeper:
             page, unread = unread[:REPAIR_PAGE], unread[REPAIR_PAGE:]
             kept = page[: bisect_left(page, True, key=lambda job: job.at_ms < since_ms)]
             mine = [key for key in self._share().among(kept) if key not in self.finished]
+            mine = [key for key in mine if key not in self.denied] if self.denied else mine
             keys, is_last = await self._archive.lacking(_not_in(archived, mine)), len(kept) < REPAIR_PAGE
             if at_start and not cursor:
                 keys += await self._spoiled([key for key in mine[:VERIFIED_AT_START] if key not in keys])
@@ -269,6 +273,7 @@ class Keeper:
                 raise copy
             else:
                 logger.error("no reducer has the reports of job %s", job.job.id)
+                self.denied.add(key)
         return later if await self._put(items) else len(closed)
 
     def _say_why_lacking(self, why: Unavailable) -> None:

@@ -167,6 +167,7 @@ class Reducer:
     def _review(self) -> None:
         """Another replica may now be first, and jobs may have closed unseen."""
         self._repair_wanted = self._doubts_news = True
+        self.keeper.denied.clear()
         for job in list(self.replica.jobs.values()):
             self.sealer.review(job)
 
