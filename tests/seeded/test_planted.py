@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from tests.seeded import faults
@@ -11,8 +13,10 @@ QUICKEST_WITH = {
     "votes_without_catching_up": "empty_disk",
     "goes_on_with_two_disks_lost": "two_empty_disks",
 }
-# Real harm too, but no proof that the checker sees lost data, so the search goes on past it.
-SIDE_EFFECTS = {"answers_before_the_disk": "needs an operator, with one disk lost"}
+# Real harm too, but no proof that the checker sees a saved report lost, so the search goes on past it.
+SIDE_EFFECTS = {
+    "answers_before_the_disk": "needs an operator, with one disk lost|is in fewer than three archives"
+}
 TOO_RARE = {"stays_in_the_old_epoch"}  # for a quick test; find it with `--plant`
 
 
@@ -25,5 +29,5 @@ def test_a_planted_bug_is_found(bug, monkeypatch):
             try:
                 run_schedule(seed)
             except Violation as violation:
-                if bug not in SIDE_EFFECTS or SIDE_EFFECTS[bug] not in str(violation):
+                if bug not in SIDE_EFFECTS or not re.search(SIDE_EFFECTS[bug], str(violation)):
                     raise
