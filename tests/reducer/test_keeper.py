@@ -7,6 +7,7 @@ import pytest
 
 from clippool.ledger.jobs import JobLedger
 from clippool.model.errors import Unavailable
+from clippool.model.report import PACKED
 from clippool.model.spec import Spec, key_of
 from clippool.reducer import keeper
 from tests.seeded import fakes
@@ -272,6 +273,43 @@ def test_reports_that_no_reducer_has_are_sought_again_only_once_a_peer_has_chang
         disks[-1].archive[KEYS[0]] = copies[-1]
         reducer.peers.on_change()
         await asyncio.sleep(2)
+        assert KEYS[0] in machine.disks[NAME].archive
+
+    run(scenario)
+
+
+def test_peers_that_cannot_read_their_archives_are_not_taken_to_have_no_copy(monkeypatch):
+    async def scenario(world, machine):
+        async def fail(archive, _key):
+            if archive._disk is not machine.disks[NAME]:
+                raise OSError("disk I/O error")
+
+        reducer, key = world.processes[NAME].reducer, key_of("reported")  # an empty job needs no archive
+        await world.call(lambda one: one.desk.submit("reported", Spec(shards=1, deadline_s=600)))
+        await world.call(lambda one: one.saver.save("w", PACKED.pack(key, 0, 0, 0.5, 50, 20)))
+        await asyncio.sleep(3)
+        with monkeypatch.context() as failing:
+            failing.setattr(fakes.Archive, "get", fail)
+            machine.disks[NAME].archive.clear()
+            reducer.lose_archive()
+            await asyncio.sleep(12)
+            assert reducer.waiting_for() == "copies of the reports of closed jobs"
+        await until(lambda: not reducer.waiting_for())
+        assert set(machine.disks[NAME].archive) == {key, *KEYS}
+
+    run(scenario)
+
+
+def test_a_reducer_that_was_cut_off_finds_a_missed_job_behind_whole_pages(monkeypatch):
+    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
+
+    async def scenario(world, machine):
+        await asyncio.sleep(5)
+        del machine.disks[NAME].archive[KEYS[0]]
+        machine.troubles["no ledger"] += 1
+        await asyncio.sleep(5)
+        machine.troubles["no ledger"] -= 1
+        await asyncio.sleep(10)
         assert KEYS[0] in machine.disks[NAME].archive
 
     run(scenario)

@@ -22,7 +22,7 @@ from clippool.model.spec import key_of
 from clippool.reducer.catchup import transfer_timeout_s
 from clippool.reducer.directory import Directory
 from clippool.reducer.held import Contents
-from clippool.reducer.messages import Fetch, Nothing, Reports
+from clippool.reducer.messages import ABSTAIN, Fetch, Nothing, Reports, Votes
 from clippool.reducer.peers import Peers
 from clippool.reducer.placement import holders, node_of
 from clippool.reducer.ports import Ports
@@ -62,7 +62,13 @@ class Keeper:
         self._said_at = -math.inf
         self._gap_until = ""  # the cursor that an unfinished repair had reached
         replica.on_finished = self._on_finished
-        peers.answer(Fetch, lambda _sender, fetch: self._own_copy(fetch.key, fetch.digest))
+        peers.answer(Fetch, self._on_fetch)
+
+    async def _on_fetch(self, _sender: str, fetch: Fetch) -> Reports | Votes | None:
+        try:
+            return await self._own_copy(fetch.key, fetch.digest)
+        except Unavailable:
+            return Votes([ABSTAIN])  # `Nothing` would say that there is no copy here
 
     def _on_finished(self, contents: Contents, closed: Closed, was_voter: bool) -> None:
         self.finished[contents.key] = contents, closed, self._clock.now()

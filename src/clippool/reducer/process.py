@@ -190,9 +190,12 @@ class Reducer:
             self._rescanned_at, self._doubts_news = self._now(), False
             try:
                 await self.directory.rescan()
-                self._missed_news &= not is_back
             except Unavailable:
                 self._doubts_news = True
+                return
+            if is_back:
+                self._missed_news = False
+                self.repair_thoroughly()  # the jobs that it missed need not be the newest by their dates
 
     async def _inherit(self) -> None:
         """Finish taking over an earlier job's reports, should the acceptor have died first."""

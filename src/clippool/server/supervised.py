@@ -9,7 +9,6 @@ import logging
 import os
 import sys
 import threading
-from contextlib import suppress
 
 import msgspec
 
@@ -61,9 +60,11 @@ async def _answer(archive: Archive, request: GetCounted | PutCounted) -> list[tu
         except OSError as error:
             return str(error)
         return None
-    copies = []
+    copies, failure = [], None
     for key in request.keys:
-        with suppress(OSError):  # the caller turns to another copy
+        try:
             if blob := await archive.get(key):
                 copies.append((key, blob))
-    return copies
+        except OSError as error:
+            failure = str(error)
+    return copies or failure or []  # the caller asks again for the rest, and then hears of the failure
