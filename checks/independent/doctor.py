@@ -110,6 +110,11 @@ FORGERIES = [  # the rule that must notice, the jobs that fit, and the forgery
         is_incomplete,
         also(lambda job: replace(job.closed, t1=job.first_start("put") + 0.9)),
     ),
+    (
+        "interval_allows_for_missing",
+        is_partial,
+        lambda calls, job: result(interval_with_missing=job.result["interval"])(calls, job),
+    ),
     ("figures_follow_from_reports", is_final, result(estimate=0.123)),
     ("clipped_is_flagged", is_final, unflag("n_clipped")),
     ("clipped_is_flagged", is_final, unflag("precision_clipped")),

@@ -20,6 +20,7 @@ from pathlib import Path
 
 from crowd import walk_listing
 from recorder import Recorder
+from rot import zero_page
 
 from clippool.ledger.records import Closed
 from clippool.ledger.values import load
@@ -31,12 +32,14 @@ CLIPPOOL = [sys.executable, "-m", "clippool"]
 LOADS = 3
 BACKUP_EVERY_S = 8
 PATIENCE_S = 240
+COPY_WITHIN_S = 25  # a reducer looks for lacking copies every 10 s
 RESTORED_LANES = 32
 
 
 class Run:
     def __init__(self, folder, old_source):
         self.folder, self.notes, self.last_backup = folder, [], None
+        self.backing_up = threading.Lock()
         self.old = ["env", f"PYTHONPATH={old_source}"] if old_source else []
         self.release = dict.fromkeys(NAMES, self.old)
         self.net = Sandbox.enter(NAMES)
@@ -84,11 +87,15 @@ class Run:
 
     def keep_backing_up(self, stop):
         while not stop.wait(BACKUP_EVERY_S):
-            self.back_up()
+            with self.backing_up:
+                self.back_up()
+
+    def archives(self, name):
+        return sorted(self.cluster.data_dir(name).glob("reducer-*/archive.db"))
 
     def archived(self, name):
         keys = []
-        for path in self.cluster.data_dir(name).glob("reducer-*/archive.db"):
+        for path in self.archives(name):
             with (
                 contextlib.suppress(sqlite3.OperationalError),  # it is being made
                 contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as db,
@@ -179,10 +186,43 @@ class Run:
     def old_disk(self, name):
         self.bad_disk(name, self.folder / f"old-{name}")
 
-    def upgrade(self, name):
+    def delete_archives(self, name):
+        start, paths = time.monotonic(), self.archives(name)
+        for path in paths:
+            path.unlink()
+        while not all(path.exists() for path in paths) and time.monotonic() < start + PATIENCE_S:
+            time.sleep(0.01)
+        self.cluster.wait_healthy(name, timeout_s=PATIENCE_S)
+        self.note("disk", start, name, keys=self.archived(name))
+
+    def rot_everywhere(self, _):
+        """Each node loses other jobs. A start does not look at them, and the backup does."""
+        with self.backing_up:
+            for name, share in zip(NAMES, (0.1, 0.3, 0.5), strict=True):
+                self.cluster.stop(name)
+                for path in self.archives(name):
+                    zero_page(path, share)
+                self.cluster.start(name)
+                self.healthy()
+            self.back_up()
+
+    def note_copies(self):
+        """Before the load's last reads, which would make a node fetch what it lacks."""
+        start = time.monotonic()
+        time.sleep(COPY_WITHIN_S)
+        for name in NAMES:
+            self.note("disk", start, name, keys=self.archived(name))
+
+    def restart_as(self, name, release):
         self.cluster.stop(name)
-        self.release[name] = []
+        self.release[name] = release
         self.cluster.start(name)
+
+    def upgrade(self, name):
+        self.restart_as(name, [])
+
+    def roll_back(self, name):
+        self.restart_as(name, self.old)
 
     def inject(self, fault, name=None):
         self.healthy()
@@ -222,6 +262,21 @@ def upgrade(run):
     run.inject(Run.empty_disk, "n1")
 
 
+def there_and_back(run):
+    for name in NAMES:
+        run.inject(Run.upgrade, name)
+    time.sleep(30)
+    run.inject(Run.delete_archives)
+    run.inject(Run.rot_everywhere)
+    run.inject(Run.delete_archives)
+    for name in NAMES:
+        run.inject(Run.roll_back, name)
+        for fault in random.sample(ONE_NODE, 3):
+            run.inject(fault)
+    for name in NAMES:
+        run.inject(Run.upgrade, name)
+
+
 async def read_restored(run, cluster):
     """Its answers join the record, so they must be the bytes that the first cluster gave."""
     rec = Recorder(run.folder / "restored.gz", cluster.urls, cluster.tokens, None)
@@ -255,8 +310,9 @@ def main(args):
         backups.start()
         try:
             time.sleep(3)
-            (upgrade if args.upgrade_from else faults)(run)
+            (there_and_back if args.and_back else upgrade if args.upgrade_from else faults)(run)
             run.healthy()
+            run.note_copies()
         finally:
             run.say("settling")
             stop.set()
@@ -277,5 +333,6 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="a new folder, for the clusters and the records")
     parser.add_argument("--upgrade-from", type=Path, help="the absolute path of an older release, built")
+    parser.add_argument("--and-back", action="store_true", help="then damage archives, and roll back")
     parser.add_argument("--seed", type=int, default=1, help="draws the faults")
     main(parser.parse_args())

@@ -223,6 +223,20 @@ def status_fits_coverage(job, _):
 
 
 @rule(FOR_CLOSED_JOBS)
+def interval_allows_for_missing(job, _):
+    """However the missing shards scored, the mean of all the shards may lie in it."""
+    result, ends = job.result, job.spec["value_range"]
+    if not result["interval"] or not ends:
+        return
+    (low, high), (widest_low, widest_high) = result["interval"], result["interval_with_missing"]
+    lost = len(shards_of(result["missing"])) * job.spec["rollouts_per_shard"]
+    share = lost / (lost + result["rollouts"])
+    least, most = low + share * (ends[0] - low), high + share * (ends[1] - high)
+    if not (widest_low - ROUNDING <= least <= result["estimate"] <= most <= widest_high + ROUNDING):
+        yield f"{result['interval_with_missing']} does not hold {least} to {most}, with {share:.3f} missing"
+
+
+@rule(FOR_CLOSED_JOBS)
 def closed_for_a_reason(job, _):
     status, why, seen = job.closed.json["status"], job.result["closed_by"], job.closed.t1
     holds = {
