@@ -8,6 +8,7 @@ the source. It was read only afterwards, to explain what follows.
 was lost. In the first two, two of 24 rules broke, on a flag and on a receipt. Neither changed an estimate. In run 3,
 which someone else made after both fixes, all 24 held. It found a stall of several seconds that no rule looks for.
 Runs 7 to 18 held all of 28 rules. Findings 5 to 7 and 9, on `/healthz`, and 8, on a restore, came from outside the runs.
+Runs 19 to 22, on 0.3.0, held all of 29 rules. Findings 10 to 12 lose no data.
 
 ## What is promised, and the rules for it
 
@@ -397,3 +398,72 @@ succeeds at the first try. `tests/node/test_backup.py` fails on `92b7d8c` with t
 Only the last was built. With one, two and three nodes upgraded from 0.2.0, and with one rolled back, both releases'
 commands backed up and restored every job. The two guards that had no test after run 14 now have one each, which fails
 without it. The fix's author made these checks: the independent one has not been repeated.
+
+## Runs 19 to 22, on `814d08e` (0.3.0)
+
+A checker who wrote none of the product compared the rules with the documents again, and made each run once. **All 29 rules
+held in each.** Every forgery was caught: 35 in runs 19 and 20, which were checked again once the 29th rule was written, and 36 after.
+
+| Uncovered promise | Now |
+|---|---|
+| `interval_with_missing` holds whatever the missing shards scored | The rule `interval_allows_for_missing` |
+| A replica that missed a job gets its copy | A run ends by noting every archive, before reads can fill it |
+| A node can go back to 0.2.0 | `local.py --and-back`, and a trial |
+| Damaged archives, removing a dead node, `accept-loss` | `trials.py`; archives are also damaged under load |
+
+| | Run 19 | Run 20, upgrade | Run 21, there and back | Run 22, separate machines |
+|---|---|---|---|---|
+| Faults, counted as before | 33 | 22 | 21 | 26 |
+| Calls | 643,503 | 378,455 | 649,232 | 1,143,370 |
+| Reports sent; saved | 1,996,285; 1,484,608 | 1,102,563; 868,368 | 1,783,686; 1,491,357 | 2,979,128; 2,170,583 |
+| Jobs closed | 32,452 | 19,207 | 32,781 | 45,082 |
+| Walks of the listing; backups | 50; 8 | 40; 7 | 67; 8 | 65; none |
+
+Runs 19 to 21 shared twelve cores with each other and with the trials, so their stops in saving were not measured. Each was
+restored into a new cluster. One more backup, in run 20, met the kill of all nodes: it gave an error and left no file.
+Run 21 upgraded each node, deleted two nodes' archives in turn, zeroed a page in all six archives, rolled each node back among
+nine faults, and upgraded again.
+
+Run 22 had five nodes of three cores, with a ledger of three, under load for nine minutes.
+
+| Fault | Count |
+|---|---|
+| Power loss of one node; of all | 7; 2 |
+| Of those, back with an empty disk; an old one | 1; 1 |
+| Pauses of one node; of all; kills of a reducer | 2; 1; 1 |
+| Partitions; one-way ones | 3; 4 |
+| Clocks off by +5 and -10 min, for the rest of the run | 2 |
+| A disk at 20 operations a second; a lossy link | 1; 1 |
+| Ledger members destroyed: one removed in 30 s, and then one replaced in 66 s | 2 |
+
+Saving stopped for 7.7 s (and 1.9 s more) and 10.1 s when all lost power, time off included, and for 4.1 s in the pause of all.
+No other fault stopped it for 1 s. When `remove` and `replace` returned, each of the 23,867 and 28,439 jobs that had closed before
+them was in three archives or more. `backup_is_whole` and `healthy_means_copied` had nothing to test in this run.
+
+### Trials
+
+All ten held, on 1,500 jobs. With damage never reported to the reducer, the two that were tried both broke, as they should.
+
+- With bad pages on one, two or all nodes, backups and restores succeeded at the first try, and lost no job that had a good copy.
+  With the same page bad everywhere, only its 19 jobs were lost. The backup named them, and a restore brought them back.
+- No node answered 200 with a new archive that lacked copies. An idle node took up to 2 s to notice a deleted one.
+- A dead node's stand-in had every copy when `remove` returned. With the last copies on the dead node, `remove` waited for
+  `accept-loss`. When a node that had been given up came back, its copies were taken after all.
+- Nodes went back to 0.2.0 after a file had been set aside and a node given up. Each release restored the other's backup.
+
+All ten held again on `ca85db5`, where a deleted archive was noticed within 2.6 s, and the backup of finding 11 took 13 s.
+
+### Findings
+
+10. **A reducer asked for lost reports again every 10 s, and logged an error for each job.** With 1,500 such jobs, an idle
+    node wrote 9,000 lines a minute, where 0.2.0 wrote none. `ca85db5` answers this.
+11. **A backup waited 10 s for each 200 jobs that included a lost one**, as in 0.2.0. With 19 lost of 1,500, it took 53 s and
+    not 2 s. `3c03fbc` answers this.
+12. **A replica that misses a whole job can still go without its copy.** Near the end of run 22, 4 of 38,404 jobs were in only
+    two archives, 30 s after the other nodes had caught up. All four closed during a partition, on the side of the slow clock.
+    The repair that runs every 10 s stops at the first whole page of closed jobs, which are ordered by their closers' wall clocks.
+    On virtual time, with pages of 4, the copy was still lacking after 120 s both when the closer's clock was slow and when two
+    pages of jobs closed first. With neither, it was fetched. Which of the two run 22 met is not known. By the source, the hourly
+    repair or a read of the reports ends it. Promise 2 asks for two disks, and holds.
+
+Not covered: `recover`, five ledger members, a full disk, torn logs, expiry, the `Reporter`'s spool, and speed.

@@ -122,3 +122,29 @@ With a sleep of 1 s in that gap, the old set-up failed the same condition (given
 last heal the writer's check passed. The new set-up reaches the same cuts without the gap, and no assertion or limit
 changed. It passed once as committed, and once with a sleep of 3 s after its partial heal, during which the holder
 stayed down. None of these runs had a bug planted in the guard.
+
+## The tests that changed between 0.2.0 and `814d08e`
+
+The reviewer wrote none of them, and planted each bug below in a copy of the source.
+
+| Test | Verdict | Planted bugs caught |
+|---|---|---|
+| `test_flight.py` | Stricter: the same seeds and model, on bitmaps, and dealing too | 5 of 5 |
+| `test_lease.py` | Stricter: the same assertions, and shared hooks and `forget` too | 3 of 3 |
+| `test_archive.py` | Stricter on the whole, but two cases went | 4 of 4 |
+| `tests/seeded/` | As strict: the fake archive gained `keys`, and nothing else changed | |
+| `spoil_old_page` in `test_backup.py` | As strict | Not reading a file set aside: in 3 of 3 runs |
+
+- **Seed 6449** fails on `ad31cb4` with "in fewer than three archives", and passes on `cbf87cd` and `814d08e`. No seed, limit,
+  fault or oracle changed. The fix is partial, though: see [finding 12](80-independent-check.md).
+- **The two cases that went.** That a reader leaves a damaged file in place is no longer the design. But that test also kept a
+  backup from discarding good copies, and nothing did so from `0bfb6e6` until `dcf994e`, when one could. And a file that is
+  *replaced* under an idle reducer is no longer tested, only one that is deleted. The promises assume that this does not happen.
+  Also, `pytest.fail` as `on_damage` fails no test, since the event loop logs what a callback raises.
+- **`spoil_old_page`** failed its own set-up assertion, not one about the product. A start rewrites the newest 100 jobs and
+  verifies the next 100, so of 300 it could meet the page of job 100. The helper now spoils the pages of jobs 0, 25 and 50. At 19
+  jobs a page, those are still three different pages, and no assertion changed.
+- **One test was too weak, before and after.** With `on_damage` never called, `test_meeting_a_damaged_archive_...` passed in 4 of 4
+  runs on `814d08e`, and in 1 of 3 on `ad31cb4`. The likely cause is the repair that follows a start, which fills the new file
+  anyway. Nothing else passed through that wiring in `server/main.py`. `test_a_node_whose_archive_has_gone_...` has since been
+  added for it. With that wiring cut, it failed in the one run made.
