@@ -9,6 +9,7 @@ was lost. In the first two, two of 24 rules broke, on a flag and on a receipt. N
 which someone else made after both fixes, all 24 held. It found a stall of several seconds that no rule looks for.
 Runs 7 to 18 held all of 28 rules. Findings 5 to 7 and 9, on `/healthz`, and 8, on a restore, came from outside the runs.
 Runs 19 to 22, on 0.3.0, held all of 29 rules. Findings 10 to 12 lose no data.
+Runs 23 to 26, after the last fixes, held every rule. Findings 13 to 15 lose no data either.
 
 ## What is promised, and the rules for it
 
@@ -467,3 +468,35 @@ All ten held again on `ca85db5`, where a deleted archive was noticed within 2.6 
     repair or a read of the reports ends it. Promise 2 asks for two disks, and holds.
 
 Not covered: `recover`, five ledger members, a full disk, torn logs, expiry, the `Reporter`'s spool, and speed.
+
+## Runs 23 to 26, after the last fixes of 0.3.0
+
+Two more checkers, who wrote none of the product, each repeated runs 19 and 20 once. **Every rule held, and every forgery was caught.**
+
+| | Run 23 | Run 24, upgrade | Run 25 | Run 26, upgrade |
+|---|---|---|---|---|
+| Commit | `ca85db5` | `ca85db5` | `1356483` | `1356483` |
+| Faults, counted as before | 33 | 22 | 33 | 22 |
+| Calls | 635,368 | 435,481 | 852,078 | 686,203 |
+| Reports sent; saved | 1,951,133; 1,473,689 | 1,322,318; 1,042,507 | 2,684,192; 1,959,190 | 2,004,544; 1,541,236 |
+| Jobs closed, and restored into a new cluster | 32,670 | 22,273 | 44,418 | 36,326 |
+| Walks of the listing; backups | 48; 8 | 43; 8 | 48; 7 | 44; 8 |
+| Rules; forgeries | 28; 35 | 28; 35 | 29; 36 | 29; 36 |
+
+Runs 25 and 26 shared twelve cores with each other and with the ten trials, which all held. While the trials ran, a restarted
+node took up to about a minute to be well, and a backup up to four. The nodes under faults logged no error. One logged a warning
+with a traceback from uvloop, for a write to a TLS connection that had closed.
+
+### Findings
+
+For 13 and 14, the archives of an idle cluster with 600 jobs gave I/O errors for 12 to 15 s, and then read well again.
+
+13. **A node took peers that could not read their archives to have no copy.** With its own archive deleted meanwhile, it answered 200
+    with 0 of 600 copies. On `814d08e` it had them all within 10 s of the errors' end, but on `ca85db5` still none after 60 s.
+    Fixed by `1216c64`: in one run by each checker, it answered 503 during the errors, and had all 600 within 10 s.
+14. **A backup made the same mistake after `3c03fbc`,** and left out the reports of all 600 jobs, against 200 on `814d08e`. After
+    `1216c64` it is 200 again: the first group, whose wait of 10 s the errors outlast. The backup names them, and exits with 1.
+15. **A sound restore logs errors that "no reducer has the reports" of some jobs:** 32, 113, 18 and 220 lines in these runs, and
+    some on `814d08e` too. By the source, it writes results before their reports, and a repair can look in between. Not fixed.
+
+`1216c64` also answers finding 12. These runs have no skewed clock, so they do not show that it does.

@@ -148,3 +148,14 @@ The reviewer wrote none of them, and planted each bug below in a copy of the sou
   runs on `814d08e`, and in 1 of 3 on `ad31cb4`. The likely cause is the repair that follows a start, which fills the new file
   anyway. Nothing else passed through that wiring in `server/main.py`. `test_a_node_whose_archive_has_gone_...` has since been
   added for it. With that wiring cut, it failed in the one run made.
+
+## "Answers before the disk", a second time
+
+At `ca85db5` the planted bug first broke another rule, "in fewer than three archives", on seed 25. `c4f9baa` steps over that
+too. The reviewer wrote neither. **The test was at fault, and the new one is as strict.**
+
+- **The plant is the cause.** The job closed 1.4 ms before all nodes lost power, with none of its records on any disk, so it
+  ended in no archive. With the same schedule, but those unsynced records written at that moment, the seed passes.
+- **The system is sound on these seeds.** Without the plant, seeds 0 to 149 all pass, on `ca85db5` and on `1356483`.
+- **The test still demands a lost or wrong report,** and any other violation still fails it. With the plant, on both commits, 5 of
+  those seeds are stuck, 2 lack archives and 4 lose a saved report, the first at seed 86. The test passed in the one run made.
