@@ -19,6 +19,7 @@ judged by profiles, and only some were timed on a quiet machine.
 | `848db9c` | steps 10 to 12; 0.1.0 took 164 to 192 and 25 to 28 beside it | 113 to 126 | 22 to 30 | 227 to 365, 46 to 56 |
 | `093f1b6` | steps 13 and 14 | 100 to 108 | 21 to 22 | 199 to 264, 37 to 43 |
 | `4d56461` | steps 15 to 19 | 104 to 107 | 18.0 to 18.8 | 227 to 290, 39 to 48 |
+| `1356483` | the fixes from review; the third turn waited 696 s for the host's cores | 99, 100, 644 | 17.7, 19.0, 279 | 217 to 543, 41 to 85 |
 
 ## The steps
 

@@ -95,6 +95,21 @@ p99 of 10 s was 0.50 s on 3 nodes and 1.51 s on 12. No one function explains the
 | Counting votes | 1.7 | 3.1 |
 | Answering workers | 5.6 | 1.4 |
 
+### A core a node
+
+`benchmarks/scaling.py` ran as [before](#on-one-machine), with four 3-node clusters at once. The p99 of every run, in seconds:
+
+| Build, machine | Nodes | p99 at each R |
+|---|---|---|
+| `ad31cb4`, a rented host | 12 | 460: 1.02, 0.96, 1.21; 510: 1.21, 1.20, 1.17; 560: 2.63, 2.03, 2.57 |
+| | 3 | 140: 1.88, 1.66, 2.08, 1.25, then 0.62, 0.60, 0.52, 0.55, then 1.14, 0.88, 1.00, 0.84 |
+| `1356483`, the development machine | 12 | 420: 1.23, 1.10 |
+| | 3 | 140: 0.78, 1.16, 0.73, 1.03, then 0.92, 0.93, 1.02, 1.39 |
+
+No rate that was tried passed on 12 nodes, and 140 passed on 3 only by its median, so the ratio is under 0.82. At 155 and 170,
+three nodes failed the `final` gate, as they did when [admission refused jobs](62-jobs-that-were-not-final.md). That limit
+caps the smaller cluster's rate, and so flatters the ratio.
+
 ## The third attempt
 
 At `093f1b6`, throughput was under 0.67 of linear from 3 to 12 nodes, and only 254 worker machines could be had.
@@ -144,7 +159,7 @@ cores were busy. The p99 of every run, in seconds; the first two rows are `b59f6
 That is 420 over four times 140, or 0.75. Nothing above 420 was tried. Before leases and the smaller share for the
 ledger's nodes, single runs on the development machine gave about 275 and 105, or 0.65. At 150, 2 to 19 of 3,600 jobs
 never became final. We infer that admission turned them away until their first reports had been refused as
-`unknown_job`, since the generator keeps to its schedule: an earlier overloaded run showed such refusals.
+`unknown_job`, since the generator keeps to its schedule. [Later runs](62-jobs-that-were-not-final.md) showed just that.
 
 A member of the ledger is charged a fifth of a replica for each job, from the ratio of their processor times. We also
 considered weighing reducers by their lag, which would follow slow machines too. We did not build it: a job's load
