@@ -11,9 +11,9 @@ from clippool.reducer.archive import SqliteArchive
 PAGE_BYTES = 16384
 
 
-def test_only_reports_past_their_time_expire(tmp_path):
+def test_only_reports_past_their_time_expire(tmp_path, no_damage):
     async def run():
-        archive = SqliteArchive(tmp_path / "archive.db", pytest.fail)
+        archive = SqliteArchive(tmp_path / "archive.db", no_damage)
         await archive.put([(1, 999, b"old"), (2**64 - 1, 1000, b"new")])
         await archive.expire(before_ms=1000)
         return await archive.lacking([1, 2**64 - 1]), await archive.get(2**64 - 1)
@@ -21,9 +21,9 @@ def test_only_reports_past_their_time_expire(tmp_path):
     assert asyncio.run(run()) == ([1], b"new")
 
 
-def test_lacking_keeps_the_order_of_more_keys_than_one_query_takes(tmp_path):
+def test_lacking_keeps_the_order_of_more_keys_than_one_query_takes(tmp_path, no_damage):
     async def run():
-        archive = SqliteArchive(tmp_path / "archive.db", pytest.fail)
+        archive = SqliteArchive(tmp_path / "archive.db", no_damage)
         await archive.put([(key, 0, b"") for key in range(0, 1200, 2)])
         return await archive.lacking(range(1199, -1, -1))
 
@@ -55,18 +55,16 @@ def test_a_file_that_is_taken_away_is_noticed_without_a_write(tmp_path):
     assert asyncio.run(run()) == ([True], [1])
 
 
-def keys_in(path, on_damage=pytest.fail):
+def keys_in(path, on_damage):
     return asyncio.run(SqliteArchive(path, on_damage).keys()).tolist()
 
 
 @pytest.fixture
-def filled(tmp_path):
+def filled(tmp_path, no_damage):
     """The file, its keys, and where one of them lies in their index."""
     random, path = Random(0), tmp_path / "archive.db"
     keys = sorted([0, 2**64 - 1, *(random.getrandbits(64) for _ in range(5000))])
-    asyncio.run(
-        SqliteArchive(path, pytest.fail).put([(key, 0, b"") for key in random.sample(keys, len(keys))])
-    )
+    asyncio.run(SqliteArchive(path, no_damage).put([(key, 0, b"") for key in random.sample(keys, len(keys))]))
     with closing(sqlite3.connect(path)) as db:
         db.execute("VACUUM")  # leaves no stale bytes
     return (
@@ -82,22 +80,22 @@ def overwrite(path, offset, content):
         file.write(content)
 
 
-def test_keys_come_in_order(filled, tmp_path):
+def test_keys_come_in_order(filled, tmp_path, no_damage):
     path, keys, _ = filled
-    assert keys_in(path) == keys
-    assert keys_in(tmp_path / "empty.db") == []
+    assert keys_in(path, no_damage) == keys
+    assert keys_in(tmp_path / "empty.db", no_damage) == []
 
 
-def test_keys_vouches_for_none_once_rot_has_put_one_out_of_order(filled):
+def test_keys_vouches_for_none_once_rot_has_put_one_out_of_order(filled, no_damage):
     path, _, at = filled
     overwrite(path, at + 3, b"\xff")
-    assert keys_in(path) == []
+    assert keys_in(path, no_damage) == []
 
 
-def test_keys_leaves_out_one_whose_length_has_rotted(filled):
+def test_keys_leaves_out_one_whose_length_has_rotted(filled, no_damage):
     path, keys, at = filled
     overwrite(path, at + 1, b"\x1a")
-    assert keys_in(path) == keys[:99] + keys[100:]
+    assert keys_in(path, no_damage) == keys[:99] + keys[100:]
 
 
 def test_keys_finds_a_damaged_page_of_the_index(filled):
@@ -125,8 +123,8 @@ def test_files_set_aside_are_read_until_their_reports_expire(tmp_path):
     asyncio.run(run())
 
 
-def test_a_copy_whose_type_has_rotted_is_still_read_as_bytes(tmp_path):
-    archive = SqliteArchive(path := tmp_path / "archive.db", pytest.fail)
+def test_a_copy_whose_type_has_rotted_is_still_read_as_bytes(tmp_path, no_damage):
+    archive = SqliteArchive(path := tmp_path / "archive.db", no_damage)
     asyncio.run(archive.put([(1, 0, b"\xff\x00\xfe")]))
     with closing(sqlite3.connect(path)) as db, db:
         db.execute("UPDATE counted SET reports = CAST(reports AS TEXT)")  # one bit of its header

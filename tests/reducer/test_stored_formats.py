@@ -49,8 +49,8 @@ def test_an_open_job_comes_back_from_its_entry_and_its_log(folder, closed):
     assert past.judge(entry.slots[0], job.caught_up_since, "voucher") == (False, True)
 
 
-def test_archived_reports_match_their_result(folder, closed):
-    reports = load(asyncio.run(SqliteArchive(folder / "archive.db", pytest.fail).get(KEY)), Reports)
+def test_archived_reports_match_their_result(folder, closed, no_damage):
+    reports = load(asyncio.run(SqliteArchive(folder / "archive.db", no_damage).get(KEY)), Reports)
     assert reports.digest() == closed.digest
     assert reports.names == {key_of("w1"): "w1"}
 
