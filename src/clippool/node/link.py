@@ -16,6 +16,7 @@ from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
 from clippool.node.guard import Report
 from clippool.server.supervised import GetCounted, PutCounted
+from clippool.wire.frames import LENGTH, with_length
 from clippool.wire.sockets import tls_context
 
 log = logging.getLogger(__name__)
@@ -109,12 +110,11 @@ def decode_answer(sender: str, encoded: bytes, kind: type[T]) -> T:
 
 
 def _send(writer: asyncio.StreamWriter, message: object) -> None:
-    encoded = msgspec.msgpack.encode(message)
-    writer.write(len(encoded).to_bytes(4, "little") + encoded)
+    writer.write(with_length(msgspec.msgpack.encode(message)))
 
 
 async def _receive(reader: asyncio.StreamReader) -> bytes:
-    size = int.from_bytes(await reader.readexactly(4), "little")
+    (size,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
     if size > MAX_MESSAGE_BYTES:
         raise ValueError(f"a message of {size} bytes is too large")
     return await reader.readexactly(size)

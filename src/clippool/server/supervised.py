@@ -13,7 +13,7 @@ import threading
 import msgspec
 
 from clippool.reducer.ports import Archive
-from clippool.wire.frames import LENGTH
+from clippool.wire.frames import LENGTH, with_length
 
 logger = logging.getLogger(__name__)
 
@@ -44,8 +44,7 @@ def _relay(archive: Archive, loop: asyncio.AbstractEventLoop) -> None:
                 encoded = sys.stdin.buffer.read(*LENGTH.unpack(header))
                 request = msgspec.msgpack.decode(encoded, type=GetCounted | PutCounted)
                 answer = asyncio.run_coroutine_threadsafe(_answer(archive, request), loop).result()
-                encoded = msgspec.msgpack.encode(answer)
-                answers.writelines((LENGTH.pack(len(encoded)), encoded))
+                answers.write(with_length(msgspec.msgpack.encode(answer)))
                 answers.flush()
     except Exception:
         logger.critical("a call from the supervisor failed", exc_info=True)

@@ -7,6 +7,10 @@ from typing import cast
 LENGTH = struct.Struct("<I")
 
 
+def with_length(frame: bytes) -> bytes:
+    return LENGTH.pack(len(frame)) + frame
+
+
 class Framed(asyncio.Protocol):
     """Subclasses implement `frame_received`. A frame over `max_frame_bytes` ends the connection."""
 
@@ -25,7 +29,7 @@ class Framed(asyncio.Protocol):
 
     def send_frame(self, frame: bytes) -> None:
         if not self.transport.is_closing():
-            self.transport.write(LENGTH.pack(len(frame)) + frame)
+            self.transport.write(with_length(frame))
 
     def data_received(self, data: bytes) -> None:
         if self._parts:

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from clippool.model.report import CountedReport, Refusal
 from clippool.model.rows import REPORT
 from clippool.model.spec import key_of
-from clippool.wire.frames import LENGTH
+from clippool.wire.frames import LENGTH, with_length
 
 Verb = Literal["submit", "read", "close", "cancel", "reports"]
 NO_ANSWER = 0
@@ -66,7 +66,7 @@ class Recorder:
 
     def note(self, event: Event) -> None:
         frame = msgspec.msgpack.encode(event)
-        os.write(self._file, LENGTH.pack(len(frame)) + frame)
+        os.write(self._file, with_length(frame))
 
 
 def events_in(folder: Path) -> Iterator[Event]:
