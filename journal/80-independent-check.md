@@ -497,6 +497,8 @@ For 13 and 14, the archives of an idle cluster with 600 jobs gave I/O errors for
 14. **A backup made the same mistake after `3c03fbc`,** and left out the reports of all 600 jobs, against 200 on `814d08e`. After
     `1216c64` it is 200 again: the first group, whose wait of 10 s the errors outlast. The backup names them, and exits with 1.
 15. **A sound restore logs errors that "no reducer has the reports" of some jobs:** 32, 113, 18 and 220 lines in these runs, and
-    some on `814d08e` too. By the source, it writes results before their reports, and a repair can look in between. Not fixed.
+    some on `814d08e` too. By the source, it writes results before their reports, and a repair can look in between.
+    A reducer now waits 5 s, and logs only what has still not come. Writing the reports first was the other option, but it could
+    replace the copies of a different job with the same id.
 
 `1216c64` also answers finding 12. These runs have no skewed clock, so they do not show that it does.

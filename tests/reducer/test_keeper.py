@@ -313,3 +313,23 @@ def test_a_reducer_that_was_cut_off_finds_a_missed_job_behind_whole_pages(monkey
         assert KEYS[0] in machine.disks[NAME].archive
 
     run(scenario)
+
+
+@pytest.mark.parametrize("restored", [False, True])
+def test_reports_are_logged_as_lost_only_if_no_restore_brings_them(caplog, restored):
+    async def scenario(world, machine):
+        key, disks = key_of("reported"), [d for one in world.machines.values() for d in one.disks.values()]
+        await world.call(lambda one: one.desk.submit("reported", Spec(shards=1, deadline_s=600)))
+        await world.call(lambda one: one.saver.save("w", PACKED.pack(key, 0, 0, 0.5, 50, 20)))
+        await asyncio.sleep(3)
+        copies = [disk.archive.pop(key) for disk in disks]
+        await until(lambda: key in world.processes[NAME].reducer.keeper.denied)
+        await asyncio.sleep(2)
+        for disk, copy in zip(disks, copies, strict=True):
+            if restored:
+                disk.archive[key] = copy
+        await asyncio.sleep(60)
+        said = caplog.messages.count("no reducer has the reports of job reported")
+        assert said == (0 if restored else len(disks))
+
+    run(scenario)

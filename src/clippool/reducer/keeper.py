@@ -40,6 +40,7 @@ REPAIR_LANES = 2  # one fetches while the other writes
 MAX_JOBS_PER_FETCH = 128
 MAX_SHARDS_PER_FETCH = 128_000
 SAY_WHY_LACKING_EVERY_S = 30
+LOST_AFTER_S = 5  # a restore writes results first, and their reports a moment later
 VERIFIED_AT_START = 100  # the newest jobs may have only two copies yet, so neither may rot unseen
 
 logger = logging.getLogger(__name__)
@@ -60,6 +61,7 @@ class Keeper:
         self._last_share = Share(peers.name, peers.nodes)
         self._max_pages_read = MAX_PAGES_READ_AT_ONCE
         self._said_at = -math.inf
+        self._feared_lost: dict[int, tuple[str, bytes, float]] = {}  # id, digest, and since when
         self._gap_until = ""  # the cursor that an unfinished repair had reached
         replica.on_finished = self._on_finished
         peers.answer(Fetch, self._on_fetch)
@@ -278,9 +280,19 @@ class Keeper:
             elif copy:
                 raise copy
             else:
-                logger.error("no reducer has the reports of job %s", job.job.id)
+                self._feared_lost.setdefault(key, (job.job.id, job.digest, self._clock.now()))
                 self.denied.add(key)
         return later if await self._put(items) else len(closed)
+
+    async def log_losses(self) -> None:
+        """Name the jobs whose reports no reducer had, unless they have come since."""
+        due_at = self._clock.now() - LOST_AFTER_S
+        for key, (job_id, digest, since) in list(self._feared_lost.items()):
+            if since <= due_at:
+                with suppress(Unavailable):
+                    if not await self._own_copy(key, digest):
+                        logger.error("no reducer has the reports of job %s", job_id)
+                    del self._feared_lost[key]
 
     def _say_why_lacking(self, why: Unavailable) -> None:
         if self._clock.now() - self._said_at > SAY_WHY_LACKING_EVERY_S:

@@ -238,6 +238,7 @@ class Reducer:
     async def _take_stock(self) -> None:
         self._disk_is_low = self.ports.log.free_bytes() < self.tuning.min_free_disk_bytes
         await self.keeper.expire()
+        await self.keeper.log_losses()
         self.admission.ledger_bytes = await self.ports.store.size_bytes()
 
     def _short_of(self) -> str | None:
