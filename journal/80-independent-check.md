@@ -10,6 +10,7 @@ which someone else made after both fixes, all 24 held. It found a stall of sever
 Runs 7 to 18 held all of 28 rules. Findings 5 to 7 and 9, on `/healthz`, and 8, on a restore, came from outside the runs.
 Runs 19 to 22, on 0.3.0, held all of 29 rules. Findings 10 to 12 lose no data.
 Runs 23 to 26, after the last fixes, held every rule. Findings 13 to 15 lose no data either.
+Runs 27 to 30 held every rule. Findings 16 to 18 lose no data, but in 16 the runbook's recovery never ends.
 
 ## What is promised, and the rules for it
 
@@ -502,3 +503,53 @@ For 13 and 14, the archives of an idle cluster with 600 jobs gave I/O errors for
     replace the copies of a different job with the same id.
 
 `1216c64` also answers finding 12. These runs have no skewed clock, so they do not show that it does.
+
+## Runs 27 to 30, on `2e7693e`: what no run had covered
+
+A checker who wrote none of the product made each run once, on separate machines of two cores. **All 29 rules held in each.**
+All 36 forgeries were caught in runs 27 to 29, and were not tried on run 30. No backup or disk was noted in these records, so
+`backup_is_whole` and `healthy_means_copied` tested nothing. `copies.py` timed each job's third copy instead.
+
+| | Run 27 | Run 28 | Run 29 | Run 30 |
+|---|---|---|---|---|
+| Nodes, all of them ledger members | 5 | 5 | 3 | 3, and a spare |
+| Slow clocks | 10 and 5 min | the same | 10 min | |
+| Faults | 5 partitions, a pause | 7 power losses, a full disk, a partition | 6 power losses, 2 full disks, a partition | 2 machines destroyed |
+| Calls | 580,413 | 524,918 | 403,068 | 204,040 |
+| Reports saved | 1,104,625 | 999,115 | 1,192,804 | 377,613 |
+| Jobs closed | 17,927 | 18,498 | 20,434 | 2,230 |
+
+- **Five members** lost power by one, two, three and all. Once all came back with two ledger disks empty, and were well in 8 s.
+- **Logs** of both kinds were torn on one node and on all, cut short by 20 to 60 KB, and given a hole, each after a power loss.
+  The node was well within 9 s of its start.
+- **A full disk**, once through a power loss, needed no restart: the node was well within 8 s of the space's return. Ten jobs that
+  closed in the second before a disk filled got their third copy only then.
+- **The spool** held through 1,200 kills of workers in 60 jobs, during run 29. Each of the 4,919,879 reports whose call had returned
+  counted once, under its first worker's name. Of those, about a million counted only after a job's last kill.
+- **Expiry** at 30 s: all three nodes turned to 410 at 30.2 s, the archives emptied, and 300 results kept their bytes. An older open job
+  kept its reports. An empty disk then became well with no error, and a backup exited with 0.
+- **Finding 15 is fixed.** A restore of 20,494 jobs logged no error, against 178 on `c4f9baa`. With every archive then deleted, each
+  node logged its first loss after 10.4 to 10.6 s, and within 30 s had named all 19,840 jobs that had reports, once each. A second
+  restore brought the same bytes back. With one disk at 20 operations a second, a restore logged none in the 200 s before it was stopped.
+
+### Findings
+
+16. **After `recover --without n3`, n3 cannot be removed, and the jobs that were open never close.** In run 30, n2 came back empty
+    and n3 stayed gone. `recover` took 8 s and new jobs ran, but `replace` waited "for 28 open jobs to move off n3", and n2 answered 503,
+    waiting for n3. `accept-loss` exited with 0 and changed nothing. The runbook's restart of each node made n1 answer 503 too.
+    By the source, a restarted replica gives up on n3 only once it has left the membership, it leaves only once its jobs have moved,
+    and they move only while both other replicas vote. **It also happens when n2 only restarts, with its disk intact.** Starting n3 on an
+    empty disk at its old address ended the wait in 10 s, after `accept-loss`, and the 20,434 earlier jobs read as before. The trials
+    `one_node_is_gone_and_another_restarts` and `two_nodes_are_gone` both fail on it.
+17. **Finding 12 remains when a node is cut off from only some others.** `1216c64` starts a whole repair only in a reducer that lost
+    the ledger or every other node. After a cut from all, one way or both, a split of two from three, or a pause, every job was in three
+    archives within 30 s. After 20 s cut off from just the two slow nodes, it was not so for 7 jobs in run 27, which waited 32 to 128 s, nor for 19 in run 28,
+    which had 1 to 119 reports each and still had two copies 100 s later, when the final reads began. In run 29, two jobs with no reports
+    lacked a copy for over 5 min. On `c4f9baa`, beside run 27 and under its faults, 20 were late, two of them after the split. Promise 2
+    asks for two disks, and holds.
+18. **`/healthz` can answer 200 while a full disk keeps the ledger member down.** In run 28 the member ended on a failed write, and the
+    log said "needs 160 MiB free" for 33 s, in which every answer was 200. By the source, the reason reaches `/healthz` through a file on
+    that disk. An operator who trusts it could stop one member too many. It was seen once: in run 29 the reducer's own writes
+    failed, and gave 503. Killing the member of an idle node with a full disk does not show it, since it starts again at once.
+
+Not covered: a spool after a power loss or on a full disk, expiry under skewed clocks, `recover` with five members, and speed.

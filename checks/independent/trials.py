@@ -268,6 +268,36 @@ def a_node_given_up_comes_back(site):
     site.is_whole()
 
 
+def recover_without_n3(site, harm_n2):
+    """The runbook's "The ledger waits" and then "Jobs wait", with a job open."""
+    with clippool.Client(site.cluster.urls, site.cluster.token) as client, client.reporter("w") as out:
+        client.submit("open", shards=20, deadline_s=3600, close="manual")
+        out.report_many("open", range(10), 0.5, 10, 20)
+    site.cluster.wipe("n3")
+    harm_n2("n2")
+    site.cluster.start("n2")
+    time.sleep(5)
+    site.operate("recover", "--without", "n3")
+    site.grow()
+    if site.operate("remove", "n3", "--timeout", "20", code=None).returncode:
+        site.operate("accept-loss")
+        site.operate("remove", "n3", "--timeout", "40")
+    with clippool.Client(site.cluster.urls, site.cluster.token) as client, client.reporter("w") as out:
+        out.report_many("open", range(20), 0.5, 10, 20)
+        assert client.job("open").result(timeout=60).coverage == 1
+    site.is_whole()
+
+
+@trial
+def one_node_is_gone_and_another_restarts(site):
+    recover_without_n3(site, site.cluster.kill)
+
+
+@trial
+def two_nodes_are_gone(site):
+    recover_without_n3(site, site.cluster.wipe)
+
+
 @trial
 def nodes_roll_back(site):
     """After all that the new release stores differently: a file set aside, and a node given up."""
