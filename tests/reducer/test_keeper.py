@@ -333,3 +333,18 @@ def test_reports_are_logged_as_lost_only_if_no_restore_brings_them(caplog, resto
         assert said == (0 if restored else len(disks))
 
     run(scenario)
+
+
+def test_a_reducer_that_was_cut_off_from_one_peer_finds_a_missed_job_behind_whole_pages(monkeypatch):
+    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
+
+    async def scenario(world, machine):
+        await asyncio.sleep(5)
+        del machine.disks[NAME].archive[KEYS[0]]
+        world.cuts["n1", "n0"] += 1
+        await asyncio.sleep(5)
+        world.cuts["n1", "n0"] -= 1
+        await asyncio.sleep(10)
+        assert KEYS[0] in machine.disks[NAME].archive
+
+    run(scenario)

@@ -17,6 +17,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
 SILENT_AFTER_S = 0.4
+LONG_SILENCE_S = 2.0
 CALL_TIMEOUT_S = 1.0
 FORGET_CALL_AFTER_S = 10.0
 
@@ -36,6 +37,7 @@ class Peers:
         self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat()}
         self.on_death: Callable[[], None] = lambda: None
         self.on_change: Callable[[], None] = lambda: None  # a reducer came back, or began or ceased to vote
+        self.on_reunion: Callable[[], None] = lambda: None  # the same process is back from a long silence
         self._network, self._now, self._tasks = ports.network, ports.clock.now, tasks
         self._heard_at: dict[str, float] = {}
         self._live = {name}
@@ -147,6 +149,9 @@ class Peers:
 
     def _on_heartbeat(self, sender: str, heartbeat: Heartbeat, _reply: Reply) -> None:
         changed = sender not in self._live or self.heartbeats[sender].voting != heartbeat.voting
+        last = self.heartbeats.get(sender)
+        if last and last.incarnation == heartbeat.incarnation and self.silent_for_s(sender) > LONG_SILENCE_S:
+            self.on_reunion()
         self.heartbeats[sender], self._heard_at[sender] = heartbeat, self._now()
         self._live.add(sender)
         if changed:

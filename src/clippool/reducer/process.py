@@ -69,6 +69,7 @@ class Reducer:
         self._rescanned_at, self._doubts_news, self._missed_news = -math.inf, False, False
         self._said_waiting: str | None = None
         peers.on_death, peers.on_change = self._disturb, self._review
+        peers.on_reunion = self.repair_thoroughly  # it may have closed jobs unheard, and dated them early
         directory.on_closed.append(self._notice_lacking)
         peers.set_nodes(nodes)
 
