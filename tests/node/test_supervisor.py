@@ -1,10 +1,12 @@
 import asyncio
+import errno
 import json
 import os
 import signal
 import socket
 import ssl
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +14,7 @@ import clippool
 from clippool.model.cluster import Tls
 from clippool.model.errors import Conflict
 from clippool.node import config
+from clippool.node.folder import DataFolder
 from clippool.node.link import Link
 from clippool.node.local import LocalCluster
 from clippool.node.ports import reserve_block_of
@@ -95,3 +98,19 @@ def test_the_ledger_wants_a_client_certificate(cluster, port):
         context.wrap_socket(socket.create_connection(address, PATIENCE_S), server_hostname=node.host) as link,
     ):
         link.recv(1)
+
+
+def test_a_reason_to_wait_makes_the_node_unwell_although_a_full_disk_cannot_hold_it(own, monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr("clippool.node.folder._lock", lambda _: -1)
+    folder = DataFolder(own.config, "n1")  # stands in for the node's own supervisor
+    with monkeypatch.context() as disk:
+        disk.setattr(Path, "write_text", full)
+        folder.set_waiting("the member is down")
+    assert own.trouble("n1")
+    folder.set_waiting("the member is down")
+    assert "the member is down" in own.trouble("n1")
+    folder.set_waiting(None)
+    assert not own.trouble("n1")

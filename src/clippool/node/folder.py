@@ -78,14 +78,22 @@ class DataFolder:
             log.info("waiting", extra={"reason": reason})
             self._logged = (reason, time.monotonic())
         if reason != self._written:
-            path, partial = self.path / WAITING_FILE, self.path / f"{WAITING_FILE}.partial"
             with contextlib.suppress(OSError):  # a full disk: the next call tries again
-                if reason is None:
-                    path.unlink(missing_ok=True)
-                else:
-                    partial.write_text(reason)
-                    partial.replace(path)
+                self._write_waiting(reason)
                 self._written = reason
+
+    def _write_waiting(self, reason: str | None) -> None:
+        """The file is renamed and never deleted, so it can appear on a full disk, if only empty."""
+        path, spare = self.path / WAITING_FILE, self.path / f"{WAITING_FILE}.partial"
+        self._written = ""
+        if reason is None:
+            with contextlib.suppress(FileNotFoundError):
+                path.replace(spare)
+        else:
+            try:
+                spare.write_text(reason)
+            finally:
+                spare.replace(path)
 
     def set_ledger_aside(self, why: str) -> None:
         """The last copy that was set aside is kept, for an operator to look at or delete."""

@@ -181,6 +181,7 @@ class Keeper:
                 self._serving = None
                 member.channel.close()
         log.warning("the ledger member ended", extra={"exit_code": code})
+        self._folder.set_waiting("this node's ledger member has ended, and will restart")
         settled = time.monotonic() - started_at > SETTLED_AFTER_S
         self._failed_runs = 0 if settled else self._failed_runs + (code > 0)
         own = await self._read_log()

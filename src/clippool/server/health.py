@@ -21,7 +21,7 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
     def waiting_for() -> str | None:
         """Any of a node's reducers may get the request, so each answers for all."""
         try:
-            return (node_dir / WAITING_FILE).read_text().strip()
+            return (node_dir / WAITING_FILE).read_text().strip() or "room on its disk"
         except FileNotFoundError:
             pass
         peers = reducer.peers
