@@ -553,3 +553,6 @@ All 36 forgeries were caught in runs 27 to 29, and were not tried on run 30. No 
     failed, and gave 503. Killing the member of an idle node with a full disk does not show it, since it starts again at once.
 
 Not covered: a spool after a power loss or on a full disk, expiry under skewed clocks, `recover` with five members, and speed.
+
+[Vacant slots](06-giving-up-a-node.md) answer finding 16. For 17, a reducer checks all its copies when a peer returns from over 2 s
+of silence without having restarted. For 18, the file is kept under another name and renamed, so it appears even if it cannot be written.

@@ -13,7 +13,7 @@ import pytest
 import clippool
 from clippool.client import body_of
 from clippool.node.local import LocalCluster
-from tests.node.harness import cli, command, eventually, settle
+from tests.node.harness import cli, command, eventually, settle, waiting
 
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 SHARDS = 40
@@ -119,6 +119,70 @@ def test_jobs_that_lost_two_disks_go_on_only_after_accept_loss(own):
         for number in range(4):
             report(client, f"open-{number}", range(SHARDS // 2))
     finish_jobs(own, closed)
+
+
+def lose_n3_and_recover(cluster, harm_n2):
+    cluster.wipe("n3")
+    harm_n2("n2")
+    cluster.start("n2")
+    eventually(lambda: "n3 must answer" in waiting(cluster, "n2"))
+    cli("cluster", "recover", cluster.dir, "--without", "n3")
+
+
+def test_open_jobs_go_on_with_every_report_after_recovering_without_a_node(own):
+    closed = start_jobs(own)
+    lose_n3_and_recover(own, own.kill)
+    own.wait_healthy("n1", "n2")
+    replace(own, "n3")
+    finish_jobs(own, closed)
+
+
+def test_recovering_from_two_lost_disks_still_asks_before_it_accepts_loss(own):
+    closed = start_jobs(own)
+    lose_n3_and_recover(own, own.wipe)
+    eventually(lambda: "two of the three disks" in (own.trouble("n2") or ""))
+    cli("cluster", "accept-loss", own.dir)
+    replace(own, "n3")
+    with connect(own) as client:
+        for number in range(4):
+            report(client, f"open-{number}", range(SHARDS // 2))
+    finish_jobs(own, closed)
+
+
+def test_a_dead_node_that_a_replica_waits_for_is_removed_after_accept_loss(own):
+    closed = start_jobs(own)
+    own.wipe("n3")
+    shutil.rmtree(own.data_dir("n2") / "reducer-0")
+    os.kill(own.reducer_pids("n2")[0], signal.SIGKILL)
+    cli("cluster", "add", own.dir)
+    own.start("n4")
+    own.wait_healthy("n4")
+    assert "accept-loss" in cli("cluster", "remove", own.dir, "n3", "--timeout", 10, code=1).stderr
+    cli("cluster", "accept-loss", own.dir)
+    cli("cluster", "remove", own.dir, "n3", "--timeout", 120)
+    with connect(own) as client:
+        for number in range(4):
+            report(client, f"open-{number}", range(SHARDS // 2))
+    finish_jobs(own, closed)
+
+
+def test_two_dead_nodes_that_share_open_jobs_are_removed_after_accept_loss(tmp_path):
+    jobs = [f"open-{number}" for number in range(30)]
+    with LocalCluster(tmp_path / "five", nodes=5, reducers=1) as five:
+        with connect(five) as client:
+            for job in jobs:
+                client.submit(job, shards=2, deadline_s=3600)
+        for name in "n4", "n5":
+            five.wipe(name)
+        for name in "n4", "n5":
+            assert "open jobs" in cli("cluster", "drain", five.dir, name, "--timeout", 8, code=1).stderr
+        cli("cluster", "accept-loss", five.dir)
+        for name in "n4", "n5":
+            cli("cluster", "remove", five.dir, name, "--timeout", 120)
+        with connect(five) as client:
+            for job in jobs:
+                report(client, job, range(2))
+                assert client.job(job).result(timeout=60).coverage == 1
 
 
 def test_a_restored_cluster_serves_the_same_bytes(own, tmp_path):

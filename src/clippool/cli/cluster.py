@@ -131,7 +131,7 @@ def ledger(
 def accept_loss(folder: Folder) -> None:
     """Let open jobs that have lost two of their three disks go on. Saved reports of theirs may be gone.
 
-    It also gives up any last copies of closed jobs' reports on nodes that are draining and down.
+    It also gives up the disks of nodes that are draining and down, even if they have a job's last copy.
     """
     _run(folder, lambda operator: operator.accept_loss())
     print("Jobs that are open now go on with the reports that are left. Send their missing shards again.")

@@ -10,13 +10,14 @@ A job closes in one transaction that is guarded by the revision of its entry. So
 stored, and none that was sealed by replicas which have since been restarted or replaced.
 """
 
+from collections.abc import Container
 from datetime import datetime
 from functools import lru_cache
 
 from msgspec.structs import replace
 
 from clippool.ledger.index import ACCEPTED, DONE
-from clippool.ledger.records import Closed, Entry
+from clippool.ledger.records import Closed, Entry, Slot
 from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
 from clippool.ledger.values import dump, load
 
@@ -76,6 +77,17 @@ class JobLedger:
     async def change(self, key: int, changed: Entry) -> Standing:
         """Store `changed`, unless the job has moved on from `changed.revision`."""
         return await self._write(key, changed.revision, {_open(key): dump(changed)})
+
+    async def vacate(self, key: int, reducers: Container[str]) -> None:
+        """Give up these reducers' disks for this job. One that comes back catches up as if it were empty."""
+        standing = await self.look_up(key)
+        while isinstance(standing, Entry):
+            held = [
+                slot.reducer for slot in standing.slots if slot.reducer in reducers and not slot.is_vacant
+            ]
+            if not held:
+                return
+            standing = await self.change(key, standing.with_slot(held[0], Slot(held[0], 0, blank=True)))
 
     async def close(self, key: int, entry: Entry, closed: Closed) -> Standing:
         puts = {_closed(key): dump(closed), **_done(key, closed)}

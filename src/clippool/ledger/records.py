@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model.codec import decode_extra, to_json
 from clippool.model.job import Job
@@ -26,6 +27,11 @@ class Slot(msgspec.Struct, frozen=True, array_like=True):
     incarnation: int  # of the process that holds the slot; 0 while none has
     since: int = 0  # the epoch in which the slot last changed
     blank: bool = False  # it began without the reports that its forerunner had saved
+
+    @property
+    def is_vacant(self) -> bool:
+        """No disk answers for it, so there is nothing to wait for."""
+        return self.blank and not self.incarnation
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -47,6 +53,12 @@ class Entry(msgspec.Struct, frozen=True):
     @property
     def reducers(self) -> list[str]:
         return [slot.reducer for slot in self.slots]
+
+    def with_slot(self, reducer: str, new: Slot) -> "Entry":
+        """The next epoch, with `new` in the place of this reducer's slot."""
+        epoch = self.epoch + 1
+        slots = tuple(replace(new, since=epoch) if old.reducer == reducer else old for old in self.slots)
+        return replace(self, slots=slots, epoch=epoch, first_revision=self.accepted_revision)
 
 
 class Closed(msgspec.Struct, frozen=True, dict=True):

@@ -10,16 +10,19 @@ from msgspec.structs import replace
 
 from clippool.client import AsyncClient
 from clippool.ledger import admin
+from clippool.ledger.jobs import JobLedger
 from clippool.model.cluster import PORTS_PER_NODE, ClusterView, Membership, Node
 from clippool.model.errors import Conflict, Invalid, NotFound, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.config import MIN_NODES, Config, check_node
 from clippool.node.link import Link, Waive
+from clippool.reducer.placement import reducers_of
 
 POLL_EVERY_S = 0.2
 NEWS_TAKES_S = 2.5  # for every reducer to read a change of membership, and to say what follows from it
 LEDGER_PATIENCE_S = 20  # operators act while nodes fail, and a long backup should outlast an election
 MAX_LEDGER_MEMBERS = 7
+JOBS_AT_ONCE = 200
 
 Check = Callable[[], Awaitable[str | None]]
 
@@ -136,10 +139,10 @@ class Operator:
             gone = [node.name for node in membership.nodes if node.draining and node.name not in running]
             return replace(membership, accept_loss_before=revision + 1, given_up=gone)
 
-        await self._change(accepting)
+        await self._vacate_slots((await self._change(accepting)).given_up)
 
     async def recover(self, gone: list[str]) -> None:
-        """Starts the ledger from the furthest log that is left, and takes the seats of the `gone` away."""
+        """Starts the ledger from the furthest log that is left, and gives up the disks of the `gone`."""
         reports = await self.link.reports(self.config.nodes)
         if not reports:
             raise Unavailable("no node answers: start the ones that are left first")
@@ -158,6 +161,16 @@ class Operator:
         self.ledger.set_nodes(voters)
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
         await self._remove_seats(silent)
+        await self._vacate_slots(gone)
+
+    async def _vacate_slots(self, gone: Collection[str]) -> None:
+        """Until then, a replica that restarts waits for these nodes, and its open jobs cannot move."""
+        if gone:
+            reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
+            jobs = JobLedger(self.ledger)
+            keys = list(await jobs.open_revisions())
+            for at in range(0, len(keys), JOBS_AT_ONCE):
+                await asyncio.gather(*(jobs.vacate(key, reducers) for key in keys[at : at + JOBS_AT_ONCE]))
 
     async def _unseat(self, leaving: list[Node]) -> None:
         if leaving:
@@ -184,10 +197,11 @@ class Operator:
 
         await self._change(changed)
 
-    async def _change(self, change: Callable[[Membership], Membership]) -> None:
+    async def _change(self, change: Callable[[Membership], Membership]) -> Membership:
         membership = await self.ledger.change_membership(self.config.nodes, change)
         self.ledger.set_nodes(membership.nodes)
         self.config = self.config.save(replace(self.config.settings, nodes=membership.nodes, founded=True))
+        return membership
 
     async def _until(self, check: Check, holding_s: float = 0) -> None:
         """`check` says what is still awaited. Returns once that has been nothing for `holding_s`."""
@@ -231,9 +245,8 @@ def _with(nodes: list[Node], names: Collection[str], **changes: bool) -> list[No
 def _left_to_drain(view: ClusterView, name: str) -> str | None:
     if not any(node.name == name and node.draining for node in view.nodes):
         return "the reducers to hear of the change"
-    if jobs := view.open_jobs_by_node.get(name):
-        return f"{jobs} open jobs to move off {name}"
-    for reducer in view.reducers:
-        if reducer.waiting_for:
-            return f"{reducer.name}, which waits for {reducer.waiting_for}"
-    return None
+    jobs = view.open_jobs_by_node.get(name)
+    left = [f"{jobs} open jobs to move off {name}"] if jobs else []
+    waiting = [reducer for reducer in view.reducers if reducer.waiting_for and (reducer.live or not jobs)]
+    left += [f"{reducer.name}, which waits for {reducer.waiting_for}" for reducer in waiting[:1]]
+    return ", and for ".join(left) or None

@@ -8,10 +8,8 @@ one of those two has it, and no vote of the old epoch can complete a quorum afte
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Container
 from contextlib import suppress
-
-from msgspec.structs import replace
 
 from clippool.ledger.membership import read_membership
 from clippool.ledger.records import Slot
@@ -36,6 +34,10 @@ logger = logging.getLogger(__name__)
 
 def transfer_timeout_s(shards: int) -> float:
     return 2 * CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD
+
+
+def _vacant(job: HeldJob) -> list[str]:
+    return [slot.reducer for slot in job.entry.slots if slot.is_vacant]
 
 
 class CatchUp:
@@ -73,7 +75,7 @@ class CatchUp:
             return
         others = job.others
         reachable = [other for other in others if self._peers.is_started(other)]
-        dropped = [] if job.vouched else await self._dropped(others, reachable, membership)
+        dropped = [] if job.vouched else await self._dropped(job, reachable, membership)
         copies = []
         if job.vouched or len(reachable) + len(dropped) == len(others):
             copies = await asyncio.gather(*(self.pull(job, other, b"") for other in reachable))
@@ -83,6 +85,8 @@ class CatchUp:
         if not job.vouched and len(answered) + len(dropped) < len(others):
             absent = [other for other in others if other not in reachable + dropped] or reachable
             job.waiting_for = f"{' and '.join(absent)} to send the reports of job {job.entry.id}"
+            if not set(absent) <= {*reachable, *staying(membership.nodes)}:
+                job.waiting_for += ". If that node is gone for good, run `clippool cluster accept-loss`"
         elif (
             not job.vouched
             and job.blank + len(dropped) + sum(copy.blank for copy in answered) > 1
@@ -95,13 +99,19 @@ class CatchUp:
         else:
             await self._become_voter(job, slot)
 
-    async def _dropped(self, others: list[str], reachable: list[str], membership: Membership) -> list[str]:
-        """Those that an operator has given up. Each counts as a lost disk, since it will never answer."""
-        members = reducers_of(membership.nodes)
-        dropped = [other for other in others if other not in reachable and other not in members]
-        if dropped and (stored := await read_membership(self._directory.ledger.store, fresh=True)):
-            return [other for other in dropped if other not in reducers_of(stored[0].nodes)]  # not just added
-        return []
+    async def _dropped(self, job: HeldJob, reachable: list[str], membership: Membership) -> list[str]:
+        """The silent replicas that are not waited for. Each counts as a lost disk."""
+        silent, members = (
+            [other for other in job.others if other not in reachable],
+            reducers_of(membership.nodes),
+        )
+        vacant = [other for other in silent if other in _vacant(job)]
+        left = [other for other in silent if other not in vacant and other not in members]
+        if left and (stored := await read_membership(self._directory.ledger.store, fresh=True)):
+            return vacant + [
+                other for other in left if other not in reducers_of(stored[0].nodes)
+            ]  # not just added
+        return vacant
 
     async def _become_voter(self, job: HeldJob, slot: Slot) -> None:
         self._replica.write(job, CaughtUp(job.key, slot.since))
@@ -115,9 +125,7 @@ class CatchUp:
             self._replica.review(job)
 
     async def _change_slot(self, job: HeldJob, reducer: str, new: Slot) -> None:
-        epoch = job.entry.epoch + 1
-        slots = tuple(replace(new, since=epoch) if old.reducer == reducer else old for old in job.entry.slots)
-        changed = replace(job.entry, slots=slots, epoch=epoch, first_revision=job.entry.accepted_revision)
+        changed = job.entry.with_slot(reducer, new)
         self._directory.publish(job.key, await self._directory.ledger.change(job.key, changed))
 
     async def pull(self, job: HeldJob, reducer: str, have: bytes) -> Copy | None:
@@ -169,10 +177,13 @@ class CatchUp:
                 ]
                 if spares and rest[0] == self._peers.name and self._peers.is_started(rest[1]):
                     moves.append(self._move(job, leaving, rest[1], spares[0]))
-                elif spares and not any(name in members or self._peers.is_live(name) for name in job.others):
+                elif spares and all(self._is_gone(name, job, members) for name in job.others):
                     # Both others are gone for good. The spare will find that, and ask for an operator.
                     moves.append(self._change_slot(job, leaving, Slot(spares[0], 0, blank=True)))
         await asyncio.gather(*moves)
+
+    def _is_gone(self, reducer: str, job: HeldJob, members: Container[str]) -> bool:
+        return not self._peers.is_live(reducer) and (reducer not in members or reducer in _vacant(job))
 
     async def _move(self, job: HeldJob, leaving: str, witness: str, spare: str) -> None:
         """Only while both other replicas vote, so that between them they hold every saved report."""

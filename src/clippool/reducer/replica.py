@@ -73,7 +73,7 @@ class Replica:
         job.entry = entry
         self.handed_to.pop(key, None)
         for new in entry.slots:
-            if new.blank and not new.incarnation:
+            if new.is_vacant:
                 self.handed_to[key] = new.reducer
         if job.slot != slot:
             job.slot, job.sealed = slot, None
