@@ -120,6 +120,7 @@ class SilentMember:
     """Says who leads, but never answers a transaction."""
 
     def __init__(self, node, view):
+        self.name = node.name
         self.id, self.address, self._view = node.port, node.address(node.ledger_client_port), view
         self.channel = self
 
@@ -179,11 +180,11 @@ def test_an_overdue_commit_is_sent_again_only_when_the_leader_changes(monkeypatc
         await asyncio.sleep(0)
         commit = asyncio.create_task(store.commit(Txn({b"a": 0}, {b"a": b""})))
         await asyncio.sleep(0.4)
-        assert view["sent to"] == [1]
+        assert view["sent to"] == [1] and store.likely_leader() == "n1"
         view.update(leader=3, term=3)
         with pytest.raises(Unavailable):
             await commit
-        assert view["sent to"] == [1, 3]
+        assert view["sent to"] == [1, 3] and store.likely_leader() == "n3"
 
     asyncio.run(test())
 

@@ -245,6 +245,9 @@ class Store:
     async def size_bytes(self):
         return await self._call(lambda: 0)
 
+    def likely_leader(self):
+        return "n0"
+
     async def _call(self, operation, is_fresh=False):
         world, weather, random, loop = (
             self._world,

@@ -97,6 +97,9 @@ class EtcdStore:
         status = await self._ask(rpc.StatusRequest())
         return int(status.dbSizeInUse)
 
+    def likely_leader(self) -> str:
+        return self._members.route.member.name
+
     async def _fence(self) -> int:
         """A scan is fenced by a read through the log, and then served from the member's own store.
 

@@ -50,3 +50,6 @@ class Store(Protocol):
 
     async def size_bytes(self) -> int:
         """How much of its quota the store uses."""
+
+    def likely_leader(self) -> str:
+        """The node whose member seemed to lead when last asked. Only a hint at where the work falls."""

@@ -34,7 +34,8 @@ class Admission:
             raise
         self.jobs_admitted += 1
         self._jobs_in_flight += 1
-        self._turns.take(reducers, shards, self._peers.nodes)
+        ledger_leader = self._directory.ledger.store.likely_leader()
+        self._turns.take(reducers, shards, self._peers.nodes, ledger_leader)
         self._directory.open_shards.update(dict.fromkeys(reducers, shards))
         try:
             # A slot that names no incarnation has saved nothing, so its reducer may later vote at once.

@@ -12,6 +12,7 @@ from clippool.model.cluster import Node
 REPLICAS = 3
 FADE = 0.99  # for each job placed, so that a new node catches up on only the last hundred or so
 LEDGER_SHARE, MAX_LEDGER_SHARDS = 0.2, 400  # a job costs a member of the ledger as much as holding so many
+LEADER_COST = 2  # the ledger's leader, against another member
 
 
 class Turns:
@@ -26,17 +27,23 @@ class Turns:
         self._nodes: Sequence[Node] = ()
         self._beside_ledger: dict[str, tuple[Node, int]] = {}
 
-    def take(self, reducers: Sequence[str], shards: int, nodes: Sequence[Node]) -> None:
+    def take(self, reducers: Sequence[str], shards: int, nodes: Sequence[Node], ledger_leader: str) -> None:
         """A change of membership must come as a new `nodes`."""
         if nodes is not self._nodes:
-            self._nodes, self._beside_ledger = nodes, reducers_of(node for node in nodes if node.ledger)
+            can_spare = sum(not node.draining for node in nodes) > REPLICAS
+            self._nodes = nodes
+            self._beside_ledger = reducers_of(node for node in nodes if node.ledger and can_spare)
         for given, names in (self.holding, reducers), (self.leading, reducers[:1]):
             for name in given:
                 given[name] *= FADE
             for name in names:
                 given[name] += shards
         for name, (node, _) in self._beside_ledger.items():
-            self.holding[name] += min(LEDGER_SHARE * shards, MAX_LEDGER_SHARDS) / node.reducers
+            cost = min(LEDGER_SHARE * shards, MAX_LEDGER_SHARDS) / node.reducers
+            if node.name == ledger_leader:
+                cost *= LEADER_COST
+            self.holding[name] += cost
+            self.leading[name] += cost / REPLICAS  # a result waits for its first replica, but for no other
 
 
 def node_of(reducer: str) -> str:
