@@ -11,7 +11,104 @@ The targets: throughput grows at 0.8 of linear or better from 3 to 12 nodes, `te
   reducers a node in place of three, it was 0.65 from 3 to 12.
 - **`tenfold` was met** on 3, 6 and 12 nodes, at `093f1b6` in [the third attempt](#the-third-attempt).
 
-## The latest runs
+On one machine with a core a node, [sparing the ledger's leader](#sparing-the-ledgers-leader) gave about 0.8, too near
+the target to call it met. It has not run on separate machines.
+
+## Sparing the ledger's leader
+
+These runs had a core a node, on 32 cores of a virtual AMD EPYC with etcd 3.4.16. "Before" is `67c67dc`. The machine carried
+about twice as much as in [earlier runs](#a-core-a-node), so compare only within this section.
+
+### With the default limits, admission sets the rate
+
+| `benchmarks/scaling.py` | p99 before, s | p99 after, s | Gates |
+|---|---|---|---|
+| 3 nodes, R = 140, two clusters of each build at once | 0.19, 0.18 | 0.23, 0.18 | pass |
+| 12 nodes, R = 560 | 0.35, 0.66 | 0.43, 0.37 | pass |
+| 12 nodes, R = 590 | 0.42 | 0.37 | `final` fails: 1 job of 14,160 before, 5 after |
+
+At 150, in a run with no audit, two of four 3-node clusters left jobs with no result, at a p99 of 0.21 s. These are the rates at which
+[`max_open_shards_per_reducer` refuses jobs](62-jobs-that-were-not-final.md), and most cores were still a quarter idle or more. So both builds reach about
+linear growth here, but that measures a limit which grows with the nodes by definition.
+
+The other runs below raised that limit tenfold, so that processors set the rate. They came from a scratch script with the
+same load and pinning and **no audit**, so of the gates they show only that every job was final.
+
+### The cause
+
+At R = 720 the core of the ledger's leader was 2% idle, and the others 19 to 25%, bar one with a profiler attached. Its etcd took
+47% of the core, and a follower's 22%. Placement gave each of the three less than half a share of jobs to hold, but a full
+share to pool. So the leader's node was the first replica of most jobs that it held. A quorum hides a slow second
+or third replica, but a result waits for the first.
+
+We timed each step of each job's closing:
+
+| Before | R = 860 | R = 960 |
+|---|---|---|
+| Jobs whose first replica was on the leader's node | 9% | 8% |
+| The same, among the slowest 2% | **83%** | **76%** |
+| Among the slowest 2%, jobs of 100,000 shards | under 1% | 1% |
+| Mean lag of the event loop beside the leader | 39 ms | 54 ms |
+| The same on other nodes | 7 to 15 ms | 8 to 16 ms |
+
+### The options
+
+Each figure is the p99 of one run on 12 nodes, in seconds, with that timing on.
+
+| Option | R = 820 | 860 | 960 |
+|---|---|---|---|
+| No change | 1.70† | 0.93 | 0.93 |
+| Charge each member a quarter of a replica, in place of a fifth | 0.62 | | |
+| No member pools | | 0.69 | |
+| The leader's node holds and pools nothing | | 0.48 | |
+| **Charge the leader twice, and charge pooling in proportion** | | | 0.65 |
+| and one batch in flight to the ledger, in place of four | | | 0.74 |
+| 30 ms between a reducer's batches to the ledger | 0.66 | | |
+| and the leader's node holds and pools nothing | | 0.34 | 0.65 |
+
+† Several nodes stalled at once, and clients connected again. In this run only 25% of the slowest jobs had their first
+replica beside the leader.
+
+We chose the charge. Each reducer already knows who leads, so no format changes, and a wrong guess costs only balance.
+Of 12 nodes, the leader's now holds no jobs until others lack room, each follower's 11% and each other 31%. Of 6, they hold
+24, 43 and 63%. Three nodes have none to spare, and placed 20,000 jobs exactly as before.
+
+The pause cut the ledger's transactions from about 900 a second to 340, and etcd's leader from 51% of a core to 43%. It did
+nothing for the p99 at 960, and would hold a caller that submits jobs one after another to 33 a second.
+
+### Figures
+
+The p99 of every run, in seconds. On 12 nodes the builds took turns, and the runs pair off in order.
+
+| Nodes | R | Before | After |
+|---|---|---|---|
+| 12 | 960 | 0.93, 0.78 | 0.53, 0.59 |
+| | 1,040 | 1.65, 0.94 | 0.81, 0.86 |
+| | 1,120 | | 3.57 |
+| 6, a cluster of each build at once | 540 | 0.82 | 0.59 |
+| 3, four clusters at once | 230 | 0.68, 0.55, 0.41, 0.80 | |
+| | 260 | | 0.36, 0.32, 0.41, 0.38 |
+| | 290 | | 0.45, 0.47, 0.43, 0.62 |
+| | 320, both builds at once | 0.86, 0.70 | 0.58, 0.65 |
+| | 330 | 0.80, 0.93, 0.66, 0.68 | 1.05, 1.28, 1.35, 1.35 |
+| | 360 | | over 10% of jobs never final, in all four |
+
+Three nodes place jobs alike in both builds, so their rows show the noise: the machine's speed drifted from minute to minute.
+Their limit is 320 to 330. Twelve nodes carried 960 in both runs before, and 1,040 in both after. That is 0.73 to 0.75 of
+linear before and 0.79 to 0.81 after, by steps of 8%. The p99 was lower in all four pairs. Earlier runs on 12 nodes, before
+the change, gave 0.30 s at 450 and 0.49 s at 560 with the default limits, and 0.72 s at 720 with profilers.
+
+### What is left
+
+At 1,040 the nine nodes outside the ledger are 1 to 7% idle, so placement has little more to give. The ledger takes about
+one core of the twelve. In the slowest jobs, the longest step is now the commit, at 0.26 to 0.36 s.
+
+Over a quarter of the calls to the ledger read a job that the reducer had already seen close. We infer that slow workers'
+reports outlive the cache of 2,000 closed jobs, which lasts 2 s at these rates. We did not try a larger one.
+
+The load generator was not the limit. Its cores were over 85% idle at 720, and batches were 2 ms late at p99 in every run.
+
+## The fourth attempt
 
 Service machines had 4 cores, TLS, three replicas and a ledger of three. All were virtual, and their traffic passed
 through user-space tunnels on the same cores. One Python loop took 32 to 107 ms on them. It changed by a factor of two
@@ -361,3 +458,5 @@ A reducer also died once at start-up, and was restarted. A TLS connection had cl
 - That waiting for results would be the long part of a step. The audit takes 4 to 7 ms a job on 8 cores.
 - That 12 nodes would pass at 400, since 450 had failed narrowly. On other machines, 400 took 6 s.
 - That the twelve machines slowed each other down. As four clusters they carried nearly twice the load.
+- That the jobs of 100,000 shards set the p99 on 12 nodes. They were at most 1% of the slowest jobs.
+- That fewer transactions would lower the p99 once the leader's node was spared. They did at 860, but not at 960.
