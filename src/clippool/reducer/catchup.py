@@ -36,8 +36,8 @@ def transfer_timeout_s(shards: int) -> float:
     return 2 * CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD
 
 
-def _vacant(job: HeldJob) -> list[str]:
-    return [slot.reducer for slot in job.entry.slots if slot.is_vacant]
+def _vacant(job: HeldJob) -> set[str]:
+    return {slot.reducer for slot in job.entry.slots if slot.is_vacant}
 
 
 class CatchUp:
@@ -75,7 +75,7 @@ class CatchUp:
             return
         others = job.others
         reachable = [other for other in others if self._peers.is_started(other)]
-        dropped = [] if job.vouched else await self._dropped(job, reachable, membership)
+        dropped = set() if job.vouched else await self._dropped(job, reachable, membership)
         copies = []
         if job.vouched or len(reachable) + len(dropped) == len(others):
             copies = await asyncio.gather(*(self.pull(job, other, b"") for other in reachable))
@@ -83,7 +83,7 @@ class CatchUp:
         if job.slot != slot or not job.claimed:
             return
         if not job.vouched and len(answered) + len(dropped) < len(others):
-            absent = [other for other in others if other not in reachable + dropped] or reachable
+            absent = [other for other in others if other not in {*reachable, *dropped}] or reachable
             job.waiting_for = f"{' and '.join(absent)} to send the reports of job {job.entry.id}"
             if not set(absent) <= {*reachable, *staying(membership.nodes)}:
                 job.waiting_for += ". If that node is gone for good, run `clippool cluster accept-loss`"
@@ -99,18 +99,13 @@ class CatchUp:
         else:
             await self._become_voter(job, slot)
 
-    async def _dropped(self, job: HeldJob, reachable: list[str], membership: Membership) -> list[str]:
+    async def _dropped(self, job: HeldJob, reachable: list[str], membership: Membership) -> set[str]:
         """The silent replicas that are not waited for. Each counts as a lost disk."""
-        silent, members = (
-            [other for other in job.others if other not in reachable],
-            reducers_of(membership.nodes),
-        )
-        vacant = [other for other in silent if other in _vacant(job)]
-        left = [other for other in silent if other not in vacant and other not in members]
+        silent = {other for other in job.others if other not in reachable}
+        vacant = silent & _vacant(job)
+        left = silent - vacant - reducers_of(membership.nodes).keys()
         if left and (stored := await read_membership(self._directory.ledger.store, fresh=True)):
-            return vacant + [
-                other for other in left if other not in reducers_of(stored[0].nodes)
-            ]  # not just added
+            return vacant | (left - reducers_of(stored[0].nodes).keys())  # not just added
         return vacant
 
     async def _become_voter(self, job: HeldJob, slot: Slot) -> None:
@@ -177,13 +172,16 @@ class CatchUp:
                 ]
                 if spares and rest[0] == self._peers.name and self._peers.is_started(rest[1]):
                     moves.append(self._move(job, leaving, rest[1], spares[0]))
-                elif spares and all(self._is_gone(name, job, members) for name in job.others):
+                elif spares and leaving != self._peers.name and self._is_last(job, members):
                     # Both others are gone for good. The spare will find that, and ask for an operator.
                     moves.append(self._change_slot(job, leaving, Slot(spares[0], 0, blank=True)))
         await asyncio.gather(*moves)
 
-    def _is_gone(self, reducer: str, job: HeldJob, members: Container[str]) -> bool:
-        return not self._peers.is_live(reducer) and (reducer not in members or reducer in _vacant(job))
+    def _is_last(self, job: HeldJob, members: Container[str]) -> bool:
+        return not any(
+            self._peers.is_live(other) or (other in members and other not in _vacant(job))
+            for other in job.others
+        )
 
     async def _move(self, job: HeldJob, leaving: str, witness: str, spare: str) -> None:
         """Only while both other replicas vote, so that between them they hold every saved report."""

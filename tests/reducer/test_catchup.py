@@ -1,0 +1,33 @@
+"""Moving slots, on the seeded simulation's reducers."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from clippool.model.cluster import Tuning
+from clippool.model.spec import Spec, key_of
+from clippool.reducer.placement import node_of
+from tests.seeded.world import World
+
+
+def test_a_draining_replica_keeps_its_slot_while_it_has_a_jobs_last_disk():
+    world = next(one for one in map(World, range(300)) if len(one.machines) == 5)
+    world.tuning, key = Tuning(replace_after_s=600), key_of("open")
+
+    async def main():
+        for machine in world.machines.values():
+            world.boot(machine)
+        await asyncio.sleep(3)
+        await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+        last, *gone = (await world.call(lambda one: one.directory.look_up(key))).reducers
+        for name in gone:
+            world.shut_down(world.machines[node_of(name)])
+        await world.call(lambda one: one.directory.ledger.vacate(key, gone))
+        nodes = [replace(node, draining=node.name == node_of(last)) for node in world.membership.nodes]
+        world.change_membership(nodes=nodes)
+        await asyncio.sleep(10)
+        entry = await world.call(lambda one: one.directory.look_up(key))
+        assert [slot.is_vacant for slot in entry.slots] == [False, True, True]
+        assert entry.reducers[0] == last
+
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
