@@ -25,11 +25,15 @@ about twice as much as in [earlier runs](#a-core-a-node), so compare only within
 |---|---|---|---|
 | 3 nodes, R = 140, two clusters of each build at once | 0.19, 0.18 | 0.23, 0.18 | pass |
 | 12 nodes, R = 560 | 0.35, 0.66 | 0.43, 0.37 | pass |
+| 12 nodes, R = 575 | 0.76 | 0.46 | pass before; `final` fails after, by 2 jobs of 13,800 |
 | 12 nodes, R = 590 | 0.42 | 0.37 | `final` fails: 1 job of 14,160 before, 5 after |
 
 At 150, in a run with no audit, two of four 3-node clusters left jobs with no result, at a p99 of 0.21 s. These are the rates at which
 [`max_open_shards_per_reducer` refuses jobs](62-jobs-that-were-not-final.md), and most cores were still a quarter idle or more. So both builds reach about
 linear growth here, but that measures a limit which grows with the nodes by definition.
+
+The change may bring refusals a few percent earlier: the highest rate that passed was 575 before and 560 after, with one
+run each at 575. A job needs room on three nodes, so we infer that some of the leader's goes unused once the rest are full.
 
 The other runs below raised that limit tenfold, so that processors set the rate. They came from a scratch script with the
 same load and pinning and **no audit**, so of the gates they show only that every job was final.
