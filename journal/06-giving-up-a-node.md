@@ -19,9 +19,9 @@ None differs in speed, so they were judged by what each could lose.
 | Option | Verdict |
 |---|---|
 | Do not wait for a node that is draining and silent | One bad disk could then lose reports: the draining node is down for a moment, and another returns with an old disk. |
-| Do not wait for the nodes that `accept-loss` has given up | Safe, but a node cannot drain until three others stay. Jobs would wait for a new machine, and the operator would accept a loss when there is none. |
+| **Do not wait for the nodes that `accept-loss` has given up** | Safe, but not enough alone: a node cannot drain until three others stay. Jobs would wait for a new machine, and the operator would accept a loss when there is none. |
 | `recover` lists the gone nodes in the membership | The mark outlives the node's return, and then weakens every job that is still open. |
-| **The operator makes the node's slots vacant** | One ledger write for each open job. The node's own claim ends it if it returns, and no format changes. |
+| **`recover` makes the node's slots vacant** | One ledger write for each open job. The node's own claim ends it if it returns, and no format changes. |
 
 A vacant slot is what a move already left for its spare: blank, and held by no process. The spare would answer a pull
 with nothing and count as a lost disk, so not waiting for it gives up no report. A job with a second lost disk still waits for
@@ -36,4 +36,8 @@ the node is drained and `accept-loss` is run, and the wait says so.
 - That the seeded simulation covered this, since it has machines that are gone for good. Its operator dropped the node from the
   membership at once, which no command does. `tests/seeded/test_given_up.py` takes the real steps, and also gives up a node
   that is only cut off.
+- That vacant slots could serve `accept-loss` too. In seed 3882 of 4,000, a reducer that had not heard of the drain placed a job on the
+  dead node afterwards, and that job waited. So `accept-loss` works through the membership, which covers late jobs.
+- That the rule for a job whose other two replicas are gone could take in vacant slots as it stood. A draining replica would have
+  given away the last disk's slot. We found that by reading, and `tests/reducer/test_catchup.py` stages it.
 - That the test of `recover` covered it. That test had no open job.

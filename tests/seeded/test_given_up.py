@@ -1,8 +1,9 @@
-"""The usual schedules, in which an operator also gives up a machine's slots, as `recover` does."""
+"""The usual schedules, in which an operator also gives up a machine, as `recover` and `accept-loss` do."""
 
 import asyncio
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from tests.seeded import schedule
@@ -12,6 +13,8 @@ SEEDS = 100
 
 
 class GivingUp(Faults):
+    recovers_first = True
+
     def __init__(self, world, oracle):
         super().__init__(world, oracle)
         self._kinds += ["given_up_and_removed", "given_up_too_soon"]
@@ -38,9 +41,9 @@ class GivingUp(Faults):
             nodes = [
                 replace(n, draining=True) if n.name == machine.name else n for n in world.membership.nodes
             ]
-            world.change_membership(nodes=nodes)
+            world.change_membership(nodes=nodes, given_up=[machine.name])
             await asyncio.sleep(2.5)  # for every reducer to place no more jobs there
-            while stories := self._slots_on(machine, vacant=False):
+            while self.recovers_first and (stories := self._slots_on(machine, vacant=False)):
                 await self._vacate(machine, stories)
                 await asyncio.sleep(WATCH_S)
             await self._until_unused(machine)
@@ -62,7 +65,9 @@ class GivingUp(Faults):
             await self._recover()
 
 
-def test_every_promise_holds(monkeypatch):
+@pytest.mark.parametrize("recovers_first", [False, True])
+def test_every_promise_holds(monkeypatch, recovers_first):
+    monkeypatch.setattr(GivingUp, "recovers_first", recovers_first)
     monkeypatch.setattr(schedule, "Faults", GivingUp)
     totals = sum(map(schedule.run_schedule, range(SEEDS)), Counter())
     assert totals["fault: given up and removed"] and totals["fault: given up too soon"]

@@ -139,7 +139,7 @@ class Operator:
             gone = [node.name for node in membership.nodes if node.draining and node.name not in running]
             return replace(membership, accept_loss_before=revision + 1, given_up=gone)
 
-        await self._vacate_slots((await self._change(accepting)).given_up)
+        await self._change(accepting)
 
     async def recover(self, gone: list[str]) -> None:
         """Starts the ledger from the furthest log that is left, and gives up the disks of the `gone`."""
@@ -163,11 +163,11 @@ class Operator:
         await self._remove_seats(silent)
         await self._vacate_slots(gone)
 
-    async def _vacate_slots(self, gone: Collection[str]) -> None:
+    async def _vacate_slots(self, gone: list[str]) -> None:
         """Until then, a replica that restarts waits for these nodes, and its open jobs cannot move."""
         if gone:
-            reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
             jobs = JobLedger(self.ledger)
+            reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
             keys = list(await jobs.open_revisions())
             for at in range(0, len(keys), JOBS_AT_ONCE):
                 await asyncio.gather(*(jobs.vacate(key, reducers) for key in keys[at : at + JOBS_AT_ONCE]))
@@ -197,11 +197,10 @@ class Operator:
 
         await self._change(changed)
 
-    async def _change(self, change: Callable[[Membership], Membership]) -> Membership:
+    async def _change(self, change: Callable[[Membership], Membership]) -> None:
         membership = await self.ledger.change_membership(self.config.nodes, change)
         self.ledger.set_nodes(membership.nodes)
         self.config = self.config.save(replace(self.config.settings, nodes=membership.nodes, founded=True))
-        return membership
 
     async def _until(self, check: Check, holding_s: float = 0) -> None:
         """`check` says what is still awaited. Returns once that has been nothing for `holding_s`."""

@@ -36,6 +36,11 @@ def transfer_timeout_s(shards: int) -> float:
     return 2 * CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD
 
 
+def _members(membership: Membership) -> set[str]:
+    """The reducers that an operator has neither removed nor given up."""
+    return set(reducers_of(node for node in membership.nodes if node.name not in membership.given_up))
+
+
 def _vacant(job: HeldJob) -> set[str]:
     return {slot.reducer for slot in job.entry.slots if slot.is_vacant}
 
@@ -103,9 +108,9 @@ class CatchUp:
         """The silent replicas that are not waited for. Each counts as a lost disk."""
         silent = {other for other in job.others if other not in reachable}
         vacant = silent & _vacant(job)
-        left = silent - vacant - reducers_of(membership.nodes).keys()
+        left = silent - vacant - _members(membership)
         if left and (stored := await read_membership(self._directory.ledger.store, fresh=True)):
-            return vacant | (left - reducers_of(stored[0].nodes).keys())  # not just added
+            return vacant | (left - _members(stored[0]))  # not just added
         return vacant
 
     async def _become_voter(self, job: HeldJob, slot: Slot) -> None:
@@ -157,7 +162,7 @@ class CatchUp:
         """Move slots off reducers that are draining, dropped or long silent."""
         silent_for_s = self._peers.silent_for_s
         wanted = {name for name in staying(membership.nodes) if silent_for_s(name) < replace_after_s}
-        members = reducers_of(membership.nodes)
+        members = _members(membership)
         moves: list[Awaitable[None]] = []
         for job in self._replica.jobs.values():
             unwanted = [name for name in job.entry.reducers if name not in wanted]
