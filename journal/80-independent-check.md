@@ -11,6 +11,7 @@ Runs 7 to 18 held all of 28 rules. Findings 5 to 7 and 9, on `/healthz`, and 8, 
 Runs 19 to 22, on 0.3.0, held all of 29 rules. Findings 10 to 12 lose no data.
 Runs 23 to 26, after the last fixes, held every rule. Findings 13 to 15 lose no data either.
 Runs 27 to 30 held every rule. Findings 16 to 18 lose no data, but in 16 the runbook's recovery never ends.
+Runs 31 and 32 held every rule, and 16 is fixed. Finding 19 can lose saved reports, after `accept-loss` and then two lost disks.
 
 ## What is promised, and the rules for it
 
@@ -556,3 +557,38 @@ Not covered: a spool after a power loss or on a full disk, expiry under skewed c
 
 [Vacant slots](06-giving-up-a-node.md) answer finding 16. For 17, a reducer checks all its copies when a peer returns from over 2 s
 of silence without having restarted. For 18, the file is kept under another name and renamed, so it appears even if it cannot be written.
+
+## Runs 31 and 32, on `adc806b`: giving up a node
+
+A checker who wrote none of the product repeated runs 25 and 26 once, beside the trials, on 14 cores. **All 29 rules held in both,
+all 36 forgeries were caught, and all 12 trials held,** including the two that failed on finding 16. No node in the two runs logged an error.
+
+| | Run 31 | Run 32, upgrade from 0.2.0 |
+|---|---|---|
+| Faults, counted as before | 33 | 22 |
+| Calls | 567,314 | 452,245 |
+| Reports sent; saved | 1,775,849; 1,271,083 | 1,309,995; 1,038,596 |
+| Jobs closed, and restored into a new cluster | 27,442 | 22,963 |
+| Walks of the listing; backups | 57; 9 | 47; 8 |
+
+Neither run gives up a node. So a variant of the seeded simulation ran `accept-loss` on a draining node that was only cut off, while a
+machine lost power, and then took it back. Of 2,154 schedules, at least 763 had that fault. None was stuck, and one failed: finding 19.
+
+### Findings
+
+Findings 20 to 22 were each staged once on real nodes. Each ended with every saved report counted.
+
+19. **`accept-loss` also accepts later losses, for every job that is open.** In the failed schedule it was run for a node that held no
+    replica of the job. Ten seconds later two of that job's disks were emptied, and it went on without four saved reports and
+    without waiting. Without the acceptance, the same schedule waits for an operator. Two disks at once are beyond the assumptions, but
+    the promises say that the cluster then waits. 0.2.0 has the same rule. It matters more now that the command is the way to remove a dead node.
+20. **An interrupted `recover` cannot be repeated.** Ended just before it makes slots vacant, it leaves the ledger running, and a second
+    call is refused: "the ledger has a leader". The restarted node waits for the dead one. Adding a node, `remove`, `accept-loss` and `remove` again end that.
+21. **A job accepted after `recover` waits for the dead node if another replica restarts,** and the runbook may ask for such restarts. The
+    design expects this. But until the dead node is draining, the wait names no remedy and `accept-loss` exits with 0 and does not end it. On
+    three nodes, a drain is refused until a fourth is added. The steps of finding 20 end it.
+22. **"Bring one back" does not end the wait once the slot is vacant.** With n2 emptied, n3 returned intact after `recover --without n3`. Both
+    still gave that advice 25 s later. `accept-loss` ended it.
+
+Not covered: power loss and separate machines, `recover` with five members, and open jobs on a given-up node under mixed releases. By the
+source, 0.2.0 waits for such a node as before.

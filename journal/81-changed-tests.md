@@ -159,3 +159,26 @@ too. The reviewer wrote neither. **The test was at fault, and the new one is as 
 - **The system is sound on these seeds.** Without the plant, seeds 0 to 149 all pass, on `ca85db5` and on `1356483`.
 - **The test still demands a lost or wrong report,** and any other violation still fails it. With the plant, on both commits, 5 of
   those seeds are stuck, 2 lack archives and 4 lose a saved report, the first at seed 86. The test passed in the one run made.
+
+## Three changes up to `adc806b`
+
+The reviewer wrote none of them.
+
+- **The `no_damage` fixture (`d7b4242`) is stricter, and right.** With a planted call of `on_damage` on every use of a sound archive, eight
+  tests that passed before now fail. The four that count the calls fail either way. Four calls still give `pytest.fail` to `FileLog`, which
+  would call it on its writer thread, where it fails no test by itself.
+- **`lose_n3_and_recover` is as strict, and the first wait was wrong.** The guard names `recover` only once every member has answered, which
+  n3 never does. The wait is set-up, and "n3 must answer" is the state in which the runbook calls for `recover`. With vacant slots
+  ignored by a planted bug, the test with n2 restarted fails. The first version was never committed, so it is judged from its description.
+- **`test_given_up.py` is right, and its pass needs the change to the system.** At seed 3882:
+
+  | | Source of `52d9a17` | Source of `adc806b` |
+  |---|---|---|
+  | Old test | stuck | stuck |
+  | New test, with or without `recovers_first` | stuck | passes |
+
+  So the new operator hides nothing, but the pass needs both changes. The old operator never set `given_up`, which the real
+  `accept-loss` does. The state that it left still waits: see [finding 21](80-independent-check.md#runs-31-and-32-on-adc806b-giving-up-a-node).
+
+  **It is weaker in one way.** It sets `given_up` before it makes slots vacant, so progress no longer depends on them. With vacant slots
+  ignored, the old test fails, and the new one passes all 100 seeds with `recovers_first`. The test on real nodes above still catches that bug.
