@@ -29,7 +29,10 @@ with nothing and count as a lost disk, so not waiting for it gives up no report.
 are merged.
 
 A job that is placed on the dead node after `recover` has an ordinary slot. If another of its replicas restarts, it waits until
-the node is drained and `accept-loss` is run, and the wait says so.
+`recover` is run again, and the wait says so. At first `recover` refused once the ledger ran, so an interrupted one could not be finished.
+
+`accept-loss` used to cover every job that was open, for good, which a checker showed could lose reports to later faults. It now
+covers only an empty disk whose process had started by then.
 
 ## Wrong guesses
 

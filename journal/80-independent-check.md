@@ -592,3 +592,22 @@ Findings 20 to 22 were each staged once on real nodes. Each ended with every sav
 
 Not covered: power loss and separate machines, `recover` with five members, and open jobs on a given-up node under mixed releases. By the
 source, 0.2.0 waits for such a node as before.
+
+## Runs 33 to 37, on `adc806b`: findings 16 to 18 again
+
+Another checker made each run once, on separate machines of two cores. **All 29 rules held, and all 36 forgeries were caught, in
+each.** No backup or disk was noted, so `backup_is_whole` and `healthy_means_copied` tested nothing.
+
+| Run | Faults | Calls | Reports saved | Jobs closed | Outcome |
+|---|---|---|---|---|---|
+| 33 | A machine destroyed, and the ledger's leader power-cycled | 130,304 | 372,996 | 4,942 | `recover` and `replace` were enough |
+| 34 | The same on four nodes, during a cut | 148,949 | 375,758 | 5,572 | `recover` and `remove` were enough |
+| 35 | The leader destroyed, with a power cycle before `recover` and one after | 155,431 | 342,027 | 5,075 | 50 jobs waited for `accept-loss`, as in finding 21, and lost nothing |
+| 36 | Five nodes, two slow clocks, partial cuts, two leaders lost | 531,934 | 1,154,388 | 16,899 | Every job had three copies within 3 s of a partial cut's end |
+| 37 | Each of three disks filled until its member died | 412,576 | 1,234,073 | 18,256 | All 666 answers of `/healthz` meanwhile were 503 |
+
+`copies.py` failed run 37: 40 jobs that closed just before a disk filled got their third copy only when it had room again, 46 to 75 s
+later. It gave no verdict on run 34, since one node's record was lost. In run 37 the reason for waiting could always be written, so
+only a test has run the fix for an unwritable one.
+
+Findings 19 to 22 were answered afterwards: see [giving up a node](06-giving-up-a-node.md).

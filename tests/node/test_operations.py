@@ -137,6 +137,23 @@ def test_open_jobs_go_on_with_every_report_after_recovering_without_a_node(own):
     finish_jobs(own, closed)
 
 
+def test_recover_gives_up_a_dead_node_while_the_ledger_runs_and_is_safe_to_repeat(own):
+    closed = start_jobs(own)
+    assert "n2 answers" in cli("cluster", "recover", own.dir, "--without", "n2", code=1).stderr
+    assert "no node 'n9'" in cli("cluster", "recover", own.dir, "--without", "n9", code=1).stderr
+    cli("cluster", "add", own.dir)
+    own.start("n4")
+    cli("cluster", "ledger", own.dir, "n1,n2,n4")
+    own.wipe("n3")
+    own.kill("n2")
+    own.start("n2")
+    eventually(lambda: "recover DIR --without n3" in (own.trouble("n2") or ""))
+    for _ in range(2):
+        cli("cluster", "recover", own.dir, "--without", "n3")
+    own.wait_healthy("n1", "n2", "n4")
+    finish_jobs(own, closed, "n1", "n2", "n4")
+
+
 def test_recovering_from_two_lost_disks_still_asks_before_it_accepts_loss(own):
     closed = start_jobs(own)
     lose_n3_and_recover(own, own.wipe)

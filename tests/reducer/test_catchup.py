@@ -1,4 +1,4 @@
-"""Moving slots, on the seeded simulation's reducers."""
+"""Claiming and moving slots, on the seeded simulation's reducers."""
 
 import asyncio
 
@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec, key_of
 from clippool.reducer.placement import node_of
+from tests.seeded.fakes import Disk
 from tests.seeded.world import World
 
 
@@ -29,5 +30,30 @@ def test_a_draining_replica_keeps_its_slot_while_it_has_a_jobs_last_disk():
         entry = await world.call(lambda one: one.directory.look_up(key))
         assert [slot.is_vacant for slot in entry.slots] == [False, True, True]
         assert entry.reducers[0] == last
+
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+
+
+def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
+    world = next(one for one in map(World, range(100)) if len(one.machines) == 3)
+
+    async def accept_loss():
+        world.change_membership(accept_loss_before=world.ledger.revision + 1)
+        await asyncio.sleep(5)
+
+    async def main():
+        for machine in world.machines.values():
+            world.boot(machine)
+        await asyncio.sleep(3)
+        await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+        await accept_loss()
+        for machine in list(world.machines.values())[:2]:
+            world.shut_down(machine)
+            machine.disks = {name: Disk() for name in machine.disks}
+            world.boot(machine)
+        await asyncio.sleep(10)
+        assert sum("an operator" in reason for reason in world.waiting().values()) == 2
+        await accept_loss()
+        assert not world.waiting()
 
     world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)

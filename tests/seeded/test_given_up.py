@@ -30,6 +30,12 @@ class GivingUp(Faults):
         for story in stories:
             await self._world.call(lambda one, key=story.key: one.directory.ledger.vacate(key, machine.disks))
 
+    async def _accept_loss_if_needed(self, machine):
+        """Only for slots that are not vacant, so that the others must move by themselves."""
+        while not self._slots_on(machine, vacant=False):
+            await asyncio.sleep(1)
+        self._world.change_membership(given_up=[machine.name])
+
     async def given_up_and_removed(self, machine):
         """Another machine restarts meanwhile, and would wait for it for good."""
         world = self._world
@@ -41,11 +47,12 @@ class GivingUp(Faults):
             nodes = [
                 replace(n, draining=True) if n.name == machine.name else n for n in world.membership.nodes
             ]
-            world.change_membership(nodes=nodes, given_up=[machine.name])
+            world.change_membership(nodes=nodes)
             await asyncio.sleep(2.5)  # for every reducer to place no more jobs there
             while self.recovers_first and (stories := self._slots_on(machine, vacant=False)):
                 await self._vacate(machine, stories)
                 await asyncio.sleep(WATCH_S)
+            world.spawn(self._accept_loss_if_needed(machine))
             await self._until_unused(machine)
             self._drop(machine)
             await self._recover()

@@ -134,16 +134,19 @@ def accept_loss(folder: Folder) -> None:
     It also gives up the disks of nodes that are draining and down, even if they have a job's last copy.
     """
     _run(folder, lambda operator: operator.accept_loss())
-    print("Jobs that are open now go on with the reports that are left. Send their missing shards again.")
+    print("Jobs that are open now go on with the reports that are left. Send any missing shards again.")
 
 
 @verbs.command()
 def recover(
     folder: Folder,
-    without: Annotated[str, typer.Option(help="Members that are gone for good, comma-separated.")] = "",
+    without: Annotated[str, typer.Option(help="Nodes that are gone for good, comma-separated.")] = "",
     timeout_s: Timeout = 100,
 ) -> None:
-    """Start a ledger that waits for lost disks or machines. Writes that only they held are lost."""
+    """Start a ledger that waits for lost disks or machines. Writes that only they held are lost.
+
+    Open jobs stop waiting for the nodes in --without, even if the ledger is running.
+    """
     gone = [name.strip() for name in without.split(",") if name.strip()]
     _run(folder, lambda operator: operator.recover(gone), timeout_s)
     print("The ledger is running." + "".join(f" Now replace or remove {name}." for name in gone))

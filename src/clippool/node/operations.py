@@ -142,13 +142,25 @@ class Operator:
         await self._change(accepting)
 
     async def recover(self, gone: list[str]) -> None:
-        """Starts the ledger from the furthest log that is left, and gives up the disks of the `gone`."""
+        """Starts the ledger if it waits, and gives up the seats and the open jobs' slots of the `gone`."""
         reports = await self.link.reports(self.config.nodes)
         if not reports:
             raise Unavailable("no node answers: start the ones that are left first")
-        voters = guard.newest_roster(reports).voters
-        if any(report.led for report in reports.values()):
+        if not any(report.led for report in reports.values()):
+            await self._start_ledger(reports, gone)
+        elif not gone:
             raise Conflict("the ledger has a leader, and needs no recovery: use `replace` or `remove`")
+        else:
+            nodes = await self.nodes()
+            leaving = [find(nodes, name) for name in gone]
+            if running := await self.link.reports(leaving):
+                raise Invalid(f"--without must name only nodes that are gone, and {min(running)} answers")
+            await self._remove_seats(leaving)
+        await self._vacate_slots(gone)
+
+    async def _start_ledger(self, reports: dict[str, guard.Report], gone: list[str]) -> None:
+        """From the furthest log that is left."""
+        voters = guard.newest_roster(reports).voters
         silent = [node for node in voters if node.name not in reports]
         if {node.name for node in silent} != set(gone):
             names = ",".join(node.name for node in silent) or "none"
@@ -161,7 +173,6 @@ class Operator:
         self.ledger.set_nodes(voters)
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
         await self._remove_seats(silent)
-        await self._vacate_slots(gone)
 
     async def _vacate_slots(self, gone: list[str]) -> None:
         """Until then, a replica that restarts waits for these nodes, and its open jobs cannot move."""

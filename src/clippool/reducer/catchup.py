@@ -90,16 +90,19 @@ class CatchUp:
         if not job.vouched and len(answered) + len(dropped) < len(others):
             absent = [other for other in others if other not in {*reachable, *dropped}] or reachable
             job.waiting_for = f"{' and '.join(absent)} to send the reports of job {job.entry.id}"
-            if not set(absent) <= {*reachable, *staying(membership.nodes)}:
-                job.waiting_for += ". If that node is gone for good, run `clippool cluster accept-loss`"
+            if absent[0] not in reachable:
+                is_staying = absent[0] in staying(membership.nodes)
+                verb = f"recover DIR --without {node_of(absent[0])}" if is_staying else "accept-loss"
+                job.waiting_for += f". If that node is gone for good, run `clippool cluster {verb}`"
         elif (
             not job.vouched
             and job.blank + len(dropped) + sum(copy.blank for copy in answered) > 1
-            and job.entry.accepted_revision >= membership.accept_loss_before
+            # An incarnation is a revision, so a disk that was lost since the acceptance is not covered by it.
+            and max(job.entry.accepted_revision, job.blank * incarnation) >= membership.accept_loss_before
         ):
             job.waiting_for = (
                 f"an operator: two of the three disks of job {job.entry.id} are lost, so saved reports may "
-                "be missing. Bring one back, or run `clippool cluster accept-loss`"
+                "be missing. Bring back any disk that you can, and then run `clippool cluster accept-loss`"
             )
         else:
             await self._become_voter(job, slot)
