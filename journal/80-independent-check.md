@@ -611,3 +611,34 @@ later. It gave no verdict on run 34, since one node's record was lost. In run 37
 only a test has run the fix for an unwritable one.
 
 Findings 19 to 22 were answered afterwards: see [giving up a node](06-giving-up-a-node.md).
+
+## Findings 19 to 22 again, on `69bf51e`
+
+A checker who wrote none of the product staged each case once on real local nodes, and compared each result with the reports saved.
+**Findings 20 to 22 are answered. Finding 19 is answered only on three nodes: see finding 23.**
+
+| Finding | Steps | Outcome |
+|---|---|---|
+| 19 | `accept-loss`, then two of three disks emptied | Both nodes waited for a second `accept-loss` |
+| 20 | `recover` ended just before it makes slots vacant, then repeated | The wait named the command, which ended it |
+| 21 | `recover --without n3`, new jobs and a restart of n2; then the same with n1 | Each wait named `recover`, which ended it |
+| 22 | n2 emptied, `recover --without n3`, and n3 back intact | The wait asks for `accept-loss` after the return, and that ended it |
+| | `recover --without n3` twice, with the ledger running and dead n3 seated; n3 back with its disk | n3 rejoined the ledger, and jobs closed with n1 killed |
+| | That `recover`, then n2 emptied | n2 waited for `accept-loss`, and another `recover` did not end the wait |
+
+Every saved report was counted in all six. With the ledger running, `recover` refused to run with no name, or with a live node's.
+
+### Finding
+
+23. **An old `accept-loss` still covers later losses when a spare takes a slot, and saved reports are lost.** On five nodes with 40 open jobs:
+
+    1. Run `accept-loss` while all is well.
+    2. Kill n3, and save ten more reports in each job.
+    3. Destroy n4 and n5, start n3, and run `recover --without n4,n5`.
+
+    After `replace_after_s`, slots moved to n1 and n2, which voted without waiting. Of the first 11 jobs closed, 3 lacked 10 of their 20
+    saved reports. The trial ended at the twelfth, which rightly waited: its spare was n3, restarted since the acceptance. Without step 1,
+    all three nodes waited for an operator.
+
+    The rule compares the acceptance with the start of the spare's process, which says nothing of when the disks were lost. Two disks at once
+    are beyond the assumptions, but the promises say that the cluster then waits, and the runbook that `accept-loss` does not cover later losses.

@@ -182,3 +182,16 @@ The reviewer wrote none of them.
 
   **It is weaker in one way.** It sets `given_up` before it makes slots vacant, so progress no longer depends on them. With vacant slots
   ignored, the old test fails, and the new one passes all 100 seeds with `recovers_first`. The test on real nodes above still catches that bug.
+
+## `test_given_up.py` at `69bf51e`
+
+The reviewer did not write it. **The change is right, and ends the weakness above.** The operator now sets `given_up` only once the dead node
+has a slot that is not vacant. No assertion changed. Each case ran once:
+
+| | `recovers_first=True` | `recovers_first=False` |
+|---|---|---|
+| Sound source | passes | passes |
+| `_vacant` returns an empty set | fails: stuck, waiting for the dead node | passes, through `given_up` |
+
+The new test in `tests/reducer/test_catchup.py` has three nodes and so no spare, which is why it misses
+[finding 23](80-independent-check.md#findings-19-to-22-again-on-69bf51e).
