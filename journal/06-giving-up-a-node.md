@@ -31,8 +31,10 @@ are merged.
 A job that is placed on the dead node after `recover` has an ordinary slot. If another of its replicas restarts, it waits until
 `recover` is run again, and the wait says so. At first `recover` refused once the ledger ran, so an interrupted one could not be finished.
 
-`accept-loss` used to cover every job that was open, for good, which a checker showed could lose reports to later faults. It now
-covers only an empty disk whose process had started by then.
+`accept-loss` used to cover every job that was open, for good, which a checker showed could lose reports to later faults. Our first
+fix went by when the empty disk's process had started, and the next checker got past it with a spare that had been running all along.
+It now covers a job only until any of its slots changes. So a job with two dead replicas takes two runs: one to give them up, and one
+when its spare asks. Dating each slot's loss would save that, but needs a new field in the entry.
 
 ## Wrong guesses
 

@@ -194,6 +194,13 @@ def test_two_dead_nodes_that_share_open_jobs_are_removed_after_accept_loss(tmp_p
         for name in "n4", "n5":
             assert "open jobs" in cli("cluster", "drain", five.dir, name, "--timeout", 8, code=1).stderr
         cli("cluster", "accept-loss", five.dir)
+
+        def accept_when_a_spare_asks():
+            if any("an operator" in (five.trouble(name) or "") for name in ("n1", "n2", "n3")):
+                cli("cluster", "accept-loss", five.dir)
+            return not any(status(five)["open_jobs_by_node"][name] for name in ("n4", "n5"))
+
+        eventually(accept_when_a_spare_asks)
         for name in "n4", "n5":
             cli("cluster", "remove", five.dir, name, "--timeout", 120)
         with connect(five) as client:

@@ -34,6 +34,26 @@ def test_a_draining_replica_keeps_its_slot_while_it_has_a_jobs_last_disk():
     world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
 
 
+def test_an_earlier_acceptance_of_loss_does_not_let_a_spare_vote():
+    world = next(one for one in map(World, range(300)) if len(one.machines) == 5)
+    world.tuning, key = Tuning(replace_after_s=1), key_of("open")
+
+    async def main():
+        for machine in world.machines.values():
+            world.boot(machine)
+        await asyncio.sleep(3)
+        await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+        world.change_membership(accept_loss_before=world.ledger.revision + 1)
+        _, *gone = (await world.call(lambda one: one.directory.look_up(key))).reducers
+        for name in gone:
+            world.shut_down(world.machines[node_of(name)])
+        await world.call(lambda one: one.directory.ledger.vacate(key, gone))
+        await asyncio.sleep(10)
+        assert any("an operator" in reason for reason in world.waiting().values())
+
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+
+
 def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
     world = next(one for one in map(World, range(100)) if len(one.machines) == 3)
 

@@ -134,7 +134,7 @@ def accept_loss(folder: Folder) -> None:
     It also gives up the disks of nodes that are draining and down, even if they have a job's last copy.
     """
     _run(folder, lambda operator: operator.accept_loss())
-    print("Jobs that are open now go on with the reports that are left. Send any missing shards again.")
+    print("Jobs that wait now go on with the reports that are left. Send any missing shards again.")
 
 
 @verbs.command()

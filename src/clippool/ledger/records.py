@@ -44,11 +44,6 @@ class Entry(msgspec.Struct, frozen=True):
     slots: tuple[Slot, ...]
     epoch: int = 0  # counts changes to `slots`
     revision: int = 0  # of the ledger's write; filled in on reading
-    first_revision: int = 0  # set by the first change
-
-    @property
-    def accepted_revision(self) -> int:
-        return self.first_revision or self.revision
 
     @property
     def reducers(self) -> list[str]:
@@ -58,7 +53,7 @@ class Entry(msgspec.Struct, frozen=True):
         """The next epoch, with `new` in the place of this reducer's slot."""
         epoch = self.epoch + 1
         slots = tuple(replace(new, since=epoch) if old.reducer == reducer else old for old in self.slots)
-        return replace(self, slots=slots, epoch=epoch, first_revision=self.accepted_revision)
+        return replace(self, slots=slots, epoch=epoch)
 
 
 class Closed(msgspec.Struct, frozen=True, dict=True):

@@ -97,8 +97,7 @@ class CatchUp:
         elif (
             not job.vouched
             and job.blank + len(dropped) + sum(copy.blank for copy in answered) > 1
-            # An incarnation is a revision, so a disk that was lost since the acceptance is not covered by it.
-            and max(job.entry.accepted_revision, job.blank * incarnation) >= membership.accept_loss_before
+            and job.entry.revision >= membership.accept_loss_before  # any later loss changes the entry
         ):
             job.waiting_for = (
                 f"an operator: two of the three disks of job {job.entry.id} are lost, so saved reports may "
