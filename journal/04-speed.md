@@ -20,6 +20,10 @@ judged by profiles, and only some were timed on a quiet machine.
 | `093f1b6` | steps 13 and 14 | 100 to 108 | 21 to 22 | 199 to 264, 37 to 43 |
 | `4d56461` | steps 15 to 19 | 104 to 107 | 18.0 to 18.8 | 227 to 290, 39 to 48 |
 | `1356483` | the fixes from review; the third turn waited 696 s for the host's cores | 99, 100, 644 | 17.7, 19.0, 279 | 217 to 543, 41 to 85 |
+| `adc806b` | fixes to recovery, on a contended host; `1356483`'s source took 110, 518, 118 and 17.6, 41, 57 in turn with it | 107, 217, 180 | 380, 38, 44 | not run |
+| `69bf51e` | more such fixes, on an idle host; `1356483`'s source took 104 to 117 and 18.9 to 19.9 | 102 to 111 | 18.4 to 19.9 | not run |
+
+The last two rows ran three rounds of steady load, in place of ten.
 
 ## The steps
 
