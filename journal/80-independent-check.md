@@ -12,6 +12,7 @@ Runs 19 to 22, on 0.3.0, held all of 29 rules. Findings 10 to 12 lose no data.
 Runs 23 to 26, after the last fixes, held every rule. Findings 13 to 15 lose no data either.
 Runs 27 to 30 held every rule. Findings 16 to 18 lose no data, but in 16 the runbook's recovery never ends.
 Runs 31 and 32 held every rule, and 16 is fixed. Finding 19 can lose saved reports, after `accept-loss` and then two lost disks.
+Runs 33 to 37, 40 and 41 held every rule, and 19 to 23 are answered. Finding 24 can still lose saved reports after an earlier `accept-loss`.
 
 ## What is promised, and the rules for it
 
@@ -642,3 +643,54 @@ Every saved report was counted in all six. With the ledger running, `recover` re
 
     The rule compares the acceptance with the start of the spare's process, which says nothing of when the disks were lost. Two disks at once
     are beyond the assumptions, but the promises say that the cluster then waits, and the runbook that `accept-loss` does not cover later losses.
+
+## Runs 40 and 41, on `be08066`: finding 23 again
+
+Runs 38 and 39, on `69bf51e`, were cut short with no verdict, at about the time that the machine's disk filled. So was one of their
+twelve trials, `a_dead_node_is_removed`. The other eleven held.
+
+Another checker, who wrote none of the product, made runs 40 and 41 once, beside the trials, on 14 cores. **All 29 rules held in both,
+all 36 forgeries were caught in each, and all 12 trials held.** No node in the two runs logged an error.
+
+| | Run 40 | Run 41, upgrade from 0.2.0 |
+|---|---|---|
+| Seed | 40 | 41 |
+| Faults, counted as before | 33 | 22 |
+| Calls | 617,446 | 432,309 |
+| Reports sent; saved | 1,789,268; 1,411,537 | 1,318,796; 983,191 |
+| Jobs closed, and restored into a new cluster | 31,204 | 21,891 |
+
+**Finding 23 is answered, but an old acceptance can still cover a later loss: see finding 24.** Each case ran once, on real local nodes.
+
+| Steps | Outcome |
+|---|---|
+| Those of finding 23 | Of 40 jobs, 19 closed whole and 21 waited. Two more calls of `accept-loss` ended the wait, and only then did 9 close without saved reports |
+| The same without the early `accept-loss` | The same figures |
+| Five nodes and 30 jobs, two nodes destroyed and drained, then `accept-loss` and `remove` | `remove` asked for `accept-loss` twice more, and then ended. Every job closed whole, with its reports sent again |
+| Open jobs whose slots changed under 0.2.0, loaded by `be08066`; the reverse; then mixed releases and an emptied disk | All 12 closed with every saved report, so dropping `Entry.first_revision` is compatible both ways |
+
+Following the messages ends the wait, but it took three calls to remove two nodes, where [the design](06-giving-up-a-node.md) expects two.
+By the source, a reducer with a waiting job is no spare for the next, so the jobs ask in waves.
+
+### Finding
+
+24. **`accept-loss` still covers a disk that is lost later, if a replica is already waiting for it.** On three nodes:
+
+    1. Pause n1's reducer, and save ten more reports in each open job.
+    2. Kill n3. Kill the reducers of n1 and n2, and empty n2's folder. n2 waits for n3, whose disk is intact.
+    3. Run `accept-loss`. Only one disk is lost, no message asks for it, and n2 goes on waiting.
+    4. Empty n3's reducer folder, and start n3.
+
+    | Source | Open jobs | Outcome, with no later `accept-loss` |
+    |---|---|---|
+    | `be08066` | 40 | Every node was well, and all 40 closed without 10 of their 20 saved reports |
+    | `be08066` | 600 | Of 60 sampled, 18 closed so, and 42 waited |
+    | `be08066`, without step 3 | 600 | All 60 sampled waited |
+    | `69bf51e`; 0.2.0 | 41; 42 | All closed without those reports, so the fault is not new |
+
+    The rule takes any later loss to have changed the entry. But `Replica._on_pull` answers for an empty disk before it has claimed its
+    slot, and also answers a peer whose entry is older. So n2 counts two lost disks against the entry from before the acceptance, and votes.
+    Two lost disks are beyond the assumptions, but the runbook says that `accept-loss` "never covers a later loss".
+
+    In a scratch copy, a blank replica answered only if `job.claimed and job.entry.epoch == pull.entry.epoch`. With 601 jobs, all 61 sampled
+    then waited, and `accept-loss` made every node well. No test was run on that copy.

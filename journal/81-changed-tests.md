@@ -195,3 +195,20 @@ has a slot that is not vacant. No assertion changed. Each case ran once:
 
 The new test in `tests/reducer/test_catchup.py` has three nodes and so no spare, which is why it misses
 [finding 23](80-independent-check.md#findings-19-to-22-again-on-69bf51e).
+
+## `test_two_dead_nodes_that_share_open_jobs_are_removed_after_accept_loss` at `be08066`
+
+The checker did not write it. **The change is right, and the test is otherwise as strict.** A move to a spare now ends an acceptance, which is
+what answers finding 23, and the runbook says to repeat the command when a job asks. The test repeats it only then. No assertion changed.
+Each case ran once:
+
+| Source | Old test | New test |
+|---|---|---|
+| `be08066` | fails: `remove` asks for `accept-loss` | passes |
+| An acceptance never ends the wait | not run | fails |
+| The last replica never moves a slot to a spare | not run | fails |
+| No replica ever waits for an operator | passes | passes |
+
+The old test showed that one call was enough, which the system no longer offers. The new one sets no limit on the calls, except 90 s, and does
+not require a spare to ask. The commit's new test in `tests/reducer/test_catchup.py` does: it fails with the last bug above, and on the source
+before the commit. Neither stages [finding 24](80-independent-check.md#runs-40-and-41-on-be08066-finding-23-again).
