@@ -33,8 +33,9 @@ A job that is placed on the dead node after `recover` has an ordinary slot. If a
 
 `accept-loss` used to cover every job that was open, for good, which a checker showed could lose reports to later faults. Our first
 fix went by when the empty disk's process had started, and the next checker got past it with a spare that had been running all along.
-It now covers a job only until any of its slots changes. So a job with two dead replicas takes two runs: one to give them up, and one
-when its spare asks. Dating each slot's loss would save that, but needs a new field in the entry.
+It now covers a job only until any of its slots changes. So a job with two dead replicas takes two runs or more: one to give them up, and one
+when its spare asks. Dating each slot's loss would save that, but needs a new field in the entry. A third checker got past
+that with an emptied replica that answered before its claim had changed the entry, so a blank replica now answers only after it.
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec, key_of
+from clippool.reducer.catchup import CatchUp
 from clippool.reducer.placement import node_of
 from tests.seeded.fakes import Disk
 from tests.seeded.world import World
@@ -75,5 +76,35 @@ def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
         assert sum("an operator" in reason for reason in world.waiting().values()) == 2
         await accept_loss()
         assert not world.waiting()
+
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+
+
+def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted(monkeypatch):
+    world = next(one for one in map(World, range(100)) if len(one.machines) == len(one.waiting()) == 3)
+    _, waiting, late = world.machines.values()
+    change_slot = CatchUp._change_slot
+
+    async def claim_slowly(*args):
+        await asyncio.sleep(2)
+        await change_slot(*args)
+
+    async def empty(machine):
+        world.shut_down(machine)
+        machine.disks = {name: Disk() for name in machine.disks}
+        world.boot(machine)
+        await asyncio.sleep(10)
+
+    async def main():
+        for machine in world.machines.values():
+            world.boot(machine)
+        await asyncio.sleep(3)
+        await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+        world.shut_down(late)
+        await empty(waiting)
+        world.change_membership(accept_loss_before=world.ledger.revision + 1)
+        monkeypatch.setattr(CatchUp, "_change_slot", claim_slowly)
+        await empty(late)
+        assert "an operator" in world.waiting().get("n1/0", "")
 
     world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)

@@ -208,7 +208,9 @@ class Replica:
         return job if job and job.entry.epoch >= entry.epoch else None
 
     def _on_pull(self, _sender: str, pull: Pull, reply: Reply) -> None:
-        if job := self.in_epoch(pull.key, pull.entry):
+        """A blank replica answers only once its claim is in the caller's entry, which dates the loss."""
+        job = self.in_epoch(pull.key, pull.entry)
+        if job and (not job.blank or (job.claimed and job.entry.epoch == pull.entry.epoch)):
             copy = self.copy_of(job, pull.have)
             copy.blank = job.blank
             reply(copy)
