@@ -143,6 +143,7 @@ def test_recover_gives_up_a_dead_node_while_the_ledger_runs_and_is_safe_to_repea
     assert "no node 'n9'" in cli("cluster", "recover", own.dir, "--without", "n9", code=1).stderr
     cli("cluster", "add", own.dir)
     own.start("n4")
+    own.wait_healthy("n4")
     cli("cluster", "ledger", own.dir, "n1,n2,n4")
     own.wipe("n3")
     own.kill("n2")
