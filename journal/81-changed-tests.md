@@ -212,3 +212,9 @@ Each case ran once:
 The old test showed that one call was enough, which the system no longer offers. The new one sets no limit on the calls, except 90 s, and does
 not require a spare to ask. The commit's new test in `tests/reducer/test_catchup.py` does: it fails with the last bug above, and on the source
 before the commit. Neither stages [finding 24](80-independent-check.md#runs-40-and-41-on-be08066-finding-23-again).
+
+## `test_recover_gives_up_a_dead_node_while_the_ledger_runs_and_is_safe_to_repeat`: waiting for `n4`
+
+**The test was wrong, not the system, and it is as strict as before**, in the view of a reviewer who did not write the change: `start` returns
+at once, so `cluster ledger` could run before `n4` answered, and it then refuses on purpose, as another test in the file requires.
+The added wait is bounded, comes before any fault and changes no assertion; the changed test ran once on two cores and passed.
