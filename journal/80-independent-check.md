@@ -12,7 +12,8 @@ Runs 19 to 22, on 0.3.0, held all of 29 rules. Findings 10 to 12 lose no data.
 Runs 23 to 26, after the last fixes, held every rule. Findings 13 to 15 lose no data either.
 Runs 27 to 30 held every rule. Findings 16 to 18 lose no data, but in 16 the runbook's recovery never ends.
 Runs 31 and 32 held every rule, and 16 is fixed. Finding 19 can lose saved reports, after `accept-loss` and then two lost disks.
-Runs 33 to 37, 40 and 41 held every rule, and 19 to 23 are answered. Finding 24 can still lose saved reports after an earlier `accept-loss`.
+Runs 33 to 37, 40 and 41 held every rule, and 19 to 23 are answered. Finding 24 could lose saved reports after an earlier `accept-loss`.
+Runs 42 and 43 held every rule, and 24 is answered. Run 42 ended early, on a fault in the check itself (25).
 
 ## What is promised, and the rules for it
 
@@ -694,3 +695,38 @@ By the source, a reducer with a waiting job is no spare for the next, so the job
 
     In a scratch copy, a blank replica answered only if `job.claimed and job.entry.epoch == pull.entry.epoch`. With 601 jobs, all 61 sampled
     then waited, and `accept-loss` made every node well. No test was run on that copy.
+
+## Runs 42 and 43, on `fd2f5d8`: finding 24 again
+
+Another checker, who wrote none of the product, made each run once, beside the trials, on 14 cores. **All 29 rules held in both, and
+all 36 forgeries were caught in each. But run 42 did not finish: see finding 25.** No node in the two runs logged an error.
+
+| | Run 42 | Run 43, upgrade from 0.2.0 |
+|---|---|---|
+| Seed | 1 | 1 |
+| Faults, counted as before | 30 of 33 | 22 |
+| Calls | 357,874 | 416,443 |
+| Reports sent; saved | 1,382,032; 878,733 | 1,195,627; 944,874 |
+| Jobs closed | 18,430 | 20,666 |
+| Restored into a new cluster | Not run | All |
+
+Five trials ran, and all held: `one_node_is_gone_and_another_restarts`, `two_nodes_are_gone`, `a_node_given_up_comes_back`,
+`a_dead_node_has_the_last_copies` and `nodes_roll_back`. The other seven were not run.
+
+**Finding 24 is answered.** No saved report was lost without an `accept-loss` made after the loss. Each case ran once, on real local nodes.
+
+| Steps | With no later `accept-loss` | After it |
+|---|---|---|
+| Those of finding 24, with 40 jobs | All 40 waited | One call made every node well. All 40 closed, without the 10 lost reports |
+| The same with 600 jobs | All 60 sampled waited | One call made every node well. All 600 closed, without the 10 lost reports |
+| Those of finding 23 | 19 closed whole, and 21 waited | Two calls ended the wait, and 9 closed without saved reports, as before |
+| An upgrade and a rollback with open jobs, then mixed releases and an emptied disk | All 12 closed whole | Not needed |
+
+The fix is in the replica that answers. So, by the source, an emptied node that still runs 0.2.0 keeps the fault. That was not tried.
+
+### Finding
+
+25. **`local.py` can end a run early. The fault is the check's, not the product's.** `bad_disk` restarts a node, waits 0.5 s, and may then
+    kill one of its reducers. On busy cores n3 had none yet, so `kill_reducer` raised `IndexError`. n3 had caught up about 8 s later.
+    The load still settled and made its last reads, and the last backup was checked. Run 42 lacks its three emptied disks, the last
+    look into every archive, and the restore. So only run 43 emptied a disk under load, once. Run 42 was not repeated, and the check is not fixed.
