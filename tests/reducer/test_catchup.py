@@ -12,15 +12,22 @@ from tests.seeded.fakes import Disk
 from tests.seeded.world import World
 
 
-def test_a_draining_replica_keeps_its_slot_while_it_has_a_jobs_last_disk():
-    world = next(one for one in map(World, range(300)) if len(one.machines) == 5)
-    world.tuning, key = Tuning(replace_after_s=600), key_of("open")
-
+def with_an_open_job(world, scenario):
     async def main():
         for machine in world.machines.values():
             world.boot(machine)
         await asyncio.sleep(3)
         await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+        await scenario()
+
+    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+
+
+def test_a_draining_replica_keeps_its_slot_while_it_has_a_jobs_last_disk():
+    world = next(one for one in map(World, range(300)) if len(one.machines) == 5)
+    world.tuning, key = Tuning(replace_after_s=600), key_of("open")
+
+    async def scenario():
         last, *gone = (await world.call(lambda one: one.directory.look_up(key))).reducers
         for name in gone:
             world.shut_down(world.machines[node_of(name)])
@@ -32,18 +39,14 @@ def test_a_draining_replica_keeps_its_slot_while_it_has_a_jobs_last_disk():
         assert [slot.is_vacant for slot in entry.slots] == [False, True, True]
         assert entry.reducers[0] == last
 
-    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+    with_an_open_job(world, scenario)
 
 
 def test_an_earlier_acceptance_of_loss_does_not_let_a_spare_vote():
     world = next(one for one in map(World, range(300)) if len(one.machines) == 5)
     world.tuning, key = Tuning(replace_after_s=1), key_of("open")
 
-    async def main():
-        for machine in world.machines.values():
-            world.boot(machine)
-        await asyncio.sleep(3)
-        await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+    async def scenario():
         world.change_membership(accept_loss_before=world.ledger.revision + 1)
         _, *gone = (await world.call(lambda one: one.directory.look_up(key))).reducers
         for name in gone:
@@ -52,7 +55,7 @@ def test_an_earlier_acceptance_of_loss_does_not_let_a_spare_vote():
         await asyncio.sleep(10)
         assert any("an operator" in reason for reason in world.waiting().values())
 
-    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+    with_an_open_job(world, scenario)
 
 
 def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
@@ -62,11 +65,7 @@ def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
         world.change_membership(accept_loss_before=world.ledger.revision + 1)
         await asyncio.sleep(5)
 
-    async def main():
-        for machine in world.machines.values():
-            world.boot(machine)
-        await asyncio.sleep(3)
-        await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+    async def scenario():
         await accept_loss()
         for machine in list(world.machines.values())[:2]:
             world.shut_down(machine)
@@ -77,7 +76,7 @@ def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
         await accept_loss()
         assert not world.waiting()
 
-    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+    with_an_open_job(world, scenario)
 
 
 def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted(monkeypatch):
@@ -95,11 +94,7 @@ def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted(mo
         world.boot(machine)
         await asyncio.sleep(10)
 
-    async def main():
-        for machine in world.machines.values():
-            world.boot(machine)
-        await asyncio.sleep(3)
-        await world.call(lambda one: one.desk.submit("open", Spec(shards=1, deadline_s=600)))
+    async def scenario():
         world.shut_down(late)
         await empty(waiting)
         world.change_membership(accept_loss_before=world.ledger.revision + 1)
@@ -107,4 +102,4 @@ def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted(mo
         await empty(late)
         assert "an operator" in world.waiting().get("n1/0", "")
 
-    world.scheduler.run(world.loop.create_task(main()), max_steps=1_000_000)
+    with_an_open_job(world, scenario)

@@ -300,15 +300,17 @@ def test_peers_that_cannot_read_their_archives_are_not_taken_to_have_no_copy(mon
     run(scenario)
 
 
-def test_a_reducer_that_was_cut_off_finds_a_missed_job_behind_whole_pages(monkeypatch):
+@pytest.mark.parametrize("cut_from", ["ledger", "one peer"])
+def test_a_reducer_that_was_cut_off_finds_a_missed_job_behind_whole_pages(monkeypatch, cut_from):
     monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
 
     async def scenario(world, machine):
         await asyncio.sleep(5)
         del machine.disks[NAME].archive[KEYS[0]]
-        machine.troubles["no ledger"] += 1
+        faults, cut = (machine.troubles, "no ledger") if cut_from == "ledger" else (world.cuts, ("n1", "n0"))
+        faults[cut] += 1
         await asyncio.sleep(5)
-        machine.troubles["no ledger"] -= 1
+        faults[cut] -= 1
         await asyncio.sleep(10)
         assert KEYS[0] in machine.disks[NAME].archive
 
@@ -331,20 +333,5 @@ def test_reports_are_logged_as_lost_only_if_no_restore_brings_them(caplog, resto
         await asyncio.sleep(60)
         said = caplog.messages.count("no reducer has the reports of job reported")
         assert said == (0 if restored else len(disks))
-
-    run(scenario)
-
-
-def test_a_reducer_that_was_cut_off_from_one_peer_finds_a_missed_job_behind_whole_pages(monkeypatch):
-    monkeypatch.setattr(keeper, "REPAIR_PAGE", 4)
-
-    async def scenario(world, machine):
-        await asyncio.sleep(5)
-        del machine.disks[NAME].archive[KEYS[0]]
-        world.cuts["n1", "n0"] += 1
-        await asyncio.sleep(5)
-        world.cuts["n1", "n0"] -= 1
-        await asyncio.sleep(10)
-        assert KEYS[0] in machine.disks[NAME].archive
 
     run(scenario)
