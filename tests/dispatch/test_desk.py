@@ -66,6 +66,18 @@ def test_a_leaving_worker_is_answered_and_gets_nothing():
     assert (desk.match(0), desk.pop_expired(0), desk.census(0)) == ([], [waiter], {})
 
 
+def test_a_known_name_with_another_task_or_more_slots_calls_for_a_new_census():
+    desk = Desk()
+    first, other_task, grown = (
+        WorkerInfo("w", "t", "z"),
+        WorkerInfo("w", "u", "z"),
+        WorkerInfo("w", "u", "z", 4),
+    )
+    greeted = [desk.greet(worker, 0) for worker in (first, first, other_task, first, grown, grown)]
+    assert greeted == [True, False, True, False, True, False]
+    assert {task: census.slots for task, census in desk.census(0).items()} == {"t": 1, "u": 4}
+
+
 def test_the_fleet_is_the_sum_of_the_live_desks():
     here, there = Desk(), Desk()
     park(here, "w1"), park(there, "w2"), park(there, "w3")

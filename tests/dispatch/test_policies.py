@@ -106,6 +106,20 @@ def test_a_worker_that_answers_at_once_gets_no_more_than_its_share(policy, worke
     assert fleet.wins[0] <= 150 / workers + 1
 
 
+@pytest.mark.parametrize("early", [0, 1])
+@pytest.mark.parametrize("late_at", [3 + step / 100 for step in range(5)])
+def test_a_newcomer_does_not_make_the_fastest_worker_the_typical_one(early, late_at):
+    joins_at = {worker: late_at + worker for worker in range(1 + early, 4)}
+    assert Fleet(4, slowed({0}, 0.019), shards=40, joins_at=joins_at).run().wins[0] == 10
+
+
+def test_one_witness_excuses_a_much_faster_worker_only_if_no_other_comes():
+    fast = slowed({0}, 0.05)
+    assert Fleet(4, fast, shards=40, joins_at={2: 5, 3: 5}).run().wins[0] == 10
+    assert Fleet(4, fast, shards=40, joins_at={2: math.inf, 3: math.inf}).run().wins[0] > 30
+    assert Fleet(2, fast, shards=40).run().now < 5
+
+
 def test_a_somewhat_faster_worker_is_used_in_full():
     assert Fleet(5, slowed({0}, 0.25)).run().wins[0] >= 45
 

@@ -18,6 +18,7 @@ SAMPLE_WORKERS = 32
 
 # slots held, turn last served, job, lead, the lead's counts
 _Offer = tuple[int, int, str, str, dict[str, int]]
+_Who = tuple[str, str]  # task and name: a machine may give one name to its workers of several tasks
 
 
 @dataclass(slots=True, eq=False)
@@ -36,9 +37,13 @@ class _Visitor:
     busy: list[str] = field(default_factory=list)
 
 
+def _who(worker: WorkerInfo) -> _Who:
+    return worker.task, worker.name
+
+
 class Desk:
     def __init__(self) -> None:
-        self._visitors: dict[str, _Visitor] = {}
+        self._visitors: dict[_Who, _Visitor] = {}
         self._parked: dict[str, dict[Waiter, None]] = {}  # by task, longest waiting first
         self._bulletins: dict[str, tuple[float, Bulletin]] = {}
         self._censuses: dict[str, dict[str, Census]] = {}
@@ -52,23 +57,24 @@ class Desk:
         return bool(self._visitors) or any(self._censuses.values())
 
     def greet(self, worker: WorkerInfo, now: float) -> bool:
-        """Returns whether the worker is new here."""
-        visitor = self._visitors.get(worker.name)
+        """Returns whether this changes the census."""
+        visitor = self._visitors.get(_who(worker))
+        changes_census = visitor is None or visitor.info != worker
         if visitor:
             visitor.info, visitor.heard_at = worker, now
         else:
-            self._visitors[worker.name] = _Visitor(worker, now)
-        return visitor is None
+            self._visitors[_who(worker)] = _Visitor(worker, now)
+        return changes_census
 
     def leave(self, worker: WorkerInfo) -> None:
-        self._forget(worker.name)
+        self._forget(_who(worker))
         for waiter in self._parked.get(worker.task, ()):
             if waiter.worker.name == worker.name:
                 waiter.until = 0
 
     def park(self, take: Take, until: float) -> Waiter:
         """The worker must have been greeted."""
-        visitor = self._visitors[take.worker.name]
+        visitor = self._visitors[_who(take.worker)]
         self._release(visitor.busy)
         visitor.busy = take.busy
         self._held.update(take.busy)
@@ -144,7 +150,7 @@ class Desk:
 
     def settle(self, job: str, waiter: Waiter, granted: bool, now: float) -> bool:
         """Returns whether the waiter should now be answered. If not, it is parked again."""
-        visitor = self._visitors.get(waiter.worker.name)
+        visitor = self._visitors.get(_who(waiter.worker))
         if granted and visitor:
             visitor.busy.append(job)
         else:
@@ -163,8 +169,8 @@ class Desk:
 
     def census(self, now: float) -> dict[str, Census]:
         """Count this desk's workers by task, and forget whatever has gone quiet."""
-        for name in [name for name, each in self._visitors.items() if now - each.heard_at > FORGET_WORKER_S]:
-            self._forget(name)
+        for who in [who for who, each in self._visitors.items() if now - each.heard_at > FORGET_WORKER_S]:
+            self._forget(who)
         for lead in [lead for lead, (at, _) in self._bulletins.items() if now - at > FORGET_BULLETIN_S]:
             del self._bulletins[lead]
             self._censuses.pop(lead, None)
@@ -202,8 +208,8 @@ class Desk:
         ring = sorted(known.keys() - {worker.name}, key=lambda name: (name < worker.name, name))
         return _across_zones([worker, *(known[name] for name in ring)])[1:]
 
-    def _forget(self, name: str) -> None:
-        if visitor := self._visitors.pop(name, None):
+    def _forget(self, who: _Who) -> None:
+        if visitor := self._visitors.pop(who, None):
             self._release(visitor.busy)
 
     def _release(self, jobs: list[str]) -> None:

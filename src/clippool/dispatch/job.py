@@ -190,9 +190,8 @@ class JobDispatch:
         share = math.ceil(self.spec.shards * worker.slots / max(self.fleet.slots, worker.slots))
         if pace.given >= max(share, worker.slots) and self.fleet.workers > 1:
             self.paces.refresh(now)
-            if not (
-                self.paces.is_plausible(pace) or self._needs_trial(pace, now) or self._out_of_patience(now)
-            ):
+            is_plausible = self.paces.is_plausible(pace, self.fleet.workers, now)
+            if not (is_plausible or self._needs_trial(pace, now) or self._out_of_patience(now)):
                 return True
         others_are_taking = now - self._given_at < 2 * self.paces.shard_s
         return self._hedges and others_are_taking and self._in_last_wave() and self.paces.is_slow(pace)

@@ -1,6 +1,7 @@
 """How fast a job's workers go. A step is one score, or a whole shard if its function yields none."""
 
 from dataclasses import dataclass
+from statistics import median_high
 
 from clippool.dispatch.messages import MAX_BEAT_S
 
@@ -100,8 +101,13 @@ class Paces:
             if pace.steps or not (pace.failures_in_a_row or self._may_be_gone(pace, now))
         ]
         self.witnesses = len(votes)
-        if votes:
-            self.step_s, self._is_measured = sorted(votes)[len(votes) // 2]
+        if not votes:
+            return
+        self.step_s, self._is_measured = median_high(votes)
+        # A newcomer has spent next to no time, which must not make the fastest worker the typical one.
+        measured = [step_s for step_s, has_stepped in votes if has_stepped]
+        self.step_s = max(self.step_s, median_high(measured or [0]))
+        self._is_measured &= len(measured) >= min(len(votes), 2)
 
     def _guess_s(self, pace: Pace, now: float) -> float:
         return (now - pace.joined_at) / self.steps_per_shard if pace.guess_s is None else pace.guess_s
@@ -112,12 +118,16 @@ class Paces:
         return len(self.of) == 2 and not pace.has_stepped and now - pace.joined_at > LONE_WITNESS_S
 
     def is_hasty(self, pace: Pace) -> bool:
-        factor = HASTY if self.witnesses > 2 else HASTY_IN_A_PAIR
+        return self._outpaces(pace, HASTY if self.witnesses > 2 else HASTY_IN_A_PAIR)
+
+    def _outpaces(self, pace: Pace, factor: float) -> bool:
         return self.shard_s > MIN_TELLING_SHARD_S and pace.busy_s * factor < pace.steps * self.step_s
 
-    def is_plausible(self, pace: Pace) -> bool:
+    def is_plausible(self, pace: Pace, fleet_workers: int, now: float) -> bool:
         """Other workers have shown that shards can be done about as fast as this one does them."""
-        return len(self.of) > 1 and self._is_measured and pace.has_spoken and not self.is_hasty(pace)
+        awaits_a_third = fleet_workers > 2 and now - pace.joined_at < LONE_WITNESS_S
+        is_too_fast = self._outpaces(pace, HASTY) if awaits_a_third else self.is_hasty(pace)
+        return len(self.of) > 1 and self._is_measured and pace.has_spoken and not is_too_fast
 
     def is_slow(self, pace: Pace) -> bool:
         step_s = pace.busy_s / pace.steps if pace.steps else pace.guess_s or 0
