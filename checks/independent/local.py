@@ -123,14 +123,22 @@ class Run:
     def pause_two(self, name):
         self.pause(*others(name))
 
+    def any_reducer(self, name):
+        """A node that has just started may have none yet."""
+        give_up_at = time.monotonic() + PATIENCE_S
+        while not (pids := self.cluster.reducer_pids(name)):
+            assert time.monotonic() < give_up_at, f"{name} starts no reducer"
+            time.sleep(0.02)
+        return random.choice(pids)
+
     def kill_reducer(self, name):
-        os.kill(random.choice(self.cluster.reducer_pids(name)), signal.SIGKILL)
+        os.kill(self.any_reducer(name), signal.SIGKILL)
 
     def kill_etcd(self, name):
         os.kill(self.cluster.ledger_pid(name), signal.SIGKILL)
 
     def pause_reducer(self, name):
-        os.kill(random.choice(self.cluster.reducer_pids(name)), signal.SIGSTOP)
+        os.kill(self.any_reducer(name), signal.SIGSTOP)
         time.sleep(2.5)
         self.cluster.resume(name)
 
