@@ -14,6 +14,7 @@ Runs 27 to 30 held every rule. Findings 16 to 18 lose no data, but in 16 the run
 Runs 31 and 32 held every rule, and 16 is fixed. Finding 19 can lose saved reports, after `accept-loss` and then two lost disks.
 Runs 33 to 37, 40 and 41 held every rule, and 19 to 23 are answered. Finding 24 could lose saved reports after an earlier `accept-loss`.
 Runs 42 and 43 held every rule, and 24 is answered. Run 42 ended early, on a fault in the check itself (25).
+Runs 44 to 46 held every rule, and 25 is answered. Findings 26 and 27, on sharing a job among workers, lose no data.
 
 ## What is promised, and the rules for it
 
@@ -729,4 +730,63 @@ The fix is in the replica that answers. So, by the source, an emptied node that 
 25. **`local.py` can end a run early. The fault is the check's, not the product's.** `bad_disk` restarts a node, waits 0.5 s, and may then
     kill one of its reducers. On busy cores n3 had none yet, so `kill_reducer` raised `IndexError`. n3 had caught up about 8 s later.
     The load still settled and made its last reads, and the last backup was checked. Run 42 lacks its three emptied disks, the last
-    look into every archive, and the restore. So only run 43 emptied a disk under load, once. Run 42 was not repeated, and the check is not fixed.
+    look into every archive, and the restore. So only run 43 emptied a disk under load, once. Run 42 was not repeated.
+    **Answered by `6ba23c8`:** see run 44.
+
+## Runs 44 to 46, on `6ba23c8`: the whole check
+
+Another checker, who wrote none of the product, made each run once, in turn, beside the trials, on 14 cores. **All 29 rules held in each,
+all 36 forgeries were caught in each, and all 12 trials held.** The nodes logged ten errors, all in run 46: one for each
+archive that it deleted or damaged.
+
+| | Run 44 | Run 45, upgrade from 0.2.0 | Run 46, there and back |
+|---|---|---|---|
+| Seed | 1 | 1 | 1 |
+| Faults, counted as before | 33 | 22 | 21 |
+| Calls | 529,600 | 402,943 | 466,327 |
+| Reports sent; saved | 1,566,459; 1,149,539 | 1,214,788; 935,742 | 1,294,404; 1,074,924 |
+| Jobs closed, and restored into a new cluster | 25,259 | 19,225 | 23,007 |
+
+**Finding 25 is answered**, and the check is [as strict as before](81-changed-tests.md#localpy-at-6ba23c8-waiting-for-a-reducer).
+Run 44 had the seed of run 42, and made all its faults and the restore.
+
+The rules were compared with the promises again, and none needed a change.
+
+| Promise | Covered by |
+|---|---|
+| 1 to 5, and tokens | [The rules above](#what-is-promised-and-the-rules-for-it) |
+| A kill, pause, cut or restart never costs a right answer | Every rule, under those faults |
+| An old or empty disk catches up before it votes or answers | `healthy_means_copied`, `progress_holds_saved`, `never_running_again`, `same_bytes`. Votes are seen only by their effects |
+| What is confirmed as saved is never lost | `saved_is_counted`, `never_lost`, `all_is_there_in_the_end`, `backup_is_whole` |
+
+The [promises with no rule](#promises-with-no-rule) still have none, and nor has [a worker's share](../docs/workers.md#sharing).
+These runs staged no power loss, skewed clock, or full or slow disk.
+
+### Findings
+
+Both came from a review of `ea2e0eb`, outside the runs. `Fleet` is that of `tests/dispatch/fleet.py`.
+
+26. **Since `ea2e0eb`, one dead and one slow or hung worker can hold a healthy third to its share.** On real local nodes, once:
+
+    1. Start three workers whose function returns one number, after 2 s on two of them and 40 s on the third.
+    2. Submit 12 shards.
+    3. Kill one of the quick workers 0.5 s into its first shard.
+
+    The job took 240 s, though the healthy worker could do it alone in 24 s. In virtual time, this job takes 800 s for 60 s of such work,
+    and 427 s if the slow worker hangs instead:
+
+    ```python
+    Fleet(3, lambda w, *_: 40 if w == 2 else 2, dies_at={1: 0.3}, shards=30, rollouts_per_shard=1).run().now
+    ```
+
+    By the source, a worker that has sent one beat and no score keeps its vote after it is lost, and `Paces.refresh` now needs two votes with
+    a score. Once the slow worker has one, it is the typical worker.
+
+27. **The limit on a share can lift after 10 s, where the documents say a quarter of `deadline_s`.** It does if the job's only other worker
+    has given no score by then, even in a larger fleet. This is older than `ea2e0eb`. Here the instant worker wins all 100 shards
+    in 10.3 s. With shards of 5 s it wins its 20.
+
+    ```python
+    late = {2: 15, 3: 15, 4: 15}
+    Fleet(5, lambda w, *_: 30 if w else 0, joins_at=late, rollouts_per_shard=1).run().wins[0]
+    ```

@@ -218,3 +218,18 @@ before the commit. Neither stages [finding 24](80-independent-check.md#runs-40-a
 **The test was wrong, not the system, and it is as strict as before**, in the view of a reviewer who did not write the change: `start` returns
 at once, so `cluster ledger` could run before `n4` answered, and it then refuses on purpose, as another test in the file requires.
 The added wait is bounded, comes before any fault and changes no assertion; the changed test ran once on two cores and passed.
+
+## `local.py` at `6ba23c8`: waiting for a reducer
+
+The reviewer did not write it. **The check was wrong, not the system, and it is as strict as before.** It assumed that a node has a reducer
+0.5 s after its start, which nothing promises. It now waits only where it used to crash, and then makes the same fault. No rule, limit,
+workload or seed changed. Each case ran once, on real local nodes:
+
+| `kill_reducer` on a node that is | Old check | New check |
+|---|---|---|
+| Healthy | kills a reducer at once | the same |
+| Just started | `IndexError` | kills a reducer after 0.5 s |
+| Down | `IndexError` | fails with "starts no reducer", when its patience ends (cut to 3 s for this case) |
+
+The wait is bounded by the 240 s that a node already had to become healthy. [Run 44](80-independent-check.md#runs-44-to-46-on-6ba23c8-the-whole-check)
+had the seed of the run that failed, and finished.
