@@ -43,3 +43,28 @@ without others' progress.
   most of the rest is system calls and fsync.
 - A stride over single shards would list up to half a million missing ranges for a million-shard job. It now
   strides over at most 2,048 blocks.
+
+## Three leaks in the share
+
+CI failed once: the instant worker won 14 of 40 shards, against a share of 10 and a test limit of 12. We repeated that
+test 400 times on twelve clusters, beside the whole suite, and logged the lead's state at each shard past the tenth.
+
+| The instant worker won | 10 | 11 to 13 | 14 | 16 to 20 |
+|---|---|---|---|---|
+| Before, of 400 | 322 | 11 | 56 | 11 |
+| After, of 800 | 800 | 0 | 0 | 0 |
+
+| Cause | Shards past the tenth | Fix |
+|---|---|---|
+| The lead counted 2 or 3 slots, not 4. A desk knew its workers by name alone, and recounted at once only for a new name. The test before had used the same names with another task. | 334 | Know a worker by task and name, and recount when anything about it changes. |
+| A worker that had just joined voted with the millisecond it had spent. That made the instant worker the median, so it vouched for itself. | 4 | The typical pace is no faster than the median of the measured workers, and one measured worker among several proves nothing. |
+| With one witness the limit is 50 times, and 5 ms of overhead on a 250 ms shard is within it. Two more workers were about to join. | 2 | In a larger fleet, the limit stays at 8 times for 10 s. |
+
+The first would also have hit a machine that runs two tasks under one name: one of them was left out of each count.
+
+We reasoned through two other fixes. Counting every worker that a job has seen would keep dead ones in the share for good.
+Holding the limit at 8 times until a third worker comes would leave a job to its one slow worker while the rest are busy.
+
+Our wrong guess was that a stalled disk had inflated the instant worker's mean time. No logged shard showed that. A mean does
+have that weakness, and also lets a worker that breaks midway go on for a while. A mean of recent shards would
+hold back honest workers on a block of easy ones, with no way to clear themselves, so we did not build it.
