@@ -44,7 +44,7 @@ without others' progress.
 - A stride over single shards would list up to half a million missing ranges for a million-shard job. It now
   strides over at most 2,048 blocks.
 
-## Three leaks in the share
+## Leaks in the share
 
 CI failed once: the instant worker won 14 of 40 shards, against a share of 10 and a test limit of 12. We repeated that
 test 400 times on twelve clusters, beside the whole suite, and logged the lead's state at each shard past the tenth.
@@ -57,10 +57,26 @@ test 400 times on twelve clusters, beside the whole suite, and logged the lead's
 | Cause | Shards past the tenth | Fix |
 |---|---|---|
 | The lead counted 2 or 3 slots, not 4. A desk knew its workers by name alone, and recounted at once only for a new name. The test before had used the same names with another task. | 334 | Know a worker by task and name, and recount when anything about it changes. |
-| A worker that had just joined voted with the millisecond it had spent. That made the instant worker the median, so it vouched for itself. | 4 | The typical pace is no faster than the median of the measured workers, and one measured worker among several proves nothing. |
+| A worker that had just joined voted with the millisecond it had spent. That made the instant worker the median, so it vouched for itself. | 4 | The median proves nothing while no faster vote has a score behind it, and one has not even spoken. That lasts 2 s at most. |
 | With one witness the limit is 50 times, and 5 ms of overhead on a 250 ms shard is within it. Two more workers were about to join. | 2 | In a larger fleet, the limit stays at 8 times for 10 s. |
 
 The first would also have hit a machine that runs two tasks under one name: one of them was left out of each count.
+
+A checker then found [a fourth, and older](80-independent-check.md#runs-44-to-46-on-6ba23c8-the-whole-check) (finding 27). If the job's only other worker gave
+no score for 10 s, the instant worker was the sole witness, and took the whole job. A sole witness now waits while the fleet has
+workers that have not joined the job, up to the usual quarter of the deadline.
+
+The second leak took three tries. Each was compared with the code before, on 10,000 random honest fleets in virtual time, with late,
+slow, dead and hung workers. The first row is the checker's, half of whose fleets never forgot a dead worker.
+
+| Fix | Same outcome | Over twice as slow | Among the worst |
+|---|---|---|---|
+| The typical pace is at least the median of the measured workers, of which there must be two | 9,642 | 12 | 84 s became 1,495 s (finding 26) |
+| Drop each vote with no score that is under that median, and those of lost workers | 9,024 | 66 | 14 s became over 2,000 s |
+| **Leave the typical pace alone, and only doubt it while the newcomer is silent** | 9,936 | 2 | 60 s became 70 s; 2.8 s became 8.2 s |
+
+Each kept a fast worker to its share in all of 1,500 fleets with late joiners, against 1,228 before. The first two failed because the
+typical pace also sets backups and hang limits, and because a dead worker's short vote had been offsetting a hung worker's long one.
 
 We reasoned through two other fixes. Counting every worker that a job has seen would keep dead ones in the share for good.
 Holding the limit at 8 times until a third worker comes would leave a job to its one slow worker while the rest are busy.

@@ -120,6 +120,22 @@ def test_one_witness_excuses_a_much_faster_worker_only_if_no_other_comes():
     assert Fleet(2, fast, shards=40).run().now < 5
 
 
+@pytest.mark.parametrize("dies_at", [{}, {1: 0.1}])
+def test_a_witness_with_no_score_yet_does_not_lift_the_limit_while_others_may_come(dies_at):
+    late = {2: 15, 3: 15, 4: 15}
+    fleet = Fleet(
+        5, lambda worker, *_: 30 * bool(worker), joins_at=late, dies_at=dies_at, rollouts_per_shard=1
+    )
+    assert fleet.run().wins[0] == 20
+
+
+@pytest.mark.parametrize("third_s", [40, math.inf])
+def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s):
+    lengths_s = [2, 2, third_s]
+    fleet = Fleet(3, lambda worker, *_: lengths_s[worker], dies_at={1: 0.3}, shards=30, rollouts_per_shard=1)
+    assert fleet.run().now < 65
+
+
 def test_a_somewhat_faster_worker_is_used_in_full():
     assert Fleet(5, slowed({0}, 0.25)).run().wins[0] >= 45
 

@@ -181,7 +181,7 @@ class JobDispatch:
 
     def _needs_trial(self, pace: Pace, now: float) -> bool:
         """News can be lost. With nothing running, only another shard can show how fast workers go."""
-        awaits_a_witness = len(self.paces.of) == 1 and pace.has_spoken
+        awaits_a_witness = pace.has_spoken and self.paces.awaits_a_witness(self.fleet.workers)
         return not awaits_a_witness and not self.paces.is_hasty(pace) and self._is_at_a_standstill(now)
 
     def _must_wait(self, worker: WorkerInfo, pace: Pace, now: float) -> bool:

@@ -1,7 +1,7 @@
 """How fast a job's workers go. A step is one score, or a whole shard if its function yields none."""
 
 from dataclasses import dataclass
-from statistics import median_high
+from typing import NamedTuple
 
 from clippool.dispatch.messages import MAX_BEAT_S
 
@@ -39,6 +39,17 @@ class Pace:
     @property
     def has_spoken(self) -> bool:
         return bool(self.steps or self.failures_in_a_row) or self.guess_s is not None
+
+
+class _Vote(NamedTuple):
+    step_s: float
+    has_stepped: bool
+    has_spoken: bool
+
+
+def _are_too_new(faster: list[_Vote]) -> bool:
+    """A newcomer has spent next to no time, which can put the fastest worker in the middle."""
+    return not any(vote.has_stepped for vote in faster) and not all(vote.has_spoken for vote in faster)
 
 
 class Paces:
@@ -95,21 +106,20 @@ class Paces:
             return
         age_s = now - next(iter(self.of.values())).joined_at
         self._workers_at_vote, self._vote_at = workers, now + min(age_s / 4, MAX_STALE_S)
-        votes = [
-            (pace.busy_s / pace.steps if pace.steps else self._guess_s(pace, now), pace.has_stepped)
+        votes = sorted(
+            _Vote(self._step_s_of(pace, now), pace.has_stepped, pace.has_spoken)
             for pace in self.of.values()
             if pace.steps or not (pace.failures_in_a_row or self._may_be_gone(pace, now))
-        ]
+        )
         self.witnesses = len(votes)
-        if not votes:
-            return
-        self.step_s, self._is_measured = median_high(votes)
-        # A newcomer has spent next to no time, which must not make the fastest worker the typical one.
-        measured = [step_s for step_s, has_stepped in votes if has_stepped]
-        self.step_s = max(self.step_s, median_high(measured or [0]))
-        self._is_measured &= len(measured) >= min(len(votes), 2)
+        if votes:
+            faster, median = votes[: len(votes) // 2], votes[len(votes) // 2]
+            self.step_s = median.step_s
+            self._is_measured = median.has_stepped and not _are_too_new(faster)
 
-    def _guess_s(self, pace: Pace, now: float) -> float:
+    def _step_s_of(self, pace: Pace, now: float) -> float:
+        if pace.steps:
+            return pace.busy_s / pace.steps
         return (now - pace.joined_at) / self.steps_per_shard if pace.guess_s is None else pace.guess_s
 
     def _may_be_gone(self, pace: Pace, now: float) -> bool:
@@ -123,11 +133,16 @@ class Paces:
     def _outpaces(self, pace: Pace, factor: float) -> bool:
         return self.shard_s > MIN_TELLING_SHARD_S and pace.busy_s * factor < pace.steps * self.step_s
 
+    def awaits_a_witness(self, fleet_workers: int) -> bool:
+        """One worker cannot vouch for itself while others have yet to join the job."""
+        return self.witnesses < 2 and fleet_workers > len(self.of)
+
     def is_plausible(self, pace: Pace, fleet_workers: int, now: float) -> bool:
         """Other workers have shown that shards can be done about as fast as this one does them."""
+        if not (self._is_measured and pace.has_spoken) or self.awaits_a_witness(fleet_workers):
+            return False
         awaits_a_third = fleet_workers > 2 and now - pace.joined_at < LONE_WITNESS_S
-        is_too_fast = self._outpaces(pace, HASTY) if awaits_a_third else self.is_hasty(pace)
-        return len(self.of) > 1 and self._is_measured and pace.has_spoken and not is_too_fast
+        return not (self._outpaces(pace, HASTY) if awaits_a_third else self.is_hasty(pace))
 
     def is_slow(self, pace: Pace) -> bool:
         step_s = pace.busy_s / pace.steps if pace.steps else pace.guess_s or 0
