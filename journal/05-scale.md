@@ -7,12 +7,117 @@ The targets: throughput grows at 0.8 of linear or better from 3 to 12 nodes, `te
 
 - **600 worker machines were met**, at `92b7d8c` (0.2.0). With 606, the p99 through the loss of the ledger's leader
   was 0.33 s, and the worst job took 1.01 s. That is one run.
-- **Throughput missed**: 0.54 of linear from 3 to 12 nodes at `92b7d8c`, and 0.86 from 3 to 6. At `ad31cb4`, with two
-  reducers a node in place of three, it was 0.65 from 3 to 12.
+- **Throughput missed**: 0.65 of linear from 3 to 12 nodes at `6ba23c8`, in [the fifth attempt](#the-fifth-attempt). While
+  those machines were quieter, runs with no audit gave 0.75 to 0.79. On other machines it was 0.65 at `ad31cb4`, and 0.54 at
+  `92b7d8c` with three reducers a node in place of two.
 - **`tenfold` was met** on 3, 6 and 12 nodes, at `093f1b6` in [the third attempt](#the-third-attempt).
 
 On one machine with a core a node, [sparing the ledger's leader](#sparing-the-ledgers-leader) gave about 0.8, too near
-the target to call it met. It has not run on separate machines.
+the target to call it met. [A larger cache of closed jobs](#a-larger-cache-of-closed-jobs) helped short runs, but doubled the
+collector's pauses in long ones, and was not kept.
+
+## The fifth attempt
+
+The build was `6ba23c8`, which spares the ledger's leader, with `--reducers 2` and etcd 3.4.16. The [method](#method) is that of
+the second attempt. Twelve virtual AMD EPYC machines of 4 cores served every run, for an hour, with tunnels as before. One Python
+loop took 30 to 125 ms on them.
+
+- To use every machine at every size, four 3-node clusters ran at once, or two of 6. Earlier attempts used only the first
+  machines, so each group's figures are in the order of its machines.
+- The load came from eight machines of 8 cores, shared equally among the clusters: 22 parts with `--teams 5`, or for 3 nodes,
+  11 parts with `--teams 3`. In audited runs, batches were at most 7.2 ms late at p99, but for one marked ‡.
+- Each reducer had a probe that timed the garbage collector, and counted ledger reads of jobs that it had seen close.
+- To save time, a run whose p99 was over 1 s was not audited. Nor were those marked †, which were made for a comparison. Every
+  other run passed the six gates, with `saved` taken over every worker.
+
+### Throughput
+
+The machines slowed as the hour went on. With two reducers, the host took 0.1 to 1.7% of their time in each run of the first 35 minutes,
+on average, and at most 11% of any one's. In the rest it took 0.8 to 5.7%, and up to 35%. We split the runs there **after seeing
+them**. The p99 of every run, in seconds:
+
+| Nodes | R | First 35 minutes | The rest |
+|---|---|---|---|
+| 3 | 170 | | 1.02, 0.82, 0.71‡, 0.92 |
+| | 180 | 0.56, 0.87, 0.55, 1.04 | |
+| | 190 | 1.13, 0.73, 0.84, 0.93 | 1.03, 1.35, 1.03, 1.71 |
+| | 200 | 1.30, 0.89, 0.76, 1.09 | 0.996, 0.87, 1.25, 1.55 |
+| | 220 | 11.7, infinite, infinite, 1.30 | |
+| 6 | 300 | | 0.88, 0.75; 0.60, 1.16§ |
+| | 330 | 1.11, 0.70 | 1.08, 1.38 |
+| | 360 | 1.34, 1.01 | |
+| 12 | 400 | | 0.80 |
+| | 440 | | 0.99, 1.06, 0.74 |
+| | 480 | | 1.10, 1.17 |
+| | 520 | | 1.05, 1.09 |
+| | 560 | 1.12, 0.96† | 1.35, 1.14 |
+| | 600 | 0.86†, 0.84†, 1.19 | 1.76, 1.43 |
+| | 620 | 1.07 | |
+| | 640 | 1.41, 1.72 | |
+
+‡ The host took 63% of the teams' machine, and batches were 20 ms late at p99. § It took 50% of that machine.
+
+The earlier attempts mostly had one run a rate. Here we take the highest rate at which most runs passed:
+
+| | 3 nodes | 6 nodes | 12 nodes | Of linear, 3 to 6 | 3 to 12 | The steps allow, 3 to 12 |
+|---|---|---|---|---|---|---|
+| First 35 minutes, with **no audit** on 12 nodes | 190, and half at 200 | half at 330 | 600 | about 0.87 | 0.75 to 0.79 | up to 0.82 |
+| The rest | 170 | 300 | 440 | 0.88 | **0.65** | 0.58 to 0.71 |
+
+Only the second row has every gate, so it is the result: **a miss**. It may be generous, since two 3-node clusters passed 200 in that
+time, which would give 0.55. The first row is not firm either: one of two runs at 560 failed. We did not run the old placement on
+these machines, so we cannot say what sparing the leader gained.
+
+- **The p99 of 12 nodes is flat near the limit**: 0.99 to 1.17 s in six runs of seven from 440 to 520. So a small change in the machines moves the
+  limit a long way. We infer that one slow machine spoils a large cluster's p99, but only one small cluster in four. We did not test that.
+- **Reducers fill before machines do.** At 600 in the first 35 minutes, those outside the ledger took 82 to 97% of a core, on machines
+  of which none was over 83% busy. The leader's etcd took 98 to 119%, and the reducers beside it 35 to 44%.
+- **Three nodes fall off a cliff.** At 220, two clusters left 635 and 241 of 6,600 jobs with no result. We did not read why. A
+  reducer there reached 1.2 GB. In the other runs of this table, the largest took 410 to 690 MB.
+
+### A larger cache of closed jobs
+
+We raised `MAX_CACHED_JOBS` from 2,000, and its limit in bytes in proportion. The builds took turns on 12 nodes, with no audit:
+
+| R | Larger cache | p99 with 2,000, s | With the larger | Reads of closed jobs, with 2,000 | With the larger |
+|---|---|---|---|---|---|
+| 560 | 20,000 | 1.12, 0.96 | 0.69, 0.63 | 5,322, 5,634 | 0 |
+| 600 | 20,000 | 0.86, 0.84 | 0.88, 0.80 | 6,944, 6,682 | 0 |
+| 640 | 20,000 | 1.41 | 1.10 | 8,927 | 0 |
+| 640 | 8,000 | 1.72 | 1.45 | 9,392 | 275 |
+
+The runs with 2,000 are also in the table above. The probe wrote its count only at a collection, so the counts are low. The p99 was lower in five pairs
+of six, but 640 failed with both caches.
+
+A run of 30 s hardly fills such a cache, and ends before most slow workers report. By the schedule, a job gets about 22 reports from
+slow workers, 95 s after its map phase at the median. It gets about 2 retries and duplicates, after 2.5 s. At 600, the retries and duplicates
+are three quarters of the reports that outlive the cache within a run. So we also ran 200 s at R = 80, on four 3-node clusters
+at once, two with each cache and no audit:
+
+| Cache | p99, s | Each node's longest collection, s | Largest reducer, MB | Reads of closed jobs |
+|---|---|---|---|---|
+| 2,000 | 0.81, 0.65 | 0.29 to 0.40 | 466, 443 | 138,000, 134,000 |
+| 8,000 | 0.86, 0.85 | **0.46 to 0.83** | 524, 524 | 52,000, 52,000 |
+
+**We kept 2,000.** The larger cache took the longest pauses past the 0.4 s after which peers take a reducer for silent, and did not lower
+the p99. We infer that the collector walks the decoded results. A second cache of packed results alone would avoid that. We did
+not build it.
+
+These runs also show that **the method's 30 s flatter every size**. Three nodes had about the same p99 at 80 a second for 200 s as
+at 180 for 30 s. We did not look for the highest rate that lasts.
+
+### Two reducers or three
+
+The runs with three came within six minutes of those with two, on the same machines, and had no audit.
+
+| p99, s | Two | Three |
+|---|---|---|
+| 3 nodes, R = 190 | 1.13, 0.73, 0.84, 0.93 | 1.09, 0.73, 0.87, 0.95 |
+| 12 nodes, R = 600 | 1.19 | 1.89 |
+
+With three, the machines were 77 to 91% busy, and with two 63 to 83%. On 3 nodes, the largest reducer took 425 MB with three and 551 MB with two.
+**`init` still picks three.** Three nodes showed no difference. Twelve have one run, in which the host took 2.8% of the time against 0.8%, and the
+tunnels may be the whole cause.
 
 ## Sparing the ledger's leader
 
@@ -107,8 +212,9 @@ the change, gave 0.30 s at 450 and 0.49 s at 560 with the default limits, and 0.
 At 1,040 the nine nodes outside the ledger are 1 to 7% idle, so placement has little more to give. The ledger takes about
 one core of the twelve. In the slowest jobs, the longest step is now the commit, at 0.26 to 0.36 s.
 
-Over a quarter of the calls to the ledger read a job that the reducer had already seen close. We infer that slow workers'
-reports outlive the cache of 2,000 closed jobs, which lasts 2 s at these rates. We did not try a larger one.
+Over a quarter of the calls to the ledger read a job that the reducer had already seen close. We inferred that slow workers'
+reports outlive the cache of 2,000 closed jobs, which lasts 2 s at these rates. [The fifth attempt](#a-larger-cache-of-closed-jobs)
+tried a larger one, and found that in runs this short most such reports are retries.
 
 The load generator was not the limit. Its cores were over 85% idle at 720, and batches were 2 ms late at p99 in every run.
 
@@ -464,3 +570,7 @@ A reducer also died once at start-up, and was restarted. A TLS connection had cl
 - That the twelve machines slowed each other down. As four clusters they carried nearly twice the load.
 - That the jobs of 100,000 shards set the p99 on 12 nodes. They were at most 1% of the slowest jobs.
 - That fewer transactions would lower the p99 once the leader's node was spared. They did at 860, but not at 960.
+- That slow workers caused the reads of closed jobs. In a run of 30 s, most of their reports are not yet due.
+- That a larger cache was a gain, after five pairs of short runs. A run of 200 s showed its pauses.
+- That the audits could wait until the limit was found. By then the machines had slowed, and 600 never passed again.
+- That two reducers beat three at every size. On 3 nodes, they tied in the fifth attempt.
