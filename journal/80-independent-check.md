@@ -15,6 +15,8 @@ Runs 31 and 32 held every rule, and 16 is fixed. Finding 19 can lose saved repor
 Runs 33 to 37, 40 and 41 held every rule, and 19 to 23 are answered. Finding 24 could lose saved reports after an earlier `accept-loss`.
 Runs 42 and 43 held every rule, and 24 is answered. Run 42 ended early, on a fault in the check itself (25).
 Runs 44 to 46 held every rule, and 25 is answered. Findings 26 and 27, on sharing a job among workers, lose no data.
+Runs 47 to 49 held every rule, but `copies.py` failed run 49 (30). Finding 26 is answered, and 27 in part. In 28 and 29, which are open,
+a broken worker can win a whole job. They lose no data.
 
 ## What is promised, and the rules for it
 
@@ -790,3 +792,106 @@ Both came from a review of `ea2e0eb`, outside the runs. `Fleet` is that of `test
     late = {2: 15, 3: 15, 4: 15}
     Fleet(5, lambda w, *_: 30 if w else 0, joins_at=late, rollouts_per_shard=1).run().wins[0]
     ```
+
+## Runs 47 to 49, on `44def21`: after the last fixes
+
+Another checker, who wrote none of the product, made each run once. Runs 47 and 48 shared 18 cores with the trials.
+**All 29 rules held in each, all 36 forgeries were caught in each, and all 12 trials held. `copies.py` failed run 49: see finding 30.**
+No node in the three runs logged an error.
+
+| | Run 47 | Run 48, upgrade from 0.2.0 | Run 49, separate machines |
+|---|---|---|---|
+| Seed | 1 | 1 | A fixed schedule |
+| Faults | 33 | 22 | 19 |
+| Calls | 466,934 | 422,203 | 830,811 |
+| Reports sent; saved | 1,492,467; 1,108,912 | 1,221,410; 966,816 | 3,097,760; 2,160,130 |
+| Jobs closed | 21,805 | 20,635 | 46,702 |
+| Restored into a new cluster | All | All | Not run |
+
+Run 49 had three nodes of two cores, under three loads for ten minutes. At one reading they were 69 to 89% busy. No backup or disk was
+noted, so `backup_is_whole` and `healthy_means_copied` tested nothing. Every job was read from all three nodes at the end.
+
+| Fault in run 49 | Times |
+|---|---|
+| Power loss of one node; of all | 5; 2 |
+| Partition: of one node, one way, of one link, and of each from each | 4 |
+| Pause of one node; of all | 2; 1 |
+| A clock off for most of the run, by +5 and by -10 min | 2 |
+| A disk held to 20 operations a second for 20 s; a disk full for 22 s | 1; 1 |
+| A machine destroyed, and replaced at its address with an empty disk | 1 |
+
+One of those power losses hit the new machine while it copied. It was healthy 88 s after its first start, and by then its archives
+held all 27,499 jobs closed before that start.
+
+### Findings 26 and 27 again, and "Sharing"
+
+**Finding 26 is answered. Finding 27 is answered only if the later workers are already known to the cluster: see finding 28.**
+Each case ran once, on real local nodes, with workers of one slot whose function returns one number. Four cases first failed to start, on a
+name clash in the checker's script, and were then run.
+
+| Workers, by the time of a shard | Shards | Outcome | As [documented](../docs/workers.md#sharing) |
+|---|---|---|---|
+| Finding 26: 2 s, 2 s and killed, 40 s | 12 | 24 s, where it took 240 s | Yes |
+| The same, with the third hung | 12 | 24 s | Yes |
+| Finding 27: instant, 15 s, and three more of 15 s that are busy for the first 15 s | 20 | The instant one won 4 | Yes |
+| The same, with those three started 15 s late | 20 | It won 20 | No: 28 |
+| Instant, and 5 s | 20 | It won 10 | Yes |
+| Instant, and 15 s | 20 | It won 20, in 10.3 s | No: 28 |
+| 0.1 s, and 2 s | 100 | The quick one won 95 | Yes, under 50 times |
+| 0.5 s, and four of 2 s | 40 | It won 20 | Yes, under 8 times |
+| 0.1 s, and four of 2 s | 40 | It won 8 | Yes |
+| 0.2 s, and two hung, with a deadline of 120 s | 30 | Held to 10 until 32 s. Incomplete, without the two hung shards | Yes: over half are broken |
+| Instant, and four of 30 s | 20 | The instant one won 4 | Yes |
+| The same, with two of the four killed | 20 | It won 20 | No: 29 |
+| Three of 30 s, with two killed | 4 | 238 s, for 120 s of work | No: 29 |
+
+In virtual time, finding 26's job now takes 58 s, or 60 s with the hang, and finding 27's instant worker wins its 20.
+The section's first paragraph was not tested.
+
+### Findings
+
+None breaks one of the five promises. In virtual time, 28 and 29 are the same on 0.2.0.
+
+28. **In a fleet of two, the limit on a share still lifts after 10 s** if the other worker has given no score by then. The documents
+    say that the limit is 50 times, and lifts after a quarter of `deadline_s`. They do say that it cannot help when half of the workers
+    are broken, but it holds this pair if a shard takes 9 s. Here the instant worker wins all 100 shards:
+
+    ```python
+    Fleet(2, lambda w, *_: 11 if w else 0, rollouts_per_shard=1).run().wins[0]
+    ```
+
+29. **Workers that die early keep their votes, so healthy attempts are stopped as hung, and one broken worker can win the whole job.**
+    On real local nodes:
+
+    1. Start five workers whose function returns one number, at once on one of them and after 30 s on the rest.
+    2. Submit 20 shards, with a deadline of 400 s.
+    3. Kill two of the sound workers 0.5 s into their first shards.
+
+    The two sound workers left were stopped every 10 to 20 s, and finished nothing. The limit lifted at 100 s. At 111 s the job was
+    final, **with all 20 reports from the instant worker** and no failure listed. Only one of the three live workers was broken.
+    With no broken worker, it costs time: the last row above took ten attempts for four shards.
+
+    By the source, a dead worker goes on voting with the time it had spent at its last beat. That becomes the typical pace, and sets
+    the hang limit. In virtual time the stopped attempts fail as "hung", and the instant worker wins all 100 shards:
+
+    ```python
+    Fleet(5, lambda w, *_: 30 if w else 0, dies_at={3: 0.3, 4: 0.3}, rollouts_per_shard=1).run().wins[0]
+    ```
+
+30. **On busy nodes, a job's third copy can take a minute after a fault ends.** `copies.py` allows 30 s, and called 23,080 of 45,747 jobs
+    late. Each fault was excused until its repair, and the lost machine until the new one was healthy. The documents promise no such time.
+
+    | Jobs | Late | Longest wait |
+    |---|---|---|
+    | Closed before the machine was lost | 22,224 | 475 s |
+    | The same records, judged only up to that loss | 4,058 of 20,842 | 62 s |
+    | Closed around the last power loss | 856 | 50 s |
+
+    The first row mostly measures the lost disk: once a node restarts in the middle of a copy, `judge` forgets when the old disk got each job.
+    The other two are real waits, after power losses, a cut link and pauses. Before the final reads, each node's archives held all 46,595 jobs
+    that had been closed for 2 s.
+
+    `copies.py` does not read a node's log, which may have held the reports in these two cases:
+
+    - The longest wait for a second archive was 40 s.
+    - n1 answered 200 up to 3.1 s before its archives were seen to hold 340 jobs that had closed over 30 s earlier. The other nodes never did so.
