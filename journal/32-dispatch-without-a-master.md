@@ -57,7 +57,7 @@ test 400 times on twelve clusters, beside the whole suite, and logged the lead's
 | Cause | Shards past the tenth | Fix |
 |---|---|---|
 | The lead counted 2 or 3 slots, not 4. A desk knew its workers by name alone, and recounted at once only for a new name. The test before had used the same names with another task. | 334 | Know a worker by task and name, and recount when anything about it changes. |
-| A worker that had just joined voted with the millisecond it had spent. That made the instant worker the median, so it vouched for itself. | 4 | The median proves nothing while no faster vote has a score behind it, and one has not even spoken. That lasts 2 s at most. |
+| A worker that had just joined voted with the millisecond it had spent. That made the instant worker the median, so it vouched for itself. | 4 | The median proves nothing while no faster vote has a score behind it. |
 | With one witness the limit is 50 times, and 5 ms of overhead on a 250 ms shard is within it. Two more workers were about to join. | 2 | In a larger fleet, the limit stays at 8 times for 10 s. |
 
 The first would also have hit a machine that runs two tasks under one name: one of them was left out of each count.
@@ -84,3 +84,30 @@ Holding the limit at 8 times until a third worker comes would leave a job to its
 Our wrong guess was that a stalled disk had inflated the instant worker's mean time. No logged shard showed that. A mean does
 have that weakness, and also lets a worker that breaks midway go on for a while. A mean of recent shards would
 hold back honest workers on a block of easy ones, with no way to clear themselves, so we did not build it.
+
+## Sound attempts stopped as hung
+
+The next checker found that two early deaths let the instant worker win a whole job ([finding 29](80-independent-check.md)). The dead kept
+voting with the half second that they had spent. That set a hang limit of 10 s, which stopped every sound 30 s attempt, and a
+worker that only fails has no vote.
+
+We had tested honest fleets for time, but never broken ones for safety. So we drew 1,500 fleets in virtual time, each with one
+worker at least 66 times too fast and two or more sound ones that survive, with deaths and late joins. The honest fleets are the 10,000 above.
+
+| Each row adds to the last | The fast worker won most shards | Honest fleets over twice as slow; as fast | Unfinished at 2,000 s (300 s for large fleets) |
+|---|---|---|---|
+| Before all of these fixes | 47 | | 174 |
+| A lost worker with no score has no vote | 71 | 7; 30 | 173 |
+| One of a pair is taken for hung only if no other worker may join | 54 | 7; 30 | 173 |
+| Doubt the median until a faster vote has a score, and stop nothing while in doubt | 2 | 28; 32 | 181 |
+| **While in doubt, stop an attempt only after a quarter of the deadline** | 2 | 26; 32 | 173 |
+
+We guessed that the dead votes were the whole cause, and dropping them alone made it worse. A newcomer's first beat shrinks the hang limit
+in the same way. The root was to treat a lower bound as a measurement.
+
+The price is time where many workers hang: of the 26, the 19 that lost over 30 s were each drawn with a third or more of their workers
+hung. From the lead, that looks just like sound workers beside a broken one, and we prefer a late answer to a wrong one. In the two
+fleets left, only three workers survived, and the fast one won about 60%. We did not trace those.
+
+Finding 28 stays: in a fleet of two, the first 10 s with no score still lift the limit. Waiting longer would cost an honest pair with one
+hung worker a quarter of its deadline, and half of a pair is beyond what the limit claims.

@@ -5,6 +5,7 @@ import math
 from collections import Counter
 from itertools import count
 
+from clippool.dispatch.desk import FORGET_WORKER_S
 from clippool.dispatch.job import JobDispatch
 from clippool.dispatch.messages import Census, News, WorkerInfo
 from clippool.model.spec import Spec
@@ -38,7 +39,7 @@ class Fleet:
 
     def new_lead(self, taking_over=False):
         self.dispatch = JobDispatch(self.spec, self.now, taking_over=taking_over)
-        self.dispatch.fleet = Census(len(self.infos), len(self.infos), self.infos)
+        self._take_census()
         if taking_over:
             self.dispatch.count(self.won)
 
@@ -57,8 +58,15 @@ class Fleet:
     def wins(self):
         return Counter(self.won.values())
 
+    def _take_census(self):
+        """As a desk does: it counts a dead worker for a while, and one that is busy with another job."""
+        gone = {str(worker) for worker, at in self.dies_at.items() if self.now > at + FORGET_WORKER_S}
+        known = [info for info in self.infos if info.name not in gone]
+        self.dispatch.fleet = Census(len(known), len(known), known)
+
     def _tick(self):
         while True:
+            self._take_census()
             self.dispatch.tick(self.now)
             yield TICK_S
 

@@ -120,20 +120,35 @@ def test_one_witness_excuses_a_much_faster_worker_only_if_no_other_comes():
     assert Fleet(2, fast, shards=40).run().now < 5
 
 
-@pytest.mark.parametrize("dies_at", [{}, {1: 0.1}])
-def test_a_witness_with_no_score_yet_does_not_lift_the_limit_while_others_may_come(dies_at):
-    late = {2: 15, 3: 15, 4: 15}
-    fleet = Fleet(
-        5, lambda worker, *_: 30 * bool(worker), joins_at=late, dies_at=dies_at, rollouts_per_shard=1
-    )
-    assert fleet.run().wins[0] == 20
+def one_instant(workers, **options):
+    """The others give one score a shard, after 30 s."""
+    return Fleet(workers, lambda worker, *_: 30 * bool(worker), rollouts_per_shard=1, **options)
 
 
-@pytest.mark.parametrize("third_s", [40, math.inf])
-def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s):
+@pytest.mark.parametrize(("dies_at", "share"), [({}, 20), ({1: 0.1}, 25)])
+def test_a_witness_with_no_score_yet_does_not_lift_the_limit_while_others_may_come(dies_at, share):
+    assert one_instant(5, joins_at={2: 15, 3: 15, 4: 15}, dies_at=dies_at).run().wins[0] == share
+
+
+@pytest.mark.parametrize("trouble", [{"dies_at": {3: 0.3, 4: 0.3}}, {"joins_at": {2: 20}}])
+def test_long_first_shards_are_not_taken_for_hung_beside_an_instant_worker(trouble):
+    fleet = one_instant(3 + len(trouble.get("dies_at", ())), shards=60, **trouble).run()
+    assert fleet.wins[0] == 20
+    assert len(fleet.given) == 60 + len(fleet.dies_at)
+
+
+def test_workers_that_die_early_do_not_set_the_pace():
+    assert Fleet(3, lambda *_: 30, dies_at={1: 0.3, 2: 0.3}, shards=4, rollouts_per_shard=1).run().now < 125
+
+
+@pytest.mark.parametrize(("third_s", "left_to_third"), [(40, 2), (math.inf, 0)])
+def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s, left_to_third):
     lengths_s = [2, 2, third_s]
-    fleet = Fleet(3, lambda worker, *_: lengths_s[worker], dies_at={1: 0.3}, shards=30, rollouts_per_shard=1)
-    assert fleet.run().now < 65
+    options = {"shards": 30, "rollouts_per_shard": 1}
+    fleet = Fleet(3, lambda worker, *_: lengths_s[worker], dies_at={1: 0.3}, **options)
+    pair = Fleet(2, lambda worker, *_: lengths_s[2 * worker], **options)
+    assert fleet.run(until=65).wins[0] >= 30 - left_to_third
+    assert fleet.run().now <= pair.run().now + 1
 
 
 def test_a_somewhat_faster_worker_is_used_in_full():

@@ -139,12 +139,13 @@ class JobDispatch:
         """Call often. It looks for lost and lagging attempts about twice a beat."""
         if now < self._tick_at or self._was_stalled(now):
             return
-        self.paces.refresh(now)
+        self._refresh_paces(now)
         self._tick_at = now + self._beat_s() / 2
         hedge_now = self._hedges and self._in_last_wave()
         for index, shard in list(self._open.items()):
             for attempt in [each for each in shard.live if now - each.heard_at > LEASE_S]:
                 shard.losses += 1
+                self.paces.note_gone(self.paces.of[attempt.worker.name])
                 self._note(index, attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
                 self._end(index, attempt)
             if hedge_now and shard.live:
@@ -152,6 +153,9 @@ class JobDispatch:
                     self._again[index] = None
                 else:
                     self._again.pop(index, None)
+
+    def _refresh_paces(self, now: float) -> None:
+        self.paces.refresh(now, more_may_join=self._fresh > 0 and self.fleet.workers > self.paces.present)
 
     def _was_stalled(self, now: float) -> bool:
         """A lead that has not been listening gives workers time to speak. Another may even have led."""
@@ -189,7 +193,7 @@ class JobDispatch:
             return True
         share = math.ceil(self.spec.shards * worker.slots / max(self.fleet.slots, worker.slots))
         if pace.given >= max(share, worker.slots) and self.fleet.workers > 1:
-            self.paces.refresh(now)
+            self._refresh_paces(now)
             is_plausible = self.paces.is_plausible(pace, self.fleet.workers, now)
             if not (is_plausible or self._needs_trial(pace, now) or self._out_of_patience(now)):
                 return True
@@ -263,6 +267,7 @@ class JobDispatch:
     def _time(self, worker: WorkerInfo, news: News, attempt: Attempt | None, now: float) -> None:
         """An attempt that has lost its race still shows how fast its worker is."""
         pace, elapsed_s = self.paces.enrol(worker.name, now), news.elapsed_s
+        self.paces.note_gone(pace, news.state == "released")
         advanced = news.state == "finished"
         if attempt:
             self.paces.note_lateness(now - attempt.heard_at - attempt.beat_s)
@@ -291,12 +296,13 @@ class JobDispatch:
         return attempt.beat_s
 
     def _hang_s(self, shard: OpenShard) -> float:
-        """The last try gets a good part of the deadline, so that a very long shard is not dropped."""
+        """A good part of the deadline on the last try, or while the pace is a guess: it may just be long."""
         if not self.paces.finishes:
             return math.inf
         limit_s = max(MIN_HANG_S, HANG_SHARDS * self.paces.shard_s)
         is_last_try = len(shard.failed_on) >= MAX_FAILURES_PER_SHARD - 1
-        return max(limit_s, PATIENCE * self.spec.deadline_s) if is_last_try else limit_s
+        is_patient = is_last_try or not self.paces.is_measured
+        return max(limit_s, PATIENCE * self.spec.deadline_s) if is_patient else limit_s
 
     def _fail(self, index: int, attempt: Attempt, error: str, now: float) -> None:
         shard, pace = self._open[index], self.paces.of[attempt.worker.name]

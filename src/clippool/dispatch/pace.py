@@ -1,7 +1,6 @@
 """How fast a job's workers go. A step is one score, or a whole shard if its function yields none."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
 
 from clippool.dispatch.messages import MAX_BEAT_S
 
@@ -26,6 +25,7 @@ class Pace:
     steps: int = 0
     guess_s: float | None = None  # a step's length, judged from an unfinished attempt
     has_stepped: bool = False
+    is_gone: bool = False  # it fell silent, or handed its shard back
     overtaken: bool = False
     slow_in_a_row: int = 0
     failures_in_a_row: int = 0
@@ -40,16 +40,13 @@ class Pace:
     def has_spoken(self) -> bool:
         return bool(self.steps or self.failures_in_a_row) or self.guess_s is not None
 
-
-class _Vote(NamedTuple):
-    step_s: float
-    has_stepped: bool
-    has_spoken: bool
-
-
-def _are_too_new(faster: list[_Vote]) -> bool:
-    """A newcomer has spent next to no time, which can put the fastest worker in the middle."""
-    return not any(vote.has_stepped for vote in faster) and not all(vote.has_spoken for vote in faster)
+    def has_a_vote(self, now: float) -> bool:
+        """A wait for a first score that was cut short would pass for a fast pace."""
+        if self.steps or self.failures_in_a_row:
+            return bool(self.steps)
+        if self.guess_s is None:
+            return now - self.joined_at <= 2 * MAX_BEAT_S
+        return self.has_stepped or not self.is_gone
 
 
 class Paces:
@@ -63,13 +60,21 @@ class Paces:
         self.lateness_s = 0.0  # of beats, lately
         self.witnesses = 0
         self.finishes = 0
-        self._steps = self._workers_at_vote = 0
+        self._steps = self._workers_at_vote = self._gone = 0
         self._vote_at = 0.0
-        self._is_measured = False  # if not, `step_s` is only a lower bound
+        self.is_measured = False  # if not, `step_s` is only a lower bound
 
     @property
     def shard_s(self) -> float:
         return self.step_s * self.steps_per_shard
+
+    @property
+    def present(self) -> int:
+        return len(self.of) - self._gone
+
+    def note_gone(self, pace: Pace, is_gone: bool = True) -> None:
+        self._gone += is_gone - pace.is_gone
+        pace.is_gone = is_gone
 
     def enrol(self, worker: str, now: float) -> Pace:
         return self.of.get(worker) or self.of.setdefault(worker, Pace(now))
@@ -96,7 +101,7 @@ class Paces:
             self._steps += steps
             self.steps_per_shard = round(self._steps / self.finishes)
 
-    def refresh(self, now: float) -> None:
+    def refresh(self, now: float, more_may_join: bool) -> None:
         """Take the upper median. A worker that has finished nothing votes with the time it has spent.
 
         Votes are recounted when the job is a quarter older, or has a quarter more workers.
@@ -106,26 +111,26 @@ class Paces:
             return
         age_s = now - next(iter(self.of.values())).joined_at
         self._workers_at_vote, self._vote_at = workers, now + min(age_s / 4, MAX_STALE_S)
-        votes = sorted(
-            _Vote(self._step_s_of(pace, now), pace.has_stepped, pace.has_spoken)
-            for pace in self.of.values()
-            if pace.steps or not (pace.failures_in_a_row or self._may_be_gone(pace, now))
-        )
+        voters = self._voters(now, more_may_join)
+        votes = sorted((self._step_s_of(pace, now), pace.has_stepped) for pace in voters)
         self.witnesses = len(votes)
         if votes:
-            faster, median = votes[: len(votes) // 2], votes[len(votes) // 2]
-            self.step_s = median.step_s
-            self._is_measured = median.has_stepped and not _are_too_new(faster)
+            middle = len(votes) // 2
+            self.step_s, has_stepped = votes[middle]
+            # Newcomers have spent next to no time, which can put the fastest worker in the middle.
+            self.is_measured = has_stepped and (not middle or any(stepped for _, stepped in votes[:middle]))
 
     def _step_s_of(self, pace: Pace, now: float) -> float:
         if pace.steps:
             return pace.busy_s / pace.steps
         return (now - pace.joined_at) / self.steps_per_shard if pace.guess_s is None else pace.guess_s
 
-    def _may_be_gone(self, pace: Pace, now: float) -> bool:
-        if pace.guess_s is None:
-            return now - pace.joined_at > 2 * MAX_BEAT_S
-        return len(self.of) == 2 and not pace.has_stepped and now - pace.joined_at > LONE_WITNESS_S
+    def _voters(self, now: float, more_may_join: bool) -> list[Pace]:
+        """One of a pair that gives no score may be hung, and would set the pace for good."""
+        voters = [pace for pace in self.of.values() if pace.has_a_vote(now)]
+        if len(voters) != 2 or more_may_join:
+            return voters
+        return [pace for pace in voters if pace.has_stepped or now - pace.joined_at <= LONE_WITNESS_S]
 
     def is_hasty(self, pace: Pace) -> bool:
         return self._outpaces(pace, HASTY if self.witnesses > 2 else HASTY_IN_A_PAIR)
@@ -135,11 +140,11 @@ class Paces:
 
     def awaits_a_witness(self, fleet_workers: int) -> bool:
         """One worker cannot vouch for itself while others have yet to join the job."""
-        return self.witnesses < 2 and fleet_workers > len(self.of)
+        return self.witnesses < 2 and fleet_workers > self.present
 
     def is_plausible(self, pace: Pace, fleet_workers: int, now: float) -> bool:
         """Other workers have shown that shards can be done about as fast as this one does them."""
-        if not (self._is_measured and pace.has_spoken) or self.awaits_a_witness(fleet_workers):
+        if not (self.is_measured and pace.has_spoken) or self.awaits_a_witness(fleet_workers):
             return False
         awaits_a_third = fleet_workers > 2 and now - pace.joined_at < LONE_WITNESS_S
         return not (self._outpaces(pace, HASTY) if awaits_a_third else self.is_hasty(pace))
