@@ -15,8 +15,10 @@ Runs 31 and 32 held every rule, and 16 is fixed. Finding 19 can lose saved repor
 Runs 33 to 37, 40 and 41 held every rule, and 19 to 23 are answered. Finding 24 could lose saved reports after an earlier `accept-loss`.
 Runs 42 and 43 held every rule, and 24 is answered. Run 42 ended early, on a fault in the check itself (25).
 Runs 44 to 46 held every rule, and 25 is answered. Findings 26 and 27, on sharing a job among workers, lose no data.
-Runs 47 to 49 held every rule, but `copies.py` failed run 49 (30). Finding 26 is answered, and 27 in part. In 28 and 29, which are open,
+Runs 47 to 49 held every rule, but `copies.py` failed run 49 (30). Finding 26 is answered, and 27 in part. In 28 and 29,
 a broken worker can win a whole job. They lose no data.
+Runs 50 and 51 held every rule. Finding 29 is answered, and 28 is a documented limit. Findings 31 to 34 are open, and lose no data.
+In 31, which came with the fix for 29, one failed attempt lets a broken worker win a whole job.
 
 ## What is promised, and the rules for it
 
@@ -895,3 +897,95 @@ None breaks one of the five promises. In virtual time, 28 and 29 are the same on
 
     - The longest wait for a second archive was 40 s.
     - n1 answered 200 up to 3.1 s before its archives were seen to hold 340 jobs that had closed over 30 s earlier. The other nodes never did so.
+
+## Runs 50 and 51, on `1e88cbd`: finding 29 again
+
+Another checker, who wrote none of the product, made each run once, on one machine. They shared 18 cores with the trials and the cases below.
+**All 29 rules held in each, all 36 forgeries were caught in each, and all 12 trials held.** No node in either run logged an error.
+
+| | Run 50 | Run 51, upgrade from 0.2.0 |
+|---|---|---|
+| Seed | 1 | 1 |
+| Faults | 33 | 22 |
+| Calls | 558,154 | 396,822 |
+| Reports sent; saved | 1,847,819; 1,296,255 | 1,156,544; 887,823 |
+| Jobs closed, and restored into a new cluster | 26,905 | 19,302 |
+
+These runs staged no power loss, skewed clock, or full or slow disk, and did not look at finding 30 again.
+
+### Findings 26 to 29 again, and the documents
+
+**Finding 29 is answered, and 26 and 27 still are. Finding 28 is unchanged, and now documented. ["Sharing"](../docs/workers.md#sharing) is
+still not true as written: see findings 31 to 33.** Each case ran once, on real local nodes, with workers of one slot whose function returns
+one number. One case on `44def21` first failed to start, for want of a compiled module in the checker's copy, and was then run.
+
+| Workers, by the time of a shard | Shards | Outcome | As documented |
+|---|---|---|---|
+| Finding 29: instant, and four of 30 s with two killed | 20 | The instant one won 7, where it won 20. No sound attempt was stopped | Yes |
+| Finding 29: three of 30 s, with two killed | 4 | 120 s, where it took 238 s | Yes |
+| Finding 26: 2 s, 2 s and killed, 40 s | 12 | 24 s | Yes |
+| The same, with the third hung | 12 | 24 s | Yes |
+| The same, with the third at 40 s | 30 | 80 s, and 58 s on `44def21` | No time is promised: 34 |
+| Finding 27: instant, 15 s, and three more of 15 s that are busy at first | 20 | The instant one won 4 | Yes |
+| Finding 28: the same, with those three started 15 s late | 20 | It won 20 | Yes, now |
+| Finding 28: instant, and 15 s | 20 | It won 20, in 10.3 s | Yes, now |
+| Instant, and two of 30 s with one killed | 12 | It won 12, in 10.1 s | Yes: two are left |
+| Instant, and 5 s | 20 | It won 10 | Yes |
+| Instant, and two of 30 s | 12 | It won 4 | Yes |
+| The same, and one of the two raises once | 12 | It won 12, and 4 on `44def21` | No: 31 |
+| Instant, and four of 15 s that each raise once | 20 | It won 20 | No: 31 |
+| Instant, and two of 5 s, with each node restarted in turn | 30 | It won 20 | No: 32 |
+| 2 s, hung, and one busy with another job, with a deadline of 400 s | 30 | 160 s, for 60 s of work | No: 33 |
+| 1 s, 1 s and hung, under `none` | 12 | The hung shard was retried at 20 s | Yes |
+
+In virtual time, with a deadline of 400 s and shards of 2 s, ["Failures"](../docs/workers.md#failures) held for one hung worker of three,
+two of four, and a job with no finished shard. It omits one exception, which "Sharing" hints at: in a pair, the hung half is stopped at
+20 shard times (41 s), not at a quarter of the deadline. Its first, fifth and last rows, and the first paragraph of "Sharing", were not tested
+on their own.
+
+### Findings
+
+None breaks one of the five promises.
+
+31. **Since `1e88cbd`, one failed attempt lets a broken worker win a whole job, in a fleet of three.** On real local nodes:
+
+    1. Start three workers whose function returns one number, at once on one of them and after 30 s on the others.
+    2. Make one of the sound two raise 0.5 s into its first shard, and never again.
+    3. Submit 12 shards.
+
+    The job was final at 10.3 s, **with all 12 reports from the instant worker** and no failure listed. On `44def21` each worker won 4.
+    All three were live, and only one was broken. In virtual time, one shard that raises is enough. Here the instant worker wins 100,
+    against 34 on `44def21` and on 0.2.0:
+
+    ```python
+    Fleet(3, lambda w, shard, _: 0 if w == 0 else None if shard == 63 else 30, rollouts_per_shard=1).run().wins[0]
+    ```
+
+    It wins 34 if a sound shard takes 5 s, or yields a score every 1.5 s. By the source, a worker that has failed has no vote until it
+    finishes a shard. `Paces._voters` then sees a pair, and drops the other sound worker after 10 s. Nothing waits for the first,
+    since it counts as present.
+
+    If every sound worker fails its first attempt, the instant one wins every shard without that wait. In virtual time, 0.2.0 does that too.
+
+32. **A job's next lead gives a broken worker a second share.** On real local nodes:
+
+    1. Start three workers, one instant and two of 5 s, and submit 30 shards.
+    2. After 12 s, kill each node in turn for 4 s, with 6 s between.
+
+    The instant worker won 20, for a share of 10. By the source, a new lead does not know what a worker was given before. In virtual time,
+    one change of lead takes it from 34 of 100 shards to 68, on 0.2.0 too. The documents do not name this limit.
+
+33. **One hung worker holds a healthy one to its share for a quarter of the deadline, if a third is busy with another job.** On real local nodes:
+
+    1. Start a worker, and keep it busy with a long shard of another job of the same task.
+    2. Start one of 2 s and one that hangs, and submit 30 shards with a deadline of 400 s.
+
+    The healthy worker stood idle from 20 s to 120 s. The documents warn of a wait only if half of the workers hang. In virtual time,
+    with a deadline of an hour, this takes 960 s, against 950 s on `44def21` and 60 s on 0.2.0:
+
+    ```python
+    Fleet(3, lambda w, *_: [2, 2, math.inf][w], joins_at={1: math.inf}, shards=30, rollouts_per_shard=1).run().now
+    ```
+
+34. **Since `1e88cbd`, finding 26's job of 30 shards takes 80 s, not 58 s, and its test was loosened to allow that.** The slow worker wins
+    two shards, where a backup took over its second. See [the review of that test](81-changed-tests.md#test_policiespy-and-fleetpy-at-1e88cbd).

@@ -233,3 +233,45 @@ workload or seed changed. Each case ran once, on real local nodes:
 
 The wait is bounded by the 240 s that a node already had to become healthy. [Run 44](80-independent-check.md#runs-44-to-46-on-6ba23c8-the-whole-check)
 had the seed of the run that failed, and finished.
+
+## `test_policies.py` and `fleet.py` at `1e88cbd`
+
+The checker did not write them. **Two of the changes are right. The third, the 40 s case, is not as strict, and its old form was not shown
+to be wrong: it caught a real slowdown.**
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `Fleet` forgets a dead worker after 5 s | Yes. A desk does so: on real nodes, a share grew from 4 to 7 at 5 s after two deaths | Yes for deaths, but see the hung case below |
+| `test_a_witness_with_no_score_yet...`: 25 with a death | Yes, once the dead are forgotten: four workers are left. `44def21` gives 25 too | Yes. It is still exact |
+| `test_a_dead_and_a_slow_worker...`: 81 s allowed, where it was 65 s | No. Real nodes took 58 s on `44def21`, and take 80 s now | **No** for the 40 s case. Yes for the hung one |
+
+Each case ran once. The table names those that fail: "witness" has two cases, and "40 s" and "hung" are those of the last test.
+
+| Source | Old tests, old fleet | Old tests, new fleet | New tests, new fleet |
+|---|---|---|---|
+| `ea2e0eb`, with findings 26 and 27 | All four | All four | All four |
+| `44def21` | None | Witness with a death | None |
+| `1e88cbd` | 40 s; hung | Witness with a death; 40 s | None |
+
+| Bug planted | `44def21`, old tests | `44def21`, new tests | `1e88cbd`, new tests |
+|---|---|---|---|
+| A share is one shard too large | Both witness cases | The same | The same |
+| No limit on a share | Both witness cases | The same | The same |
+| A sole witness vouches for itself | Both witness cases | The same | Witness with a death |
+| No backups | 40 s; hung | **Hung only** | **Hung only** |
+| No backup in an attempt's first 30 s | 40 s; hung | **Hung only** | **Hung only** |
+| One of a pair is taken for hung at 60 s | None | None | 40 s; hung |
+| A pair's limit is 8 times | None | None | 40 s |
+
+An eighth bug, meant to delay a job's end, missed its aim and is left out.
+
+**The 40 s case.** It fails in its old form with either fleet, so forgetting the dead does not explain it. The new form passes with no backups
+at all. Its time limit is that of a pair, run on the code under test, so a bug that slows both alike cannot break that limit. It does still
+catch finding 26, and the two tests together missed no planted bug that they caught before.
+
+The change has a defence. By the source, the 58 s came from the dead worker's vote, which was a cause of finding 29. A plain pair takes 80 s
+on every source above, and the documents promise no time. But that makes it a cost that was accepted, not a wrong test
+([finding 34](80-independent-check.md#runs-50-and-51-on-1e88cbd-finding-29-again)).
+
+**The hung case** passes only with the new fleet: with the old one, `1e88cbd` takes 960 s. That is fair for a dead worker. A worker that is busy
+with another job is never forgotten, and gives the same 960 s (finding 33).
