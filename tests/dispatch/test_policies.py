@@ -141,14 +141,20 @@ def test_workers_that_die_early_do_not_set_the_pace():
     assert Fleet(3, lambda *_: 30, dies_at={1: 0.3, 2: 0.3}, shards=4, rollouts_per_shard=1).run().now < 125
 
 
-@pytest.mark.parametrize(("third_s", "left_to_third"), [(40, 2), (math.inf, 0)])
-def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s, left_to_third):
+def test_one_failure_does_not_make_three_workers_a_pair():
+    failures = [None]
+
+    def rollout_s(worker, *_):
+        return failures.pop() if worker == 1 and failures else 30 * bool(worker)
+
+    assert Fleet(3, rollout_s, shards=12, rollouts_per_shard=1).run().wins[0] == 4
+
+
+@pytest.mark.parametrize("third_s", [40, math.inf])
+def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s):
     lengths_s = [2, 2, third_s]
-    options = {"shards": 30, "rollouts_per_shard": 1}
-    fleet = Fleet(3, lambda worker, *_: lengths_s[worker], dies_at={1: 0.3}, **options)
-    pair = Fleet(2, lambda worker, *_: lengths_s[2 * worker], **options)
-    assert fleet.run(until=65).wins[0] >= 30 - left_to_third
-    assert fleet.run().now <= pair.run().now + 1
+    fleet = Fleet(3, lambda worker, *_: lengths_s[worker], dies_at={1: 0.3}, shards=30, rollouts_per_shard=1)
+    assert fleet.run().now < 65
 
 
 def test_a_somewhat_faster_worker_is_used_in_full():

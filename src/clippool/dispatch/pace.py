@@ -111,26 +111,25 @@ class Paces:
             return
         age_s = now - next(iter(self.of.values())).joined_at
         self._workers_at_vote, self._vote_at = workers, now + min(age_s / 4, MAX_STALE_S)
-        voters = self._voters(now, more_may_join)
+        voters = [pace for pace in self.of.values() if pace.has_a_vote(now)]
+        is_a_pair = len(voters) == self.present == 2 and not more_may_join
+        if is_a_pair:  # one that gives no score may be hung, and would set the pace for good
+            voters = [pace for pace in voters if pace.has_stepped or now - pace.joined_at <= LONE_WITNESS_S]
         votes = sorted((self._step_s_of(pace, now), pace.has_stepped) for pace in voters)
         self.witnesses = len(votes)
-        if votes:
-            middle = len(votes) // 2
-            self.step_s, has_stepped = votes[middle]
-            # Newcomers have spent next to no time, which can put the fastest worker in the middle.
-            self.is_measured = has_stepped and (not middle or any(stepped for _, stepped in votes[:middle]))
+        if not votes:
+            return
+        middle = len(votes) // 2
+        self.step_s, has_stepped = votes[middle]
+        # Newcomers have spent next to no time, which can put the fastest worker in the middle.
+        self.is_measured = has_stepped and (not middle or any(stepped for _, stepped in votes[:middle]))
+        if is_a_pair and self.is_measured and self.step_s < HASTY_IN_A_PAIR * votes[0][0]:
+            self.step_s = votes[0][0]  # or the slower one would never be backed up
 
     def _step_s_of(self, pace: Pace, now: float) -> float:
         if pace.steps:
             return pace.busy_s / pace.steps
         return (now - pace.joined_at) / self.steps_per_shard if pace.guess_s is None else pace.guess_s
-
-    def _voters(self, now: float, more_may_join: bool) -> list[Pace]:
-        """One of a pair that gives no score may be hung, and would set the pace for good."""
-        voters = [pace for pace in self.of.values() if pace.has_a_vote(now)]
-        if len(voters) != 2 or more_may_join:
-            return voters
-        return [pace for pace in voters if pace.has_stepped or now - pace.joined_at <= LONE_WITNESS_S]
 
     def is_hasty(self, pace: Pace) -> bool:
         return self._outpaces(pace, HASTY if self.witnesses > 2 else HASTY_IN_A_PAIR)
