@@ -17,8 +17,9 @@ Runs 42 and 43 held every rule, and 24 is answered. Run 42 ended early, on a fau
 Runs 44 to 46 held every rule, and 25 is answered. Findings 26 and 27, on sharing a job among workers, lose no data.
 Runs 47 to 49 held every rule, but `copies.py` failed run 49 (30). Finding 26 is answered, and 27 in part. In 28 and 29,
 a broken worker can win a whole job. They lose no data.
-Runs 50 and 51 held every rule. Finding 29 is answered, and 28 is a documented limit. Findings 31 to 34 are open, and lose no data.
-In 31, which came with the fix for 29, one failed attempt lets a broken worker win a whole job.
+Runs 50 and 51 held every rule. Finding 29 is answered, and 28 is a documented limit. Findings 31 to 34 lose no data.
+Runs 52 and 53 held every rule. Findings 31 and 34 are answered, 29 still is, and 32 and 33 are documented limits.
+Findings 35 and 36 are open. Each leaves a job incomplete that could have finished, and 35 came with the fix for 34.
 
 ## What is promised, and the rules for it
 
@@ -989,3 +990,77 @@ None breaks one of the five promises.
 
 34. **Since `1e88cbd`, finding 26's job of 30 shards takes 80 s, not 58 s, and its test was loosened to allow that.** The slow worker wins
     two shards, where a backup took over its second. See [the review of that test](81-changed-tests.md#test_policiespy-and-fleetpy-at-1e88cbd).
+
+## Runs 52 and 53, on `81f93d8`: findings 31 and 34 again
+
+Another checker, who wrote none of the product, made each run once. Both ran at the same time on one machine, and shared 18 cores with the
+trials and the cases below. **All 29 rules held in each, all 36 forgeries were caught in each, and all 12 trials held.** No node in either
+run logged an error.
+
+| | Run 52 | Run 53, upgrade from 0.2.0 |
+|---|---|---|
+| Seed | 1 | 1 |
+| Faults | 33 | 22 |
+| Calls | 600,137 | 482,388 |
+| Reports sent; saved | 1,836,051; 1,326,979 | 1,338,569; 1,086,842 |
+| Jobs closed, and restored into a new cluster | 29,214 | 24,172 |
+
+These runs staged no power loss, skewed clock, or full or slow disk, and did not look at findings 30 and 32 again.
+
+### Findings 29, 31 and 34 again
+
+**Findings 31 and 34 are answered, and 26 and 29 still are.** Each case ran once, on real local nodes, with workers of one slot whose function
+returns one number. Two cases on `1e88cbd` first failed to start, for want of a compiled module in the checker's copy, and were then run.
+
+| Workers, by the time of a shard | Shards | `81f93d8` | `1e88cbd` |
+|---|---|---|---|
+| Finding 31: instant, and two of 30 s, of which one raises once | 12 | Each won 4 | The instant one won 12 |
+| Finding 34: 2 s, 2 s and killed, 40 s | 30 | 58 s | 80 s |
+| The same, but the second is busy with another job, not killed | 30 | 78 s | Not run |
+| Finding 29: instant, and four of 30 s with two killed | 20 | The instant one won 7 | The same |
+| Finding 29: three of 30 s, with two killed | 4 | 120 s | The same |
+| Finding 26: 2 s, 2 s and killed, 40 s or hung | 12 | 24 s in both | The same |
+| Finding 35: 1 s and 19 s, with one long shard | 30 | **Incomplete** | Final at 76 s |
+| Finding 36: 2 s, always raising, hung | 30 | **Incomplete** | Final at 60 s |
+
+The last column is from the section above, except in the last two rows.
+
+In virtual time, finding 31's example gives the instant worker 34 of 100. It still wins all 100 if every other worker fails its first attempt,
+and finding 33's example still takes 960 s. ["Sharing"](../docs/workers.md#sharing) now states both limits, and finding 32.
+
+### Findings
+
+Neither breaks one of the five promises: each job said that it was incomplete, and named the missing shard.
+
+35. **Since `81f93d8`, a sound pair of unequal workers can give up a long shard, under the default `hedge`.** On real local nodes:
+
+    1. Start two workers, whose shards take 1 s and 19 s. Shard 17 takes 50 times as long on each.
+    2. Submit 30 shards with a deadline of 300 s.
+
+    The fast worker was given shard 17 twice, and stopped before its 50 s were up. The third try went to the slow worker, and ended with
+    "hung: no score for 75 s". **The job was incomplete at 300 s, where `1e88cbd` was final at 76 s.** By the source, a pair now goes by its
+    faster worker, which cuts the hang limit from about 380 s to 20 s. In virtual time, with a deadline of an hour, this wins 29 shards,
+    against 30 on `1e88cbd` and on 0.2.0:
+
+    ```python
+    len(Fleet(2, lambda w, shard, _: [1, 19][w] * (50 if shard == 17 else 1), shards=30, rollouts_per_shard=1).run().won)
+    ```
+
+    The long shard is lost in 8 of its 30 possible places, and in none on those two. Of 40 pairs, 2 to 30 times apart and with one shard
+    25 to 200 times as long, 5 lost it under `hedge` and 17 under `none`. On `1e88cbd`, `44def21` and 0.2.0, those counts are 0 and 6.
+    [The journal on dispatch](32-dispatch-without-a-master.md) reports such a loss only under `none`. The rule in
+    ["Failures"](../docs/workers.md#failures) covers the stops, but does not say which of a pair is typical.
+
+36. **Beside a worker that always fails, a hung worker keeps its shard until the deadline.** On real local nodes:
+
+    1. Start three workers: one of 2 s, one that always raises, and one that hangs.
+    2. Submit 30 shards with a deadline of 120 s.
+
+    The healthy worker won 29, and the job was incomplete. The hung attempt was listed as "may be hung", and never stopped. In virtual time,
+    with a deadline of an hour, `44def21` and 0.2.0 do the same, and only `1e88cbd` finishes:
+
+    ```python
+    len(Fleet(3, lambda w, *_: [2, None, math.inf][w], shards=30, rollouts_per_shard=1).run(3600).won)
+    ```
+
+    Two of the three workers are bad. "Sharing" warns of this wait only if half of them hang.

@@ -275,3 +275,20 @@ on every source above, and the documents promise no time. But that makes it a co
 
 **The hung case** passes only with the new fleet: with the old one, `1e88cbd` takes 960 s. That is fair for a dead worker. A worker that is busy
 with another job is never forgotten, and gives the same 960 s (finding 33).
+
+## The same test at `81f93d8`
+
+The checker did not write it. **`test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one` is again as it was at `44def21`, byte for byte,
+with both cases and the limit of 65 s.** It passes, at 58 s and 60 s. Real nodes take 58 s for the 40 s case
+([runs 52 and 53](80-independent-check.md#runs-52-and-53-on-81f93d8-findings-31-and-34-again)). Each row ran once.
+
+| The restored test, on | Cases that fail |
+|---|---|
+| `81f93d8` | None |
+| `1e88cbd` | 40 s |
+| `81f93d8` with no backups | 40 s; hung |
+| `81f93d8` with no backup in an attempt's first 30 s | 40 s; hung |
+| `81f93d8` with the fleet of `44def21` | 40 s, at 78 s; hung, at 960 s |
+
+So it again catches the two planted bugs in the 40 s case. `Fleet` keeps the change that was judged right above, and forgets a dead worker
+after 5 s. Both cases now depend on that. If that worker is busy with another job instead, real nodes take 78 s for the 40 s case.
