@@ -120,7 +120,8 @@ That fix had two faults of its own, which a third checker found (31 and 34):
   test to allow that, arguing that a plain pair took as long. The checker rightly refused. The test is restored, and a pair now goes by its
   faster worker, unless that one is 50 times faster.
 
-The 1,500 fleets gave 2 as before. Of the honest ones, 28 are over twice as slow and 78 as fast, and 164 are unfinished. One honest pair lost
-a shard: under `none`, a very long shard passed the shorter hang limit, and its retries went to a worker 40 times slower.
+The 1,500 fleets gave 2 as before. Of the honest ones, 28 were over twice as slow and 78 as fast, and 164 unfinished. One honest pair lost
+a long shard to the shorter hang limit. We took that for a corner of `none`, and a fourth checker showed it under `hedge` (35). A pair's hang
+limit is now its slower worker's again, which makes those counts 27, 77 and 165.
 
-Findings 32 and 33 are open, and the manual states both. A new lead would need each worker's count from the saved reports.
+Findings 32, 33 and 36 are open, and the manual states the first two. A new lead would need each worker's count from the saved reports.

@@ -157,6 +157,14 @@ def test_a_dead_and_a_slow_worker_do_not_hold_back_a_healthy_one(third_s):
     assert fleet.run().now < 65
 
 
+@pytest.mark.parametrize("long", range(30))
+def test_an_uneven_pair_does_not_give_up_a_long_shard(long):
+    def rollout_s(worker, shard, _):
+        return [1, 19][worker] * (50 if shard == long else 1)
+
+    assert len(Fleet(2, rollout_s, shards=30, rollouts_per_shard=1).run().won) == 30
+
+
 def test_a_somewhat_faster_worker_is_used_in_full():
     assert Fleet(5, slowed({0}, 0.25)).run().wins[0] >= 45
 

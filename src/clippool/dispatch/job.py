@@ -299,7 +299,7 @@ class JobDispatch:
         """A good part of the deadline on the last try, or while the pace is a guess: it may just be long."""
         if not self.paces.finishes:
             return math.inf
-        limit_s = max(MIN_HANG_S, HANG_SHARDS * self.paces.shard_s)
+        limit_s = max(MIN_HANG_S, HANG_SHARDS * self.paces.median_step_s * self.paces.steps_per_shard)
         is_last_try = len(shard.failed_on) >= MAX_FAILURES_PER_SHARD - 1
         is_patient = is_last_try or not self.paces.is_measured
         return max(limit_s, PATIENCE * self.spec.deadline_s) if is_patient else limit_s

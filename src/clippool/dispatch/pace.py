@@ -56,6 +56,7 @@ class Paces:
         self.of: dict[str, Pace] = {}
         self.steps_per_shard = planned_steps
         self.step_s = 0.0
+        self.median_step_s = 0.0  # the same, but in a pair it is the slower worker's
         self.longest_pause_s = 0.0  # between two scores, in a shard that then finished in ordinary time
         self.lateness_s = 0.0  # of beats, lately
         self.witnesses = 0
@@ -120,7 +121,8 @@ class Paces:
         if not votes:
             return
         middle = len(votes) // 2
-        self.step_s, has_stepped = votes[middle]
+        self.median_step_s, has_stepped = votes[middle]
+        self.step_s = self.median_step_s
         # Newcomers have spent next to no time, which can put the fastest worker in the middle.
         self.is_measured = has_stepped and (not middle or any(stepped for _, stepped in votes[:middle]))
         if is_a_pair and self.is_measured and self.step_s < HASTY_IN_A_PAIR * votes[0][0]:
