@@ -1043,7 +1043,11 @@ Neither breaks one of the five promises: each job said that it was incomplete, a
     against 30 on `1e88cbd` and on 0.2.0:
 
     ```python
-    len(Fleet(2, lambda w, shard, _: [1, 19][w] * (50 if shard == 17 else 1), shards=30, rollouts_per_shard=1).run().won)
+    len(
+        Fleet(2, lambda w, shard, _: [1, 19][w] * (50 if shard == 17 else 1), shards=30, rollouts_per_shard=1)
+        .run()
+        .won
+    )
     ```
 
     The long shard is lost in 8 of its 30 possible places, and in none on those two. Of 40 pairs, 2 to 30 times apart and with one shard
