@@ -19,7 +19,8 @@ Runs 47 to 49 held every rule, but `copies.py` failed run 49 (30). Finding 26 is
 a broken worker can win a whole job. They lose no data.
 Runs 50 and 51 held every rule. Finding 29 is answered, and 28 is a documented limit. Findings 31 to 34 lose no data.
 Runs 52 and 53 held every rule. Findings 31 and 34 are answered, 29 still is, and 32 and 33 are documented limits.
-Findings 35 and 36 are open. Each leaves a job incomplete that could have finished, and 35 came with the fix for 34.
+Findings 35 and 36 each leave a job incomplete that could have finished, and 35 came with the fix for 34.
+Runs 54 and 55 held every rule. Finding 35 is answered, 31 and 34 still are, and 36 is open.
 
 ## What is promised, and the rules for it
 
@@ -1068,3 +1069,26 @@ Neither breaks one of the five promises: each job said that it was incomplete, a
     ```
 
     Two of the three workers are bad. "Sharing" warns of this wait only if half of them hang.
+
+## Runs 54 and 55, on `73e5277`: finding 35 again
+
+Another checker, who wrote none of the product, made each run once, with seed 1. Both ran at the same time on one machine, and shared 18 cores
+with the cases below. **All 29 rules held in each, and all 36 forgeries were caught in each.** No node logged an error.
+
+| | Run 54 | Run 55, upgrade from 0.2.0 |
+|---|---|---|
+| Faults | 33 | 22 |
+| Calls | 497,266 | 401,703 |
+| Reports sent; saved | 1,522,888; 1,129,657 | 1,063,772; 876,890 |
+| Jobs closed, and restored into a new cluster | 24,216 | 19,389 |
+
+The trials were skipped, and the runs staged no power loss, skewed clock, or full or slow disk. Each of these cases ran once, on real local nodes:
+
+- **Finding 35 is answered.** The job was final at 76 s with all 30 shards, and shard 17 was started once.
+- **Finding 31 still is.** Each worker won 4 of 12.
+- **Finding 34 still is.** The job took 58 s, or 78 s with the second worker busy, as before.
+- **Finding 36 is open.** The job was incomplete at 120 s, with 29 of 30 shards.
+
+In virtual time, finding 35's long shard is lost in none of its 30 places. Of its 40 pairs, none loses it under `hedge`, and 6 do under `none`:
+the same 6 as on `1e88cbd`, all 30 times apart. The longer limit has a price. If shard 17 instead hangs once, the pair of 1 s and 19 s
+takes 136 s under `hedge` and 402 s under `none`. It took 48 s and 76 s on `81f93d8`, and 152 s and 402 s on `1e88cbd`.
