@@ -1,0 +1,67 @@
+"""From a shard's rollouts to its report. A rollout gives a number, a dict of numbers by metric, or None."""
+
+import math
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple
+
+from clippool.model.errors import Invalid
+from clippool.model.report import summarize
+
+Score = float | Mapping[str, float | None] | None
+
+NO_SCORE = (0.0, math.inf, 0)  # the (estimate, precision, n) of a metric that no rollout scored
+
+
+class Summary(NamedTuple):
+    metrics: tuple[str, ...]  # sorted, or empty for the one unnamed metric
+    values: tuple[float, ...]  # estimate, precision and n of each metric in turn
+    unscored: int
+
+
+def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> Summary | None:
+    """None if no rollout has a score.
+
+    A rollout is unscored if it has no value for `headline`, by default the first key that a rollout has.
+
+    >>> summarize_rollouts([{"pass": 1, "cost": 2}, None, {"pass": 0, "cost": None}])
+    Summary(metrics=('cost', 'pass'), values=(2.0, inf, 1, 0.5, 4.0, 2), unscored=1)
+    """
+    try:
+        rollouts = list(scores)
+    except TypeError:
+        raise Invalid(f"scores must be a list with one item for each rollout, not {scores!r}") from None
+    if not rollouts or isinstance(scores, Mapping):
+        raise Invalid("scores is empty, or not a list: a shard with no score is missing, not zero")
+    scored: list[Any] = [score for score in rollouts if score is not None]
+    if not scored:
+        return None
+    if not isinstance(scored[0], Mapping):
+        return Summary((), summarize(scored), len(rollouts) - len(scored))
+    columns = _by_metric(scored)
+    headlines = columns.get(next(iter(columns), "") if headline is None else headline)
+    if not headlines:
+        return None
+    names = tuple(sorted(columns))
+    values = [value for name in names for value in _summarize_metric(name, columns[name])]
+    return Summary(names, tuple(values), len(rollouts) - len(headlines))
+
+
+def _by_metric(rollouts: list[Any]) -> dict[str, list[float]]:
+    columns: dict[str, list[float]] = {}
+    for rollout in rollouts:
+        if not isinstance(rollout, Mapping):
+            raise Invalid(f"scores must be all numbers or all dicts, and {rollout!r} is among dicts")
+        for name, value in rollout.items():
+            if not isinstance(name, str):
+                raise Invalid(f"a metric's name must be text, not {name!r}")
+            column = columns.setdefault(name, [])
+            if value is not None:
+                column.append(value)
+    return columns
+
+
+def _summarize_metric(name: str, scores: list[float]) -> tuple[float, float, int]:
+    try:
+        return summarize(scores) if scores else NO_SCORE
+    except Invalid as error:
+        raise Invalid(f"metric {name!r}: {error}") from None
