@@ -5,11 +5,9 @@ from dataclasses import dataclass
 from random import Random
 from typing import Protocol, TypeVar
 
-import numpy as np
-from numpy.typing import NDArray
-
 from clippool.ledger.store import Store
 from clippool.model.cluster import Node
+from clippool.protocol.values import Closed, Listed, Reports, Search
 
 T = TypeVar("T")
 
@@ -59,19 +57,38 @@ class Log(Protocol):
 
 
 class Archive(Protocol):
-    """The counted reports of closed jobs, by job key. Raises `OSError` when the disk fails it."""
+    """Closed jobs by key: the `Closed`, its counted reports, and reports that came late.
 
-    async def put(self, items: Sequence[tuple[int, int, bytes]]) -> None:
-        """Durably store each (key, closed_ms, blob)."""
+    Everything read is verified, and so is an absence. A copy that fails its check counts as lacking, for repair
+    to fetch again. If the archive may have lost track of a job, it ends the process, and opens as not `intact`.
+    The coroutines run beside the event loop, and raise `OSError` when the disk fails them.
+    """
 
-    async def get(self, key: int) -> bytes | None: ...
+    intact: bool  # False if damage may have dropped a job, until `mark_intact`
+    sequence: int  # counts commits, so that the log can tell an archive that is older than itself
 
-    async def lacking(self, keys: Sequence[int]) -> list[int]: ...
+    def lookup(self, key: int) -> Closed | None:
+        """Runs on the event loop, for every new job. Raises `Unreadable`."""
 
-    async def keys(self) -> NDArray[np.uint64]:
-        """Ascending, and far cheaper than asking `lacking` of each. It may leave some out."""
+    async def put(self, jobs: Sequence[tuple[int, Closed, Reports | None]]) -> None:
+        """Durably. With None, the counted reports are lacking until repair finds them. Safe to repeat."""
 
-    async def expire(self, before_ms: int) -> None: ...
+    async def put_late(self, late: Sequence[tuple[int, Reports]]) -> None:
+        """Durably. For each shard the first one stays. They expire with the counted reports."""
+
+    async def counted(self, key: int) -> Reports | None:
+        """Only if they match the job's digest."""
+
+    async def late(self, key: int) -> Reports | None: ...
+
+    async def search(self, search: Search) -> list[Listed]: ...
+
+    async def expire(self, before_ms: int) -> None:
+        """Drop the reports of jobs closed before then, and give their disk space back."""
+
+    async def drop(self, partitions: Sequence[int]) -> None: ...
+
+    async def mark_intact(self) -> None: ...
 
 
 class Offload(Protocol):

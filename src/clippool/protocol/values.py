@@ -1,0 +1,118 @@
+"""What a job's registers decide, and its reports as replicas hold them. These are stored as they are sent.
+
+Each is a map of named fields, so a later release can add some.
+"""
+
+import hashlib
+from functools import cache, cached_property
+
+import msgspec
+import numpy as np
+
+from clippool.model.codec import decode_extra
+from clippool.model.job import Job, JobSummary
+from clippool.model.rows import Rows, report_dtype
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
+
+CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
+
+
+@cache
+def row_dtype(metrics: int) -> np.dtype[np.void]:
+    """A packed report, with its worker's key in place of its job's."""
+    packed = report_dtype(metrics)
+    return np.dtype([("worker" if name == "job" else name, packed[name]) for name in packed.names or ()])
+
+
+class Reports(msgspec.Struct, frozen=True, gc=False):
+    """At most one report for each shard, in shard order."""
+
+    rows: bytes = b""  # as `row_dtype(metrics)`
+    names: dict[int, str] = {}  # of the workers, by key
+    metrics: int = 1
+    stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
+
+    @property
+    def array(self) -> Rows:
+        return np.frombuffer(self.rows, row_dtype(self.metrics))
+
+    def digest(self) -> bytes:
+        return hashlib.sha256(self.rows).digest()
+
+
+NO_REPORTS = Reports().digest()
+
+
+class Entry(msgspec.Struct, frozen=True, tag=1, dict=True):
+    """An accepted job."""
+
+    id: str
+    spec_json: bytes
+    accepted_ms: int
+    nonce: int  # tells a submitter its own write from a twin's
+    owner: str | None = None
+    digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
+
+    @cached_property
+    def spec(self) -> Spec:
+        return msgspec.json.decode(self.spec_json, type=Spec, dec_hook=decode_extra)
+
+
+class Redo(msgspec.Struct, frozen=True, tag=2):
+    """Opens the next generation. With no `request`, it only lifts a seal that turned out to be needless."""
+
+    request: str = ""
+    shards: list[tuple[int, int]] = []  # inclusive ranges, whose reports so far are void
+    workers: list[str] = []  # whose reports those were
+
+
+class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
+    """A closed job. `body` is served as it is, so later releases never change it."""
+
+    body: bytes  # `Job`, as JSON
+    summary_json: bytes  # `JobSummary`, as JSON
+    digest: bytes  # of the counted reports
+    accepted_ms: int
+    closed_ms: int
+    nonce: int
+    workers: bytes = b""  # the keys of the counted reports' workers, as ascending uint64
+
+    @cached_property
+    def job(self) -> Job:
+        return msgspec.json.decode(self.body, type=Job, dec_hook=decode_extra)
+
+    @cached_property
+    def summary(self) -> JobSummary:
+        return msgspec.json.decode(self.summary_json, type=JobSummary)
+
+    @property
+    def counted(self) -> ShardSet:
+        return self.job.result.counted if self.job.result else ShardSet()
+
+
+Decision = Entry | Redo | Closed
+
+
+class Search(msgspec.Struct, frozen=True):
+    """Jobs that match every field that is set, newest first by (accepted_ms, key)."""
+
+    limit: int
+    before: tuple[int, int] | None = None  # only those after this (accepted_ms, key) in that order
+    labels: dict[str, str] = {}
+    status: str | None = None
+    since_ms: int | None = None  # of acceptance, inclusive
+    until_ms: int | None = None  # exclusive
+    text: str | None = None  # part of the id, in either case
+    owner: str | None = None
+    worker: int | None = None  # the key of a worker whose reports the job counted
+
+
+class Listed(msgspec.Struct, frozen=True, array_like=True):
+    accepted_ms: int
+    key: int
+    summary_json: bytes | None  # None while the job is open
+
+
+class Unreadable(Exception):
+    """The archive cannot say now what it holds for a job. The replica abstains until repair has mended that."""
