@@ -1,0 +1,99 @@
+"""Where partitions should live, and the steps that take them there, one slot at a time.
+
+Reducers stand in a ring, and each is first in one replica set, with its nearest followers on other nodes. So a
+reducer shares partitions with only a few others, however large the cluster is.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+
+from msgspec.structs import replace
+
+from clippool.model.cluster import Node
+from clippool.protocol.partitions import PARTITIONS, Placement, Slot, node_of
+
+Target = tuple[str, ...]
+
+
+def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
+    return {f"{node.name}/{index}": (node, index) for node in nodes for index in range(node.reducers)}
+
+
+def replicas_for(nodes: Sequence[Node]) -> int:
+    """A cluster that chose five ledger members expects to outlive two failures."""
+    return 5 if sum(node.ledger for node in nodes) >= 5 else 3
+
+
+def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
+    places = {name: (index + 0.5) / node.reducers for name, (node, index) in reducers_of(nodes).items()}
+    ring = sorted(places, key=places.__getitem__)
+    sets = []
+    for at in range(len(ring)):
+        by_node: dict[str, str] = {}
+        for reducer in ring[at:] + ring[:at]:
+            by_node.setdefault(node_of(reducer), reducer)
+            if len(by_node) == replicas:
+                break
+        sets.append(tuple(by_node.values()))
+    return sets
+
+
+def plan(nodes: Sequence[Node], replicas: int, current: Sequence[Target] = ()) -> list[Target]:
+    """A target for each partition: equal shares, as near to `current` as they allow."""
+    sets = replica_sets(nodes, replicas)
+    if not current:
+        return [sets[partition % len(sets)] for partition in range(PARTITIONS)]
+    room = {target: len(range(at, PARTITIONS, len(sets))) for at, target in enumerate(sets)}
+    waiting: dict[Target, list[int]] = defaultdict(list)
+    for partition, held in enumerate(current):
+        waiting[held].append(partition)
+    pairs = [(held, target) for held in waiting for target in sets]
+    pairs.sort(key=lambda pair: (-len({*pair[0]}.intersection(pair[1])), pair[0][0] != pair[1][0]))
+    targets = list(current)
+    for held, target in pairs:
+        while room[target] and waiting[held]:
+            targets[waiting[held].pop()] = target
+            room[target] -= 1
+    return targets
+
+
+def next_step(
+    placement: Placement, reducer: str, version: int, is_missed: Callable[[str], bool]
+) -> Placement | None:
+    """What this reducer should change, in the map of that version, to bring a partition nearer its target.
+
+    `is_missed` says that a reducer cannot vote, and has not been given up. A slot that changes hands cannot vote
+    for a while, so none does while another is missed or unsettled.
+    """
+    slots, target = placement.slots, placement.target
+    if reducer not in target:
+        return None
+    unwanted = [slot for slot in slots if slot.reducer not in target]
+    leaving = None
+    if reducer not in placement.reducers:
+        leaving = next((slot for slot in slots if node_of(slot.reducer) == node_of(reducer)), None)
+        if not leaving and len(slots) >= len(target):
+            leaving = min(unwanted, key=lambda slot: (slot.settled, not is_missed(slot.reducer)))
+        if leaving:
+            new = Slot(reducer, version, settled=False, leaver=leaving.reducer, leaver_since=leaving.since)
+            changed = [new if slot is leaving else slot for slot in slots]
+        else:
+            changed = [*slots, Slot(reducer, version, settled=False)]
+    elif reducer != target[0] or not set(target).issubset(placement.reducers):
+        return None
+    elif unwanted:  # what was saved on a majority may now be on less, so all recover again
+        leaving = min(unwanted, key=lambda slot: not is_missed(slot.reducer))
+        changed = [replace(slot, renewed=version, settled=False) for slot in slots if slot is not leaving]
+    elif slots[0].reducer != reducer:  # the first slot skips prepare, on the strength of its recovery
+        changed = sorted(slots, key=lambda slot: slot.reducer != reducer)
+        changed[0] = replace(changed[0], renewed=version, settled=False)
+    else:
+        return None
+    if any(not slot.settled or is_missed(slot.reducer) for slot in slots if slot is not leaving):
+        return None
+    return Placement(tuple(changed), target)
+
+
+def settle(placement: Placement, reducer: str) -> Placement:
+    slots = (Slot(s.reducer, s.since, s.renewed) if s.reducer == reducer else s for s in placement.slots)
+    return Placement(tuple(slots), placement.target)

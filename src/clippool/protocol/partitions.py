@@ -1,0 +1,140 @@
+"""The partition map: which reducers hold each partition, and since when.
+
+Every change makes a new `version`, and etcd decides their order. A slot's *tenure* is the version at which it
+last changed hands, was renewed, or saw its reducer restart. A partition's *epoch* is its latest tenure.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cached_property
+
+import msgspec
+from msgspec.structs import replace
+
+PARTITIONS = 1024
+PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
+
+
+def partition_of(key: int) -> int:
+    return key >> PARTITION_SHIFT
+
+
+def node_of(reducer: str) -> str:
+    return reducer.rpartition("/")[0]
+
+
+def majority(count: int) -> int:
+    return count // 2 + 1
+
+
+class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
+    reducer: str
+    since: int = 0  # the version at which this reducer got the slot
+    renewed: int = 0  # the version at which it last had to recover again, without a restart
+    settled: bool = True  # it has recovered, and copied the counted reports, since then
+    leaver: str = ""  # the reducer that it replaced, which keeps its data until the slot is settled
+    leaver_since: int = 0
+
+
+class Placement(msgspec.Struct, frozen=True, dict=True):
+    """Many partitions share one. The first slot proposes first."""
+
+    slots: tuple[Slot, ...]
+    target: tuple[str, ...]
+
+    @cached_property
+    def reducers(self) -> tuple[str, ...]:
+        return tuple(slot.reducer for slot in self.slots)
+
+    @cached_property
+    def quorum(self) -> int:
+        return majority(len(self.slots))
+
+    def slot_of(self, reducer: str) -> Slot | None:
+        return next((slot for slot in self.slots if slot.reducer == reducer), None)
+
+    def kept_since(self, reducer: str) -> int | None:
+        """The `since` of the slot whose data this reducer must keep, as its holder or its leaver."""
+        for slot in self.slots:
+            if reducer in (slot.reducer, slot.leaver):
+                return slot.since if reducer == slot.reducer else slot.leaver_since
+        return None
+
+
+class Run(msgspec.Struct, frozen=True):
+    """One start of a reducer's process."""
+
+    incarnation: int = 0  # the version at which it claimed its slots
+    id: int = 0  # random, and in its log before the claim
+
+
+class PartitionMap(msgspec.Struct, frozen=True, dict=True):
+    version: int
+    placements: list[Placement]
+    index: list[int]  # into `placements`, by partition
+    planned_for: list[str]  # the reducers of the target layout
+    runs: dict[str, Run] = {}
+    given_up: list[str] = []  # reducers that nobody waits for: each counts as a lost disk
+    accept_loss_before: int = 0  # a partition of an earlier epoch may go on without a majority of its disks
+
+    @classmethod
+    def first(cls, targets: Sequence[tuple[str, ...]]) -> "PartitionMap":
+        placed = {target: Placement(tuple(map(Slot, target)), target) for target in dict.fromkeys(targets)}
+        planned_for = sorted({reducer for target in placed for reducer in target})
+        return cls(1, *_shared(placed[target] for target in targets), planned_for)
+
+    def placement(self, partition: int) -> Placement:
+        return self.placements[self.index[partition]]
+
+    def placement_of(self, key: int) -> Placement:
+        return self.placements[self.index[key >> PARTITION_SHIFT]]
+
+    @cached_property
+    def grouped(self) -> list[tuple[Placement, list[int]]]:
+        """Each placement, with its partitions."""
+        grouped: list[tuple[Placement, list[int]]] = [(placement, []) for placement in self.placements]
+        for partition, at in enumerate(self.index):
+            grouped[at][1].append(partition)
+        return grouped
+
+    def run_of(self, reducer: str) -> Run:
+        return self.runs.get(reducer, Run())
+
+    def tenure(self, slot: Slot) -> int:
+        return max(slot.since, slot.renewed, self.run_of(slot.reducer).incarnation)
+
+    def epoch(self, placement: Placement) -> int:
+        return max(map(self.tenure, placement.slots))
+
+    def holds(self, node: str) -> bool:
+        """Whether any partition still needs a disk of this node."""
+        slots = (slot for placement in self.placements for slot in placement.slots)
+        return any(node in (node_of(slot.reducer), node_of(slot.leaver)) for slot in slots)
+
+    def claim(self, reducer: str, run_id: int) -> "PartitionMap":
+        version = self.version + 1
+        runs = self.runs | {reducer: Run(version, run_id)}
+        return replace(self.take_back(reducer), runs=runs)
+
+    def give_up(self, reducers: Iterable[str]) -> "PartitionMap":
+        return replace(self, version=self.version + 1, given_up=sorted({*self.given_up, *reducers}))
+
+    def take_back(self, reducer: str) -> "PartitionMap":
+        given_up = [name for name in self.given_up if name != reducer]
+        return replace(self, version=self.version + 1, given_up=given_up)
+
+    def accept_loss(self) -> "PartitionMap":
+        return replace(self, version=self.version + 1, accept_loss_before=self.version + 1)
+
+    def place(self, changes: Mapping[int, Placement]) -> "PartitionMap":
+        placements, index = _shared(changes.get(p) or self.placement(p) for p in range(PARTITIONS))
+        return replace(self, version=self.version + 1, placements=placements, index=index)
+
+    def aim_at(self, targets: Sequence[tuple[str, ...]]) -> "PartitionMap":
+        changes = {p: Placement(self.placement(p).slots, target) for p, target in enumerate(targets)}
+        return replace(self.place(changes), planned_for=sorted(set().union(*targets)))
+
+
+def _shared(by_partition: Iterable[Placement]) -> tuple[list[Placement], list[int]]:
+    numbers: dict[Placement, int] = {}
+    index = [numbers.setdefault(placement, len(numbers)) for placement in by_partition]
+    return list(numbers), index

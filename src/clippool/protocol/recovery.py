@@ -1,0 +1,79 @@
+"""When a replica may vote in a new tenure. A restart, a wiped disk, a move and a renewal are one case.
+
+It first copies from other disks, whose reducers leave the old epoch before they give. Whatever was saved,
+promised or accepted in an earlier epoch is on a majority of the slots. So the copies hold all of it once they
+come from a majority of good disks. At most one disk is bad without our knowing.
+"""
+
+from collections.abc import Mapping
+from enum import IntEnum
+
+import msgspec
+
+from clippool.protocol.partitions import PartitionMap, Placement, Run
+
+MAX_REMEMBERED_RUNS = 100
+
+
+class Disk(IntEnum):
+    """How one reducer's disk stands for one partition."""
+
+    BLANK = 0  # known to lack some of its slot's history
+    UNSURE = 1  # looks whole, but was out of its supervisor's sight, so it may be an old copy
+    SURE = 2
+
+
+class Verdict(IntEnum):
+    WAIT = 0  # for a reducer that has not answered
+    ASK_OPERATOR = 1
+    VOTE = 2
+
+
+def donors(partition_map: PartitionMap, placement: Placement, reducer: str) -> list[str]:
+    """The other slots, and the leaver for its own if this process cannot have voted in that before."""
+    own = placement.slot_of(reducer)
+    others = [name for name in placement.reducers if name != reducer]
+    if own and own.leaver and own.since > max(partition_map.run_of(reducer).incarnation, own.renewed):
+        others.append(own.leaver)
+    return others
+
+
+def judge(
+    partition_map: PartitionMap, placement: Placement, reducer: str, own: Disk, copied: Mapping[str, Disk]
+) -> Verdict:
+    """`copied` is the disks of the `donors` whose copies this replica now has."""
+    others = [name for name in placement.reducers if name != reducer]
+    own = max([own, *(disk for name, disk in copied.items() if name not in others)])
+    disks = [own, *(copied[name] for name in others if name in copied)]
+    whole = sum(disk > Disk.BLANK for disk in disks)
+    if disks.count(Disk.SURE) >= placement.quorum or whole > placement.quorum:
+        return Verdict.VOTE
+    if any(name not in copied and name not in partition_map.given_up for name in others):
+        return Verdict.WAIT
+    if whole == placement.quorum or partition_map.epoch(placement) < partition_map.accept_loss_before:
+        return Verdict.VOTE
+    return Verdict.ASK_OPERATOR
+
+
+class History(msgspec.Struct, tag=40):
+    """Logged: what lets the next run judge this disk."""
+
+    runs: list[int] = []  # the ids of the latest runs
+    # For each partition whose history is here: the slot's `since`, and the voucher of the run that knew so.
+    whole: dict[int, tuple[int, str]] = {}
+    archive_sequence: int = 0
+    partition_map: PartitionMap | None = None  # in case etcd loses it
+
+    def start(self, run_id: int) -> None:
+        self.runs = [*self.runs[-MAX_REMEMBERED_RUNS:], run_id]
+
+    def check(self, last: Run) -> None:
+        """A disk that has not heard of its reducer's last run is new, or an old copy."""
+        if last.incarnation and last.id not in self.runs:
+            self.whole = {}
+
+    def disk(self, partition: int, since: int | None, voucher: str) -> Disk:
+        known_since, known_voucher = self.whole.get(partition, (-1, ""))
+        if known_since != since:
+            return Disk.BLANK
+        return Disk.SURE if known_voucher == voucher else Disk.UNSURE

@@ -1,0 +1,46 @@
+"""A write-once register at one acceptor: single-decree Paxos.
+
+A ballot is (epoch, round, slot). Round 0 belongs to the first slot, with its own tenure as the epoch, and needs
+no prepare: that replica's recovery was one for all of the partition's registers, as in Multi-Paxos.
+"""
+
+import msgspec
+
+from clippool.protocol.values import Decision, Reports
+
+Ballot = tuple[int, int, int]
+NO_BALLOT: Ballot = (-1, 0, 0)
+
+
+class Proposal(msgspec.Struct, frozen=True):
+    """A value, with the reports that its digest names. Whoever accepts it keeps both."""
+
+    value: Decision
+    reports: Reports = Reports()
+
+
+class Register(msgspec.Struct):
+    promised: Ballot = NO_BALLOT
+    accepted_in: Ballot = NO_BALLOT
+    accepted: Proposal | None = None
+    # What a submitter wants in a job's first register, so that any acceptor can finish what it began.
+    wish: Proposal | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        return self.promised == NO_BALLOT
+
+    def promise(self, ballot: Ballot) -> bool:
+        self.promised = max(self.promised, ballot)
+        return self.promised == ballot
+
+    def accept(self, ballot: Ballot, proposal: Proposal) -> bool:
+        if granted := self.promise(ballot):
+            self.accepted_in, self.accepted = ballot, proposal
+        return granted
+
+    def merge(self, other: "Register") -> None:
+        """Take on another acceptor's obligations, as a recovering replica must."""
+        self.promised, self.wish = max(self.promised, other.promised), self.wish or other.wish
+        if other.accepted_in > self.accepted_in:
+            self.accepted_in, self.accepted = other.accepted_in, other.accepted
