@@ -1,0 +1,122 @@
+"""All that scheduling needs of the reducers, and all that they need of it.
+
+Any call that waits may raise `Unavailable`, and is then safe to repeat. A call about a job that has closed
+raises `Conflict`, and one about a job that never was raises `NotFound`.
+"""
+
+from collections.abc import Coroutine, Sequence
+from typing import Any, NamedTuple, Protocol
+
+import msgspec
+
+from clippool.model.job import Failure
+from clippool.model.report import Refusal
+from clippool.model.spec import Spec
+
+
+class OpenJob(msgspec.Struct, frozen=True):
+    id: str
+    spec: Spec
+    accepted_ms: int
+    owner: str | None = None
+    generation: int = 0
+
+
+class SoFar(NamedTuple):
+    """A quorum's view of an open job: every saved report that is not void, by its shard and its worker."""
+
+    generation: int
+    shards: Sequence[int]
+    workers: Sequence[str]
+
+
+class Facts(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the scheduler knows of a job. Notes add up in any order: lists and each list of `task_code` unite.
+
+    A result shows `task_code` only if it has two or more fingerprints.
+    """
+
+    failures: list[Failure] = []
+    task_code: dict[str, list[str]] = {}
+    convicted_workers: list[str] = []
+    unvouched_workers: list[str] = []
+    map_ended: bool = False
+
+
+class Fleet(msgspec.Struct, frozen=True):
+    """For a running job's progress."""
+
+    workers: int | None = None  # the live ones that may run it; None if the scheduler did not answer
+    slow_workers: list[str] = []
+
+
+class Listener(Protocol):
+    """Scheduling's side."""
+
+    def on_job(self, job: OpenJob) -> None:
+        """An open job has a task that this process schedules. A repeat changes nothing.
+
+        Called once any `from_job` reports are in, again after a redo, and again when the task moves here.
+        Scheduling itself drops the tasks that move away.
+        """
+
+    def on_closed(self, job: str) -> None: ...
+
+    async def on_ask(self, body: bytes) -> bytes:
+        """Answer another reducer's `ask`. It may take a few seconds."""
+
+    async def fleet(self, job: str, spec: Spec) -> Fleet:
+        """Any reducer may call this, for a job with a task. It never raises."""
+
+
+class SchedulingPort(Protocol):
+    """The reducers' side."""
+
+    name: str
+
+    def listen(self, listener: Listener) -> None: ...
+
+    def now(self) -> float:
+        """Monotonic seconds."""
+
+    def wall_s(self) -> float: ...
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        """Run it in the background. `Unavailable` just ends it, and any other error stops the process."""
+
+    def live_reducers(self) -> Sequence[str]: ...
+
+    def scheduler_of(self, task: str) -> str | None:
+        """The live reducer that the task hashes to, or None while this process is cut off. Called often."""
+
+    async def ask(self, reducer: str, body: bytes, timeout_s: float) -> bytes:
+        """Call another reducer's `on_ask`. Raises `Unavailable` as soon as that reducer is taken for dead."""
+
+    async def look_up(self, job: str) -> OpenJob:
+        """For a job that a worker speaks of, before `on_job` has named it."""
+
+    async def so_far(self, job: str) -> SoFar: ...
+
+    async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
+        """Save assigned reports of one job, each with its worker.
+
+        Rows are packed in version 2, with all of the job's metrics. `unavailable` is raised, never returned.
+        """
+
+    async def note(self, job: str, facts: Facts) -> None:
+        """Returns once they are durable, so that any later result has them."""
+
+    async def redo(self, job: str, workers: Sequence[str], request: str) -> None:
+        """Void these workers' reports. A repeat of `request` changes nothing."""
+
+    async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
+        """By worker: the final jobs with a task, accepted since then, that counted a report of that worker.
+
+        Newest first. The search may stop after a thousand jobs or so.
+        """
+
+    async def stored(self, prefix: str) -> dict[str, bytes]:
+        """The small durable store: each key that starts with the prefix, and its value. May be stale."""
+
+    async def store(self, key: str, value: bytes | None) -> None:
+        """None deletes the key. The last write wins."""
