@@ -26,7 +26,7 @@ def test_a_spec_is_accepted_once_and_compared_with_its_defaults(api):
     path, spec = f"/v1/jobs/{new_id()}", {"shards": 10, "deadline_s": 600}
     first = api("PUT", path, spec)
     assert (first.status, first.json["status"]) == (201, "running")
-    defaults = {"min_coverage": 0.98, "weighting": "auto", "close": "auto", "redundancy": "none"}
+    defaults = {"min_coverage": 0.98, "weighting": "auto", "close": "manual", "redundancy": "none"}
     assert first.json["spec"].items() >= (spec | defaults).items()
     assert isinstance(first.json["spec"]["seed"], int)
     for same in (spec, spec | defaults, {"deadline_s": 600.0, "shards": 10}, first.json["spec"]):

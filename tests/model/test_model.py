@@ -10,6 +10,7 @@ from clippool.model.job import Job, Result
 from clippool.model.report import summarize
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
+from clippool.model.submission import Submission
 
 
 @pytest.mark.parametrize("share", [0, 0.01, 0.5, 0.99, 1])
@@ -47,7 +48,7 @@ def test_the_least_count_is_the_first_that_reaches_the_coverage(min_coverage):
 )
 def test_a_bad_spec_names_its_field(extra, named):
     with pytest.raises(Invalid, match=named):
-        from_json(f'{{"shards": 5, "deadline_s": 1, {extra}}}'.encode(), Spec)
+        Submission.parse(f'{{"shards": 5, "deadline_s": 1, {extra}}}'.encode())
 
 
 def test_equal_scores_have_their_own_value_and_no_spread():

@@ -44,6 +44,7 @@ class Entry(msgspec.Struct, frozen=True):
     slots: tuple[Slot, ...]
     epoch: int = 0  # counts changes to `slots`
     revision: int = 0  # of the ledger's write; filled in on reading
+    format: int = 1  # of the release that accepted it, whose defaults its spec has
 
     @property
     def reducers(self) -> list[str]:
@@ -65,6 +66,7 @@ class Closed(msgspec.Struct, frozen=True, dict=True):
     closed_ms: int
     nonce: int
     revision: int = 0
+    format: int = 1  # as in `Entry`
 
     @cached_property
     def body(self) -> bytes:

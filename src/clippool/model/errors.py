@@ -1,5 +1,6 @@
 """Errors, split by whose fault they are. Each has the HTTP status and stable code of its problem document."""
 
+import math
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -83,6 +84,16 @@ class Incomplete(ClippoolError):
 
 class Cancelled(Incomplete):
     code = "cancelled"
+
+
+class RetryLater(Exception):
+    """Raised by a task to have its shard run again after `seconds`. It costs no attempt."""
+
+    def __init__(self, seconds: float = 1) -> None:
+        if not 0 <= seconds < math.inf:
+            raise Invalid(f"RetryLater needs a number of seconds from 0 up, not {seconds}")
+        super().__init__(seconds)
+        self.seconds = float(seconds)
 
 
 BY_CODE: dict[str, type[ClippoolError]] = {

@@ -4,43 +4,13 @@ from typing import Literal
 
 import msgspec
 
+from clippool.model.result import Cause as Cause
+from clippool.model.result import Failure as Failure
+from clippool.model.result import Result as Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 
 Status = Literal["running", "final", "incomplete", "cancelled"]
-Cause = Literal["all_shards", "map_ended", "inferred", "deadline", "cancelled"]
-
-
-class Failure(msgspec.Struct, frozen=True):
-    """Why an attempt at a shard gave no report."""
-
-    shard: int
-    error: str
-    worker: str = ""
-    attempt: int = 0
-
-
-class Result(msgspec.Struct, frozen=True, kw_only=True):
-    """The pooled figures are None unless the job is final."""
-
-    estimate: float | None = None
-    stderr: float | None = None
-    interval: tuple[float, float] | None = None
-    interval_with_missing: tuple[float, float] | None = None
-    clip_bound: float | None = None
-    plain_mean: float | None = None
-    precision_share: float | None = None
-    precision_cap: float | None = None
-    estimator_version: int | None = None
-    coverage: float
-    rollouts: int | None = None
-    counted: ShardSet
-    missing: ShardSet
-    flags: dict[str, ShardSet] = {}
-    suspect_workers: list[str] = []
-    failures: list[Failure] = []
-    closed_by: Cause | None = None
-    closed_at: str | None = None
 
 
 class Progress(msgspec.Struct, frozen=True, kw_only=True):
@@ -51,6 +21,10 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     failures: list[Failure] = []
     slow_workers: list[str] = []
     workers: int | None = None  # the live ones that run the job's task, if it has one
+    rollout_coverage: float | None = None  # None from a release that does not count unscored rollouts
+    short: ShardSet = msgspec.field(default_factory=ShardSet)  # counted, with rollouts that gave no score
+    generation: int = 0  # how many redos there have been
+    waiting_for: str | None = None  # what the job needs besides reports, in a sentence
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -62,6 +36,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     accepted_at: str
     progress: Progress | None = None
     result: Result | None = None
+    owner: str | None = None  # the name of the token that submitted it
 
 
 class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,6 +47,8 @@ class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
     coverage: float | None
     estimate: float | None
     labels: dict[str, str] | None
+    interval: tuple[float, float] | None = None
+    owner: str | None = None
 
 
 class JobPage(msgspec.Struct, frozen=True):
@@ -79,3 +56,4 @@ class JobPage(msgspec.Struct, frozen=True):
 
     jobs: list[JobSummary]
     next: str | None
+    partial: bool = False  # some of the cluster did not answer, so jobs may be left out

@@ -3,17 +3,28 @@
 import math
 import struct
 from collections.abc import Iterable
+from functools import cache
 from typing import Literal
 
 import msgspec
 
 from clippool.model import limits
-from clippool.model.errors import Invalid
+from clippool.model.errors import Invalid, Unavailable
 
-# job key, shard, attempt, estimate, precision (inf: no spread), n
+# Version 1: job key, shard, attempt, estimate, precision (inf: no spread), n
 PACKED = struct.Struct("<QIIddd")
 
-RefusalCode = Literal["invalid", "unknown_job", "not_assigned", "closed"]
+# Only `unavailable` says nothing final: the report may or may not be saved, and is safe to send again.
+RefusalCode = Literal["invalid", "unknown_job", "not_assigned", "closed", "void", "unavailable"]
+
+
+@cache
+def packed(metrics: int = 1) -> struct.Struct:
+    """Version 2: job key, shard, attempt, generation, unscored, then (estimate, precision, n) by metric.
+
+    An n of 0 means that the metric has no score, which is invalid for the job's first metric.
+    """
+    return struct.Struct("<QIIII" + "ddd" * metrics)
 
 
 class Refusal(msgspec.Struct, frozen=True):
@@ -27,17 +38,39 @@ class Receipt(msgspec.Struct, frozen=True):
     refused: list[Refusal]
 
 
-class CountedReport(msgspec.Struct, frozen=True):
+class Measure(msgspec.Struct, frozen=True, gc=False):
+    """One metric of one report."""
+
+    estimate: float
+    precision: float | None
+    n: int
+
+
+class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
+    """With named metrics, the top-level values are the first one's, and `metrics` has all that scored."""
+
     shard: int
     attempt: int
     estimate: float
     precision: float | None
     n: int
     worker: str
+    unscored: int = 0
+    generation: int = 0
+    metrics: dict[str, Measure] | None = None
 
 
 class CountedReports(msgspec.Struct, frozen=True):
     reports: list[CountedReport]
+
+
+def all_or_nothing(outcome: list[Refusal] | Unavailable) -> list[Refusal] | Unavailable:
+    """For a sender that takes every refusal as final."""
+    if isinstance(outcome, list):
+        for refusal in outcome:
+            if refusal.code == "unavailable":
+                return Unavailable(refusal.detail)
+    return outcome
 
 
 def why_invalid(

@@ -1,5 +1,6 @@
 """Reports as numpy arrays."""
 
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,24 @@ REPORT = np.dtype(
 )
 
 Rows = NDArray[np.void]
+
+
+@cache
+def report_dtype(metrics: int = 1) -> np.dtype[np.void]:
+    """The layout of `report.packed(metrics)`. `values` has (estimate, precision, n) for each metric."""
+    counts = [(name, "<u4") for name in ("shard", "attempt", "generation", "unscored")]
+    return np.dtype([("job", "<u8"), *counts, ("values", "<f8", (metrics, 3))])
+
+
+def from_version_1(rows: bytes) -> Rows:
+    """Reports packed as `report.PACKED`, in the layout of `report_dtype(1)`."""
+    old = np.frombuffer(rows, REPORT)
+    new = np.zeros(len(old), report_dtype(1))
+    for name in ("job", "shard", "attempt"):
+        new[name] = old[name]
+    for column, name in enumerate(("estimate", "precision", "n")):
+        new["values"][:, 0, column] = old[name]
+    return new
 
 
 def are_valid(

@@ -1,18 +1,28 @@
-"""What a team asks for when it submits a job."""
+"""A job's spec, as it is stored and shown. `submission` has what the API accepts."""
 
 import hashlib
 import math
 import re
-from functools import lru_cache
-from typing import Annotated, Any, Literal, NamedTuple
+from functools import cached_property, lru_cache
+from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
+from clippool.model.ranges import Ranges, ids_in
 
-Weighting = Literal["auto", "precision"]
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import NDArray
+
+Weighting = Literal["auto", "precision", "shards"]
+Assignment = Literal["unknown", "random"]
+Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_CHARS)]
+
+DEFAULT_MIN_COVERAGE = 0.98
+FORMAT = 2  # the latest `Spec.format` that this release can run
 
 JOB_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _REDUNDANCY = re.compile(r"(none|hedge)|replicate:([2-9])|parity:([0-9]{1,2})\+([1-8])")
@@ -57,30 +67,83 @@ def check_value_range(value_range: tuple[float, float]) -> None:
         raise Invalid(f"value_range must be [low, high] with low < high, within 1e50; got [{low}, {high}]")
 
 
-class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Metric(msgspec.Struct, frozen=True, omit_defaults=True):
+    value_range: tuple[float, float] | None = None
+
+
+def _shown(default: Any) -> Any:
+    """A default that is written out, in spite of `omit_defaults`."""
+    return msgspec.field(default_factory=lambda: default)
+
+
+class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     shards: Annotated[int, Meta(ge=1, le=limits.MAX_SHARDS)]
     deadline_s: Annotated[float, Meta(gt=0, le=limits.MAX_DEADLINE_S)]
-    min_coverage: Annotated[float, Meta(gt=0, le=1)] = 0.98
-    rollouts_per_shard: Annotated[int, Meta(ge=1, le=10**9)] | None = None
-    value_range: tuple[float, float] | None = None
-    weighting: Weighting = "auto"
-    close: Literal["auto", "manual"] = "auto"
-    task: Annotated[str, Meta(min_length=1, max_length=256)] | None = None
-    params: Any = None
-    redundancy: str | None = None
-    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
-    labels: dict[str, str] | None = None
-    from_job: str | None = None
+    min_coverage: Annotated[float, Meta(gt=0, le=1)] = _shown(DEFAULT_MIN_COVERAGE)
+    rollouts_per_shard: Annotated[int, Meta(ge=1, le=10**9)] | None = _shown(None)
+    value_range: tuple[float, float] | None = _shown(None)
+    weighting: Weighting = _shown("auto")
+    close: Literal["auto", "manual"] | None = _shown(None)
+    task: Annotated[str, Meta(min_length=1, max_length=256)] | None = _shown(None)
+    params: Any = _shown(None)
+    redundancy: str | None = _shown(None)
+    seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = _shown(None)
+    labels: dict[str, str] | None = _shown(None)
+    from_job: str | None = _shown(None)
+    # Format 2. Each is written only when it is in use, since readers of format 1 refuse unknown fields.
+    groups: Annotated[dict[Name, Ranges], Meta(min_length=1, max_length=limits.MAX_GROUPS)] | None = None
+    assignment: Assignment | None = None
+    without_workers: list[str] | None = None
+    without_shards: Ranges | None = None
+    metrics: Annotated[dict[Name, Metric], Meta(min_length=1, max_length=limits.MAX_METRICS)] | None = None
+    priority: Annotated[int, Meta(ge=-(10**6), le=10**6)] = 0
+    max_attempts: Annotated[int, Meta(ge=1, le=1000)] = 3
+    task_version: Annotated[str, Meta(min_length=1, max_length=256)] | None = None
+
+
+_FORMAT_2_FIELDS = _Fields.__struct_fields__[_Fields.__struct_fields__.index("groups") :]
+_written_assignment = vars(_Fields)["assignment"]
+
+
+class Spec(_Fields, frozen=True):
+    """Unknown fields are ignored, so that one from a later release never stops a reader."""
 
     def __post_init__(self) -> None:
         if self.value_range is not None:
             check_value_range(self.value_range)
         if self.from_job is not None:
             check_job_id(self.from_job)
+        if self.close is None:  # closing cannot be undone, so only a declared minimum allows a guess
+            is_declared = self.min_coverage is not DEFAULT_MIN_COVERAGE
+            msgspec.structs.force_setattr(self, "close", "auto" if is_declared else "manual")
         if self.redundancy is None:
             msgspec.structs.force_setattr(self, "redundancy", "hedge" if self.task else "none")
         if self.policy.kind != "none" and not self.task:
             raise Invalid("redundancy needs a task: it applies to jobs that `clippool worker` runs")
+        if self.assignment == self._usual_assignment:
+            _written_assignment.__set__(self, None)
+
+    @property
+    def _usual_assignment(self) -> Assignment:
+        return "random" if self.task else "unknown"
+
+    @property  # type: ignore[misc]
+    def assignment(self) -> Assignment:
+        """Its default depends on `task`, and is not written out."""
+        return _written_assignment.__get__(self) or self._usual_assignment
+
+    @property
+    def new_features(self) -> list[str]:
+        """What it uses that format 1 lacks."""
+        written = msgspec.to_builtins(msgspec.structs.replace(self, params=None))
+        return [name for name in _FORMAT_2_FIELDS if name in written] + (
+            ['weighting="shards"'] if self.weighting == "shards" else []
+        )
+
+    @property
+    def format(self) -> int:
+        """A cluster takes the job only once all of its nodes know this format."""
+        return 2 if self.new_features else 1
 
     @property
     def policy(self) -> Redundancy:
@@ -93,3 +156,45 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         while count / self.shards < self.min_coverage:
             count += 1
         return count
+
+    @property
+    def metric_names(self) -> tuple[str, ...]:
+        """Sorted, as the columns of packed reports are; () for the one unnamed metric."""
+        return tuple(sorted(self.metrics or ()))
+
+    @property
+    def metric_ranges(self) -> dict[str, tuple[float, float] | None] | None:
+        """In the declared order, whose first metric fills the result's top-level figures."""
+        return {name: metric.value_range for name, metric in self.metrics.items()} if self.metrics else None
+
+    def group_index(self) -> "NDArray[np.int64]":
+        """Each shard's place in `list(groups)`; zeros with no groups. Raises unless each is in just one."""
+        import numpy as np  # kept out of the client's start-up
+
+        index = np.full(self.shards, -1 if self.groups else 0, np.int64)
+        names = list(self.groups or ())
+        for place, (name, ranges) in enumerate((self.groups or {}).items()):
+            ids = ids_in(ranges, self.shards, f"groups.{name}")
+            if not len(ids):
+                raise Invalid(f"groups: {name!r} has no shards")
+            if len(taken := ids[index[ids] >= 0]):
+                raise Invalid(f"groups: shard {taken[0]} is in both {names[index[taken[0]]]!r} and {name!r}")
+            index[ids] = place
+        if len(loose := (index < 0).nonzero()[0]):
+            raise Invalid(f"groups: shard {loose[0]} is in no group ({len(loose)} such shards)")
+        return index
+
+
+class StoredSpec(msgspec.Struct, frozen=True, array_like=True, dict=True):
+    """A spec in a store or between peers. It is never encoded again, so it keeps fields unknown here."""
+
+    packed: bytes
+    format: int = FORMAT  # of the release that accepted it, whose defaults it has
+
+    @classmethod
+    def of(cls, spec: Spec, format: int = FORMAT) -> "StoredSpec":
+        return cls(msgspec.msgpack.encode(spec), format)
+
+    @cached_property
+    def spec(self) -> Spec:
+        return msgspec.msgpack.decode(self.packed, type=Spec)

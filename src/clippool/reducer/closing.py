@@ -10,9 +10,21 @@ ahead is the job's *patience*, the longest of:
 `TRICKLE_SHARE` of the shards buy one patience less `DISCOUNT_S`, so a few slow workers cannot keep a large
 job open. A silence longer than the patience is either a pause or the wait for a straggler. It counts only
 once enough shards have followed it, or while too many are missing for stragglers to explain.
+
+Two signs suggest that more will come after that: a recorded failure, which a second pass may mend, and a
+fleet that fell silent at full speed with much left to do. Either extends the wait by `EXTENSION_S`, once.
 """
 
 import math
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.errors import Invalid
+from clippool.model.job import Cause
+from clippool.model.ranges import Ranges, ids_in
+from clippool.model.spec import Spec
 
 MIN_PATIENCE_S = 1.8
 PAUSE_MARGIN, RECENT_MARGIN = 1.2, 0.7
@@ -22,7 +34,10 @@ RESUMED_RECENT_SHARE = 0.2
 TRICKLE_SHARE = 0.0025
 DISCOUNT_S = 1.3  # on a short map, a few retried shards must not use up the team's 3 s
 STRAGGLER_SHARE, MIN_PROOF_SHARDS = 0.03, 3
+EXTENSION_S = 10.0
+FULL_SPEED_MARGIN = 3  # the latest shards took at most this many times as long as usual
 
+EXPECT_S = 2.0
 DRAIN_QUIET_S = 0.12
 MAX_DRAIN_S = 0.8
 MIN_STALL_S = 0.25
@@ -42,18 +57,25 @@ class Arrivals:
         "_drained_at",
         "_dry_at",
         "_elapsed_s",
+        "_extended_until",
         "_last_at",
+        "_latest_s",
         "_lead_in_s",
+        "_min_shards",
         "_patience_s",
         "_pause_s",
         "_pause_until_count",
         "_recent_s",
         "_retried_at",
         "_shards",
+        "has_failures",
     )
 
-    def __init__(self, shards: int, now: float) -> None:
-        self._shards = shards
+    def __init__(self, shards: int, now: float, min_shards: int = 0) -> None:
+        self.has_failures = False  # a missing shard has a recorded failure
+        self._shards, self._min_shards = shards, min_shards
+        self._extended_until: float | None = None
+        self._latest_s = 0.0  # as `_recent_s`, with every silence counted whole
         self._counted = 0
         self._before_gap = -math.inf, 0.0, 0.0, 0.0
         self._arrived_at = self._last_at = now
@@ -66,6 +88,8 @@ class Arrivals:
         """That many shards were counted for the first time."""
         if new_shards <= 0:
             return
+        if self._extended_until is None and now > self._dry_at and self._counted >= self._min_shards:
+            self._note_extension(now)
         shards, patience_s = self._shards, self._patience_s
         worth = new_shards / (TRICKLE_SHARE * shards)
         gap_s = now - self._last_at
@@ -73,7 +97,9 @@ class Arrivals:
         self._elapsed_s += gap_s
         if gap_s > MIN_STALL_S:
             self._before_gap = now, self._recent_s, self._pause_s, self._doubt_s
-        self._recent_s *= math.exp(-new_shards / max(RECENT_SHARE * shards, MIN_RECENT_SHARDS))
+        fading = math.exp(-new_shards / self._recent_shards)
+        self._recent_s *= fading
+        self._latest_s = (self._latest_s + gap_s) * fading if self._counted else 0.0
         if not self._counted:
             self._lead_in_s = gap_s
         elif gap_s <= patience_s:
@@ -95,6 +121,26 @@ class Arrivals:
             now + patience_s if self._dry_at < now else min(self._dry_at + bought_s, now + patience_s)
         )
         self._drained_at = min(max(self._drained_at, now) + worth * DRAIN_QUIET_S, now + DRAIN_QUIET_S)
+
+    @property
+    def _recent_shards(self) -> float:
+        return max(RECENT_SHARE * self._shards, MIN_RECENT_SHARDS)
+
+    @property
+    def _lacks_many(self) -> bool:
+        """More are missing than stragglers explain."""
+        return self._shards - self._counted > STRAGGLER_SHARE * self._shards
+
+    def _may_resume(self) -> bool:
+        if self.has_failures or not self._lacks_many:
+            return self.has_failures
+        usual_s = (self._elapsed_s - self._lead_in_s) / self._counted * self._recent_shards
+        return self._latest_s <= FULL_SPEED_MARGIN * usual_s + MIN_STALL_S
+
+    def _note_extension(self, now: float) -> None:
+        """Shards that come during the extension do not renew it."""
+        if now > (quiet_at := self._quiet_at()) and self._may_resume():
+            self._extended_until = quiet_at + EXTENSION_S
 
     def _renew_patience(self) -> float:
         self._patience_s = max(MIN_PATIENCE_S, RECENT_MARGIN * self._recent_s, PAUSE_MARGIN * self._pause_s)
@@ -134,13 +180,97 @@ class Arrivals:
 
     def dried_up_at(self) -> float:
         """When the end is inferred if nothing more arrives; inf before the first arrival."""
+        quiet_at = self._quiet_at()
+        if not self._counted or not self._may_resume():
+            return quiet_at
+        return quiet_at + EXTENSION_S if self._extended_until is None else max(quiet_at, self._extended_until)
+
+    def _quiet_at(self) -> float:
         if not self._counted:
             return math.inf
         # Reports held up by a fault are resent, so a short quiet after it vouches for the whole silence.
         dry_at = max(self._dry_at, self._retried_at + min(self._patience_s / 2, MAX_RESEND_S))
-        if self._shards - self._counted > STRAGGLER_SHARE * self._shards:
+        if self._lacks_many:
             silence_s = FIRST_PAUSE_MARGIN * max(self._lead_in_s, self._doubt_s)
             dry_at = max(
                 dry_at, self._arrived_at + max(silence_s, MEAN_GAPS * self._elapsed_s / self._counted)
             )
         return dry_at
+
+
+def check_expected(expect: int | Ranges | None, shards: int) -> None:
+    if isinstance(expect, list):
+        ids_in(expect, shards, "expect")
+    elif expect is not None and expect > shards:
+        raise Invalid(f"expect is {expect}, and the job has only {shards} shards")
+
+
+class Ending:
+    """Whether a team has ended a job's map phase, and so when the job is due. Ends only ever add up."""
+
+    def __init__(self, spec: Spec) -> None:
+        self.ended_at: float | None = None
+        self.expect: int | Ranges | None = None
+        self._spec, self._covered_at = spec, math.inf
+        self._expected_ids: NDArray[np.int64] | None = None
+
+    def end(self, now: float, expect: int | Ranges | None = None) -> None:
+        """Of several `close` calls, the one that expects the most stands."""
+        if self.ended_at is None:
+            self.ended_at = now
+        if expect is not None and expect != self.expect and self._size(expect) > self._size(self.expect):
+            self.expect = expect
+            self._expected_ids = (
+                ids_in(expect, self._spec.shards, "expect") if isinstance(expect, list) else None
+            )
+
+    def _size(self, expect: int | Ranges | None) -> int:
+        if isinstance(expect, list):
+            return len(ids_in(expect, self._spec.shards, "expect"))
+        return -1 if expect is None else expect
+
+    def due(
+        self, arrivals: Arrivals, changed_at: float, counted: int, seen: Callable[[], NDArray[np.bool_]]
+    ) -> tuple[float, Cause]:
+        """For a job that has enough coverage. At inf, only the team or the deadline can close it.
+
+        `changed_at` is when it last gained a shard, and `seen()` says by shard whether it has a report.
+        """
+        if self.ended_at is None:
+            infers = self._spec.close == "auto" and not self._spec.task
+            return arrivals.dried_up_at() if infers else math.inf, "inferred"
+        # After an early `close`, the reports just behind the one that reached the minimum drain too.
+        self._covered_at = min(self._covered_at, changed_at)
+        drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at))
+        if self.expect is None:
+            return drained_at, "map_ended"
+        if isinstance(self.expect, int):
+            has_all = counted >= self.expect
+        else:
+            has_all = bool(seen()[self._expected_ids].all())
+        if has_all and self._size(self.expect) >= self._spec.min_shards:
+            return self.ended_at, "map_ended"
+        return drained_at if has_all else max(drained_at, self.ended_at + EXPECT_S), "map_ended"
+
+
+def waiting_for(
+    spec: Spec, counted: int, rollout_coverage: float, map_ended: bool, workers: int | None
+) -> str | None:
+    """What a running job needs other than the reports that are on their way, as `Progress` says it."""
+    if counted >= spec.min_shards and rollout_coverage < spec.min_coverage:
+        return (
+            f"Only {rollout_coverage:.1%} of the rollouts have a score, and min_coverage is "
+            f"{spec.min_coverage:g}: run the shards in `short` again with redo, or cancel the job "
+            "and submit it with from_job and without_shards."
+        )
+    if spec.task and workers == 0 and counted < spec.shards:
+        version = f" --task-version {spec.task_version}" if spec.task_version else ""
+        return f"No worker runs its task: start `clippool worker --task {spec.task}{version}`."
+    if counted < spec.min_shards:
+        lacking = spec.min_shards - counted
+        return (
+            f"The map phase has ended, but min_coverage needs {lacking} more shards." if map_ended else None
+        )
+    if spec.close == "manual" and not spec.task and not map_ended:
+        return "It has enough coverage, and waits for its last shards or for `close`."
+    return None

@@ -12,9 +12,13 @@ from clippool.ledger.records import Closed, Entry
 from clippool.model import limits
 from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Unavailable
 from clippool.model.job import Failure, Job, JobPage, JobSummary, Progress
+from clippool.model.ranges import Ranges
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import Spec, check_job_id, key_of
+from clippool.model.spec import FORMAT, Spec, check_job_id, key_of
+from clippool.model.submission import Submission
+from clippool.model.takeover import are_taken_over, spec_taking_over
 from clippool.reducer.admission import Admission
+from clippool.reducer.closing import check_expected
 from clippool.reducer.directory import Directory
 from clippool.reducer.keeper import Keeper
 from clippool.reducer.messages import Append, Peek, Peeked, Reports, Seal
@@ -52,61 +56,63 @@ class Desk:
             raise NotFound(f"no job has the id {job_id}")
         return standing
 
-    async def submit(self, job_id: str, spec: Spec) -> tuple[bool, Job | Closed]:
+    async def submit(self, job_id: str, asked: Submission | Spec) -> tuple[bool, Job | Closed]:
         """The job, and whether this call created it."""
+        asked = Submission.of(asked) if isinstance(asked, Spec) else asked
         key, nonce = key_of(check_job_id(job_id)), self._random.getrandbits(63)
         standing = self._directory.open.get(key) or self._directory.closed.get(key)
         if not standing:
             try:
-                standing = await self._accept(key, job_id, spec, nonce)
+                standing = await self._accept(key, job_id, asked, nonce)
             except (Unavailable, Expired):
                 if not (standing := await self._directory.look_up(key)):  # an existing id is never refused
                     raise
         known = standing.job if isinstance(standing, Closed) else standing
         if known.id != job_id:
             raise Conflict(f"job id {job_id} has the same 64-bit hash as job {known.id}; choose another id")
-        asked = replace(spec, seed=known.spec.seed) if spec.seed is None else spec
-        if differing := [f for f in Spec.__struct_fields__ if getattr(asked, f) != getattr(known.spec, f)]:
-            raise Conflict(f"job {job_id} exists with another spec: it differs in {', '.join(differing)}")
+        asked.check_same(job_id, known.spec, standing.format)
         created = standing.nonce == nonce
-        if isinstance(standing, Entry) and created:
-            if not spec.from_job:
+        if isinstance(standing, Entry):
+            if known.spec.from_job:  # a repeat waits too, or its caller would find every shard missing
+                await self.inherit(key, standing)
+            elif created:
                 return True, _running(standing, ShardSet())
-            await self.inherit(key, standing)
         return created, await self.read(job_id)
 
-    async def _accept(self, key: int, job_id: str, spec: Spec, nonce: int) -> Entry | Closed:
-        seed = await self._check_forerunner(spec) if spec.from_job else self._random.getrandbits(53)
+    async def _accept(self, key: int, job_id: str, asked: Submission, nonce: int) -> Entry | Closed:
+        spec = await self._taking_over(asked) if asked.spec.from_job else asked.spec
         if spec.seed is None:
-            spec = replace(spec, seed=seed)
+            spec = replace(spec, seed=self._random.getrandbits(53))
+        if spec.metrics:
+            raise Invalid("metrics: this cluster holds one unnamed metric for each job")
+        if not self._peers.all_know(spec.format):
+            raise Unavailable(f"{spec.new_features[0]} needs every node to be upgraded", 10)
         with self._admission.admit(key, spec.shards) as slots:
-            entry = Entry(job_id, spec, self._clock.wall_ns() // 10**6, nonce, slots)
+            entry = Entry(job_id, spec, self._clock.wall_ns() // 10**6, nonce, slots, format=FORMAT)
             standing = await self._directory.ledger.accept(key, entry)
             self._directory.publish(key, standing)
         if not standing:
             raise Unavailable("the ledger did not keep the job")
         return standing
 
-    async def _check_forerunner(self, spec: Spec) -> int | None:
-        """Make sure that the job of `from_job` can be taken over, and return its seed."""
-        old = await self._directory.look_up(key_of(spec.from_job or ""))
+    async def _taking_over(self, asked: Submission) -> Spec:
+        old = await self._directory.look_up(key_of(asked.spec.from_job or ""))
         if not isinstance(old, Closed):
             why = "is still running; cancel it first" if old else "does not exist"
-            raise Invalid(f"from_job: job {spec.from_job} {why}")
-        if old.job.spec.shards != spec.shards:
-            raise Invalid(
-                f"from_job: job {spec.from_job} has {old.job.spec.shards} shards, not {spec.shards}"
-            )
-        await self._keeper.counted(key_of(old.job.id), old)
-        return old.job.spec.seed
+            raise Invalid(f"from_job: job {asked.spec.from_job} {why}")
+        reports = await self._keeper.counted(key_of(old.job.id), old)
+        return spec_taking_over(asked, old.job.spec, reports.names.values())
 
     async def inherit(self, key: int, entry: Entry) -> None:
         """Copy in the counted reports of `from_job`. Safe to repeat."""
         with suppress(Expired):  # the reports were there at acceptance; now their shards must run again
             reports = await self.counted(entry.spec.from_job or "")
-            rows = np.frombuffer(reports.rows, ROW).copy()
-            rows["attempt"] &= CONFLICTING - 1
-            valid = keep_valid(rows.tobytes(), limits_of(entry.spec))
+            rows = np.frombuffer(reports.rows, ROW)
+            rows = rows[are_taken_over(entry.spec, rows["shard"], rows["worker"])]
+            plain = rows.copy()
+            plain["attempt"] &= CONFLICTING - 1
+            fitting = np.frombuffer(keep_valid(plain.tobytes(), limits_of(entry.spec)), ROW)["shard"]
+            valid = rows[np.isin(rows["shard"], fitting)].tobytes()
             for at in range(0, len(valid), INHERIT_BYTES_AT_ONCE):
                 run = squeeze(valid[at : at + INHERIT_BYTES_AT_ONCE])
                 await self._saver.replicate(
@@ -145,9 +151,10 @@ class Desk:
             self.count_workers(entry.spec.task) if entry.spec.task else None,
         )
 
-    async def end_map(self, job_id: str) -> None:
-        await self._find(job_id)
-        await self._saver.note(key_of(job_id), map_ended=True)
+    async def end_map(self, job_id: str, expect: int | Ranges | None = None) -> None:
+        standing = await self._find(job_id)
+        check_expected(expect, (standing.job if isinstance(standing, Closed) else standing).spec.shards)
+        await self._saver.note(key_of(job_id), map_ended=True, expect=expect)
 
     async def record_failure(self, job_id: str, failure: Failure) -> None:
         standing = await self._find(job_id)

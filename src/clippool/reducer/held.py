@@ -7,7 +7,7 @@ from clippool.ledger.records import Entry, Slot
 from clippool.model import limits
 from clippool.model.job import Cause, Failure
 from clippool.model.spec import Spec
-from clippool.reducer.closing import Arrivals
+from clippool.reducer.closing import Arrivals, Ending
 from clippool.reducer.messages import ABSTAIN, Copy, Note, Reports
 from clippool.reducer.table import Table
 
@@ -22,15 +22,19 @@ class Contents:
         self.table = Table(spec.shards)
         self.chosen: dict[bytes, Reports] = {}  # sets that a sealer may have proposed, by digest
         self.failures: dict[int, Failure] = {}
-        self.map_ended_at: float | None = None
+        self.ending = Ending(spec)
         self.inherited = spec.from_job is None
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
         self.caught_up_since = 0
         self.segment: float = math.inf  # the oldest log segment that is still needed
 
+    @property
+    def map_ended_at(self) -> float | None:
+        return self.ending.ended_at
+
     def take_note(self, note: Note, now: float) -> None:
-        if note.map_ended and self.map_ended_at is None:
-            self.map_ended_at = now
+        if note.map_ended:
+            self.ending.end(now, note.expect)
         self.inherited |= note.inherited
         if note.failures:
             latest = sorted([*self.failures.values(), *note.failures], key=_failure_order)
@@ -39,7 +43,7 @@ class Contents:
 
     def note(self) -> Note:
         unsolved = [failure for shard, failure in self.failures.items() if not self.table.has(shard)]
-        return Note(self.key, self.map_ended_at is not None, self.inherited, unsolved)
+        return Note(self.key, self.ending.ended_at is not None, self.inherited, unsolved, self.ending.expect)
 
     def take_copy(self, copy: Copy, now: float) -> int:
         new_shards = self.table.merge(copy.reports)
@@ -79,11 +83,13 @@ class HeldJob(Contents):
         self.waiting_for: str | None = None
         self.sealed: Cause | None = None
         self.table.changed_at = now
-        self._covered_at = math.inf
         self.watch_arrivals(entry.spec.shards, now)
 
     def watch_arrivals(self, shards: int, now: float) -> None:
-        self._arrivals, self.table.gathered = Arrivals(shards, now), 0
+        self._arrivals, self.table.gathered = (
+            Arrivals(shards, now, self.min_shards - self.spec.shards + shards),
+            0,
+        )
 
     @property
     def changed_at(self) -> float:
@@ -138,14 +144,10 @@ class HeldJob(Contents):
         deadline: tuple[float, Cause] = self.opened_at + self.spec.deadline_s, "deadline"
         if self.table.count < self.min_shards or not self.inherited:
             return deadline
-        if self.map_ended_at is not None:
-            # After an early `close`, the reports just behind the one that reached the minimum drain too.
-            self._covered_at = min(self._covered_at, self.changed_at)
-            drained_at = self.arrivals.drained_at(max(self.map_ended_at, self._covered_at))
-            return min(deadline, (drained_at, "map_ended"))
-        if self.spec.close == "auto" and not self.spec.task:
-            return min(deadline, (self.arrivals.dried_up_at(), "inferred"))
-        return deadline
+        self.arrivals.has_failures = not all(map(self.table.has, self.failures))
+        return min(
+            deadline, self.ending.due(self.arrivals, self.changed_at, self.table.count, self.table.seen)
+        )
 
     def needs(self, cause: Cause) -> int:
         """The shards that a replica must hold to seal for this cause, since it may have to finish alone."""

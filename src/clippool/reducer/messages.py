@@ -7,6 +7,7 @@ import msgspec
 
 from clippool.ledger.records import Closed, Entry
 from clippool.model.job import Cause, Failure
+from clippool.model.ranges import Ranges
 
 # A vote is the job's epoch at the replica that casts it, or one of these.
 ABSTAIN = -1
@@ -44,6 +45,7 @@ class Note(Message):
     map_ended: bool = False
     inherited: bool = False
     failures: list[Failure] = []
+    expect: int | Ranges | None = None  # what the team that ended the map phase had computed
 
 
 class Choose(Message):
@@ -130,6 +132,7 @@ class Heartbeat(Message):
     short_of: str | None = None
     open_jobs: int = 0
     repaired_for: int = -1  # the membership revision for which it holds all the stored reports that it should
+    format: int = 1  # the latest `Spec.format` that its release knows
 
 
 class Extension(Message):

@@ -55,7 +55,7 @@ def conclude(
     failures = [failure for failure in failures if failure.shard in result.missing]
     result = replace(result, failures=failures, closed_by=cause, closed_at=iso_time(closed_ms))
     job = Job(id=entry.id, status=status, spec=spec, accepted_at=iso_time(entry.accepted_ms), result=result)
-    return Closed(pack_job(job), digest, entry.reducers, closed_ms, entry.nonce)
+    return Closed(pack_job(job), digest, entry.reducers, closed_ms, entry.nonce, format=entry.format)
 
 
 def _status(entry: Entry, counted: int, cause: Cause) -> Status:

@@ -133,6 +133,12 @@ class Peers:
     def is_voting(self, reducer: str) -> bool:
         return reducer in self._live and self.heartbeats[reducer].voting
 
+    def all_know(self, format: int) -> bool:
+        """Whether every node can handle this format, by its last heartbeat."""
+        return all(
+            name in self.heartbeats and self.heartbeats[name].format >= format for name in self.everyone
+        )
+
     def silent_for_s(self, reducer: str) -> float:
         return 0 if reducer in self._live else self._now() - self._heard_at.get(reducer, -math.inf)
 

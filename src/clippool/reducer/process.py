@@ -11,6 +11,7 @@ from clippool.ledger.membership import read_membership
 from clippool.ledger.records import Closed
 from clippool.model.cluster import ClusterView, Membership, Node, ReducerHealth, Tuning
 from clippool.model.errors import Unavailable
+from clippool.model.spec import FORMAT
 from clippool.reducer.admission import Admission
 from clippool.reducer.catchup import CatchUp
 from clippool.reducer.desk import Desk
@@ -155,6 +156,7 @@ class Reducer:
             short_of=self._short_of(),
             open_jobs=len(self.replica.jobs),
             repaired_for=self._repaired_for,
+            format=FORMAT,
         )
         self.peers.beat(heartbeat, stalled)
 

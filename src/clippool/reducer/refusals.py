@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from clippool.ledger.jobs import Standing
 from clippool.ledger.records import Closed
 from clippool.model import limits
+from clippool.model.errors import Unavailable
 from clippool.model.report import PACKED, Refusal, why_invalid
 from clippool.model.spec import Spec
 from clippool.reducer.table import ROW, keep_valid, limits_of
@@ -26,13 +27,16 @@ def takes_all(job: Standing, run: bytes, assigned: bool) -> bool:
     return not isinstance(job, Closed) or all(map(job.counted.__contains__, shards))
 
 
-def refusals(rows: bytes, jobs: Mapping[int, Standing], assigned: bool) -> Iterator[Refusal]:
+def refusals(rows: bytes, jobs: Mapping[int, Standing | Unavailable], assigned: bool) -> Iterator[Refusal]:
     """The refusals among the packed reports of these jobs. An open one has saved those that it may take."""
     for index, key in enumerate(jobs_in(rows)):
         if key not in jobs:
             continue
         if (job := jobs[key]) is None:
             yield Refusal(index, "unknown_job", "job: no job has this id")
+            continue
+        if isinstance(job, Unavailable):
+            yield Refusal(index, "unavailable", str(job))
             continue
         _, shard, attempt, *values = PACKED.unpack_from(rows, index * PACKED.size)
         known = job.job if isinstance(job, Closed) else job

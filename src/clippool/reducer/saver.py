@@ -11,15 +11,19 @@ from collections import deque
 from collections.abc import Iterable
 from functools import lru_cache, partial
 
+from msgspec.structs import replace
+
 from clippool.ledger.jobs import Standing
 from clippool.ledger.records import Closed, Entry
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.job import Failure
-from clippool.model.report import Refusal
+from clippool.model.ranges import Ranges
+from clippool.model.report import Refusal, all_or_nothing, packed
 from clippool.model.rows import REPORT
 from clippool.reducer.directory import Directory
 from clippool.reducer.flight import Done, Flight, JobSet, Request, Route, Share, places_in
 from clippool.reducer.messages import Append, Message, Note, Votes
+from clippool.reducer.narrow import narrow
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
 from clippool.reducer.refusals import jobs_in, refusals, takes_all
@@ -92,10 +96,32 @@ class Saver:
     async def save(self, worker: str, rows: bytes, assigned: bool = False) -> list[Refusal]:
         future = self._loop.create_future()
         self.submit(worker, rows, partial(resolve, future), assigned)
-        outcome: list[Refusal] | Unavailable = await future
-        if isinstance(outcome, Unavailable):
-            raise outcome
-        return outcome
+        return _refusals_in(all_or_nothing(await future))
+
+    def submit_records(
+        self, worker: str, records: bytes, metrics: tuple[str, ...], done: Done, assigned: bool = False
+    ) -> None:
+        """Save reports of version 2. Those whose job has no quorum are refused as `unavailable`."""
+        if metrics:
+            count = len(records) // packed(len(metrics)).size
+            done([Refusal(at, "invalid", "metrics: the job has one unnamed metric") for at in range(count)])
+            return
+        rows, indexes, unfit = narrow(records, self._peers.all_know(2))
+
+        def merge(outcome: list[Refusal] | Unavailable) -> None:
+            if isinstance(outcome, list):
+                outcome = unfit + [replace(one, index=int(indexes[one.index])) for one in outcome]
+                outcome.sort(key=lambda refusal: refusal.index)
+            done(outcome)
+
+        self.submit(worker, rows, merge if unfit else done, assigned)
+
+    async def save_records(
+        self, worker: str, records: bytes, metrics: tuple[str, ...] = (), assigned: bool = False
+    ) -> list[Refusal]:
+        future = self._loop.create_future()
+        self.submit_records(worker, records, metrics, partial(resolve, future), assigned)
+        return _refusals_in(await future)
 
     async def note(
         self,
@@ -104,8 +130,9 @@ class Saver:
         map_ended: bool = False,
         inherited: bool = False,
         failures: list[Failure] | None = None,
+        expect: int | Ranges | None = None,
     ) -> None:
-        await self.replicate(key, Note(key, map_ended, inherited, failures or []))
+        await self.replicate(key, Note(key, map_ended, inherited, failures or [], expect))
 
     def stamp(self, reports: int) -> int:
         """Reserve a stamp for each report. They never go back within a process, whatever the clock does."""
@@ -263,15 +290,12 @@ class Saver:
                 self._answer(request, [])
 
     async def _answer_alone(self, flight: Flight, request: Request, keys: Iterable[int]) -> None:
-        jobs: dict[int, Standing] = {}
+        jobs: dict[int, Standing | Unavailable] = {}
         for key in keys:
             while key in flight.aside:
                 await flight.aside[key]
             if key in flight.troubled:
-                if isinstance(fate := flight.troubled[key], Unavailable):
-                    self._answer(request, fate)
-                    return
-                jobs[key] = fate
+                jobs[key] = flight.troubled[key]
         refused = list(refusals(request.rows, jobs, flight.assigned)) if jobs else []
         self.reports_refused += len(refused)
         self._answer(request, refused)
@@ -279,6 +303,12 @@ class Saver:
     def _answer(self, request: Request, outcome: list[Refusal] | Unavailable) -> None:
         self.backlog_bytes -= len(request.rows) + REQUEST_OVERHEAD_BYTES
         request.done(outcome)
+
+
+def _refusals_in(outcome: list[Refusal] | Unavailable) -> list[Refusal]:
+    if isinstance(outcome, Unavailable):
+        raise outcome
+    return outcome
 
 
 def _no_quorum(entry: Entry) -> Unavailable:

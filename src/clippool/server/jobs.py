@@ -3,18 +3,19 @@
 import math
 import re
 
-import msgspec
 import numpy as np
 
 from clippool.ledger.records import Closed
 from clippool.model import limits
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Invalid, TooLarge
+from clippool.model.errors import Invalid
 from clippool.model.job import Failure, Job
 from clippool.model.report import CountedReport
-from clippool.model.spec import Spec
+from clippool.model.submission import Submission
+from clippool.model.views import Close
 from clippool.reducer.desk import Desk
 from clippool.reducer.messages import Reports
+from clippool.reducer.narrow import unfold
 from clippool.reducer.ports import Offload
 from clippool.reducer.table import CONFLICTING, ROW
 from clippool.server.routing import Request, Response, Route
@@ -28,35 +29,16 @@ def _job(job: Job | Closed, status: int = 200) -> Response:
     return Response(job.body if isinstance(job, Closed) else to_json(job), status)
 
 
-def _depth(value: object) -> int:
-    depth, level = 0, [value]
-    while nests := [one for one in level if isinstance(one, list | dict)]:
-        level = [part for one in nests for part in (one.values() if isinstance(one, dict) else one)]
-        depth += 1
-    return depth
-
-
-def _spec(body: bytes) -> Spec:
-    if len(body) > limits.MAX_SPEC_BYTES:
-        raise TooLarge(f"a spec may have {limits.MAX_SPEC_BYTES} bytes, and this one has {len(body)}")
-    spec = from_json(body, Spec)
-    if _depth(spec.params) > limits.MAX_PARAMS_DEPTH:
-        raise Invalid(f"params may nest lists and objects {limits.MAX_PARAMS_DEPTH} deep at most")
-    try:
-        msgspec.msgpack.encode(spec.params)
-    except OverflowError:
-        raise Invalid("params has a whole number that does not fit in 64 bits; send it as a string") from None
-    return spec
-
-
 def _render(reports: Reports) -> bytes:
     rows, names, parts = np.frombuffer(reports.rows, ROW), reports.names, []
     for at in range(0, len(rows), RENDER_AT_ONCE):
+        some = rows[at : at + RENDER_AT_ONCE]
+        counts = (column.tolist() for column in unfold(some["n"]))
         counted = [
             CountedReport(
-                shard, attempt % CONFLICTING, x, None if p == math.inf else p, int(n), names[worker]
+                shard, attempt % CONFLICTING, x, None if p == math.inf else p, int(n), names[worker], unscored
             )
-            for shard, attempt, x, p, n, worker in rows[at : at + RENDER_AT_ONCE].tolist()
+            for (shard, attempt, x, p, _, worker), n, unscored in zip(some.tolist(), *counts, strict=True)
         ]
         parts.append(to_json(counted)[1:-1])
     return b'{"reports":[%b]}' % b",".join(parts)
@@ -64,7 +46,7 @@ def _render(reports: Reports) -> bytes:
 
 def routes(desk: Desk, offload: Offload) -> list[Route]:
     async def submit(request: Request) -> Response:
-        created, job = await desk.submit(request.params["id"], _spec(request.body))
+        created, job = await desk.submit(request.params["id"], Submission.parse(request.body))
         return _job(job, 201 if created else 200)
 
     async def read(request: Request) -> Response:
@@ -72,7 +54,7 @@ def routes(desk: Desk, offload: Offload) -> list[Route]:
         return _job(await desk.read(request.params["id"], wait_s))
 
     async def close(request: Request) -> Response:
-        await desk.end_map(request.params["id"])
+        await desk.end_map(request.params["id"], from_json(request.body or b"{}", Close).expect)
         return Response(b"{}", 202)
 
     async def cancel(request: Request) -> Response:

@@ -16,9 +16,11 @@ from clippool.model.codec import to_json
 from clippool.model.job import Failure, Job, JobPage
 from clippool.model.report import CountedReports, Receipt
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import JOB_ID, Spec
+from clippool.model.spec import JOB_ID
+from clippool.model.submission import SpecRequest
+from clippool.model.views import Close
 from clippool.server.health import Health
-from clippool.server.reports import Batch, Report
+from clippool.server.reports import Batch, Report, Unsaved
 from clippool.server.routing import Problem, Request, Response, Route, Router, any_of
 
 Json = dict[str, Any]
@@ -46,12 +48,12 @@ OPERATIONS = {
         "submitJob",
         "Submit a job: 201 if it is new, 200 for the same spec again",
         {201: Job, 200: Job},
-        Spec,
+        SpecRequest,
         {409: "The id has another spec", 410: "The reports of `from_job` have expired"},
     ),
     "GET /v1/jobs/{id}": Operation("getJob", "Read a job", {200: Job}, errors=_NO_JOB, query=("wait",)),
     "POST /v1/jobs/{id}/close": Operation(
-        "closeJob", "Say that the map phase has ended", {202: Empty}, errors=_NO_JOB
+        "closeJob", "Say that the map phase has ended", {202: Empty}, Close, _NO_JOB
     ),
     "POST /v1/jobs/{id}/cancel": Operation(
         "cancelJob", "Cancel a job, and read it as it stands, which may be final", {200: Job}, errors=_NO_JOB
@@ -69,7 +71,13 @@ OPERATIONS = {
         "listJobs", "List jobs, newest first", {200: JobPage}, query=("limit", "cursor")
     ),
     "POST /v1/reports": Operation(
-        "saveReports", "Save reports of any jobs; a bad one is refused alone", {200: Receipt}, Batch[Report]
+        "saveReports",
+        "Save reports of any jobs; a bad one is refused alone",
+        {200: Receipt, 503: Unsaved},
+        Batch[Report],
+    ),
+    "POST /v1/records": Operation(
+        "saveRecords", "For the SDK: save packed reports", {200: "application/msgpack"}, "application/msgpack"
     ),
     "POST /v1/work/take": Operation(
         "takeShard", "For `clippool worker`: wait briefly for a shard", {200: Assignment | None}, Take
@@ -121,7 +129,11 @@ def _schema_of_ours(kind: type) -> Json:
 def _content(kind: Any, schemas: dict[Any, Json]) -> Json:
     if isinstance(kind, str):
         return {kind: {"schema": {"type": "string"}}}
-    return {"application/problem+json" if kind is Problem else "application/json": {"schema": schemas[kind]}}
+    return {
+        "application/problem+json" if kind in (Problem, Unsaved) else "application/json": {
+            "schema": schemas[kind]
+        }
+    }
 
 
 def _responses(route: Route, operation: Operation, schemas: dict[Any, Json]) -> Json:
@@ -155,7 +167,7 @@ def _describe(route: Route, operation: Operation, schemas: dict[Any, Json]) -> J
         "responses": _responses(route, operation, schemas),
     }
     body = operation.body and {
-        "requestBody": {"required": True, "content": _content(operation.body, schemas)}
+        "requestBody": {"required": operation.body is not Close, "content": _content(operation.body, schemas)}
     }
     return described | (body or {})
 

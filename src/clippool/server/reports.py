@@ -1,32 +1,53 @@
-"""`POST /v1/reports`: JSON reports, packed and handed to the saver. A bad report is refused alone."""
+"""Reports over HTTP, as JSON or packed. A bad report is refused alone."""
 
+import asyncio
 import json
 import math
+from collections import defaultdict
 from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from clippool.dispatch.tickets import is_genuine
 from clippool.model import limits
 from clippool.model.codec import to_json
 from clippool.model.errors import Invalid, Malformed, TooLarge
-from clippool.model.report import PACKED, Receipt, Refusal
-from clippool.model.spec import key_of
+from clippool.model.report import Receipt, Refusal, packed
+from clippool.model.spec import Name, key_of
 from clippool.reducer.saver import Saver
-from clippool.server.routing import Request, Response, Route
+from clippool.server.routing import Problem, Request, Response, Route
+from clippool.wire.stream import Records, Saved, encode
 
 R = TypeVar("R")
 
 
-class Report(msgspec.Struct, gc=False, kw_only=True):
-    job: Annotated[str, Meta(max_length=128)]
-    shard: Annotated[int, Meta(ge=0, lt=limits.MAX_SHARDS)]
-    attempt: Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)] = 0
+class Values(msgspec.Struct, gc=False):
     estimate: float
     precision: float | None
     n: float
+
+
+class Report(msgspec.Struct, gc=False, kw_only=True):
+    """Has `estimate`, `precision` and `n`, or those of each of its `metrics`."""
+
+    job: Annotated[str, Meta(max_length=128)]
+    shard: Annotated[int, Meta(ge=0, lt=limits.MAX_SHARDS)]
+    attempt: Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)] = 0
+    estimate: float | UnsetType = UNSET
+    precision: float | UnsetType | None = UNSET
+    n: float | UnsetType = UNSET
+    unscored: Annotated[int, Meta(ge=0, le=limits.MAX_UNSCORED)] = 0
+    generation: Annotated[int, Meta(ge=0, le=limits.MAX_GENERATION)] = 0
+    metrics: Annotated[dict[Name, Values], Meta(min_length=1, max_length=limits.MAX_METRICS)] | None = None
     ticket: str | None = None
+
+
+class Unsaved(Problem):
+    """The 503 of a batch of which some reports are `unavailable`. The others are settled."""
+
+    saved: int = 0
+    refused: list[Refusal] = msgspec.field(default_factory=list)
 
 
 class Batch(msgspec.Struct, Generic[R], gc=False, kw_only=True):
@@ -40,6 +61,22 @@ _decode_flawless = msgspec.json.Decoder(Batch[Report]).decode
 def check_count(reports: int) -> None:
     if reports > limits.MAX_BATCH_REPORTS:
         raise TooLarge(f"reports: a batch may have {limits.MAX_BATCH_REPORTS}, and this one has {reports}")
+
+
+def check_packed(worker: str, rows: bytes, row_bytes: int) -> None:
+    count, spare_bytes = divmod(len(rows), row_bytes)
+    check_count(count)
+    if spare_bytes:
+        raise Invalid(f"rows must be a whole number of {row_bytes}-byte reports")
+    if len(worker) > limits.MAX_WORKER_CHARS:
+        raise Invalid(f"worker may have {limits.MAX_WORKER_CHARS} characters")
+
+
+def check_records(records: Records) -> None:
+    names = records.metrics
+    if names and (len(names) > limits.MAX_METRICS or list(names) != sorted(set(names))):
+        raise Invalid(f"metrics must be up to {limits.MAX_METRICS} different names, sorted")
+    check_packed(records.worker, records.rows, packed(len(names) or 1).size)
 
 
 def _decode(body: bytes) -> Batch[Any]:
@@ -62,10 +99,37 @@ def _decode(body: bytes) -> Batch[Any]:
 def _convert(item: Any) -> Report | str:
     try:
         report = msgspec.convert(item, Report)
-        report.job.encode()
+        "".join([report.job, *(report.metrics or ())]).encode()
     except (msgspec.ValidationError, UnicodeError) as error:
         return str(error)
     return report
+
+
+def _columns(report: Report) -> tuple[tuple[str, ...], tuple[float, ...]]:
+    """The sorted names of its metrics, and their values. Raises `Invalid`."""
+    estimate, precision, n = report.estimate, report.precision, report.n
+    if report.metrics is None:
+        if estimate is UNSET or precision is UNSET or n is UNSET:
+            lacking = "estimate" if estimate is UNSET else "precision" if precision is UNSET else "n"
+            raise Invalid(f"Object missing required field `{lacking}`")
+        return (), (estimate, math.inf if precision is None else precision, n)
+    if not (estimate is precision is n is UNSET):
+        raise Invalid("a report has either `metrics`, or `estimate`, `precision` and `n`")
+    names, values = tuple(sorted(report.metrics)), list[float]()
+    for one in map(report.metrics.__getitem__, names):
+        values += one.estimate, math.inf if one.precision is None else one.precision, one.n
+    return names, tuple(values)
+
+
+def _answer(reports: int, refused: list[Refusal]) -> Response:
+    """A client that knows no `unavailable` must not take it for final, so it gets a 503."""
+    saved = reports - len(refused)
+    for refusal in refused:
+        if refusal.code == "unavailable":
+            document = Unsaved("about:blank", "Service Unavailable", 503, refusal.code, refusal.detail)
+            document.saved, document.refused = saved, refused
+            return Response(to_json(document), 503, "application/problem+json", retry_after_s=1)
+    return Response(to_json(Receipt(saved, refused)))
 
 
 def routes(saver: Saver, secret: str) -> list[Route]:
@@ -73,23 +137,43 @@ def routes(saver: Saver, secret: str) -> list[Route]:
         batch = _decode(request.body)
         check_count(len(batch.reports))
         refused: list[Refusal] = []
-        packed: tuple[dict[int, bytes], ...] = {}, {}  # by index: without a good ticket, and with one
+        # By the names of their metrics and whether they have a good ticket; then by index.
+        alike: dict[tuple[tuple[str, ...], bool], dict[int, bytes]] = defaultdict(dict)
         for index, report in enumerate(batch.reports):
-            if isinstance(report, str):
-                refused.append(Refusal(index, "invalid", report))
+            try:
+                if isinstance(report, str):
+                    raise Invalid(report)
+                names, values = _columns(report)
+            except Invalid as error:
+                refused.append(Refusal(index, "invalid", str(error)))
                 continue
             key, shard, attempt = key_of(report.job), report.shard, report.attempt
             assigned = bool(
                 report.ticket and is_genuine(secret, report.ticket, key, shard, attempt, batch.worker)
             )
-            precision = math.inf if report.precision is None else report.precision
-            packed[assigned][index] = PACKED.pack(key, shard, attempt, report.estimate, precision, report.n)
-        for assigned in (False, True):
-            if rows := packed[assigned]:
-                indexes = list(rows)
-                for refusal in await saver.save(batch.worker, b"".join(rows.values()), assigned):
-                    refused.append(Refusal(indexes[refusal.index], refusal.code, refusal.detail))
+            alike[names, assigned][index] = packed(len(names) or 1).pack(
+                key, shard, attempt, report.generation, report.unscored, *values
+            )
+        saving = [
+            saver.save_records(batch.worker, b"".join(rows.values()), names, assigned)
+            for (names, assigned), rows in alike.items()
+        ]
+        outcomes = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
+        for indexes, refusals in zip(map(list, alike.values()), outcomes, strict=True):
+            refused += (Refusal(indexes[one.index], one.code, one.detail) for one in refusals)
         refused.sort(key=lambda refusal: refusal.index)
-        return Response(to_json(Receipt(len(batch.reports) - len(refused), refused)))
+        return _answer(len(batch.reports), refused)
 
-    return [Route("POST", "/v1/reports", "report", save)]
+    async def save_records(request: Request) -> Response:
+        try:
+            records = msgspec.msgpack.decode(request.body, type=Records)
+        except (ValueError, RecursionError) as error:
+            raise Malformed(f"the body is not a Records message: {error}") from None
+        check_records(records)
+        refused = await saver.save_records(records.worker, records.rows, records.metrics)
+        return Response(encode(Saved(records.id, refused)), content_type="application/msgpack")
+
+    return [
+        Route("POST", "/v1/reports", "report", save),
+        Route("POST", "/v1/records", "report", save_records),
+    ]

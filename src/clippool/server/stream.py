@@ -11,18 +11,30 @@ from typing import cast
 import msgspec
 
 from clippool.model import limits
-from clippool.model.errors import ClippoolError, Invalid, Overloaded, Unavailable
-from clippool.model.report import PACKED, Refusal
+from clippool.model.errors import ClippoolError, Overloaded, Unavailable
+from clippool.model.report import PACKED, Refusal, all_or_nothing
+from clippool.model.rows import from_version_1
 from clippool.reducer.process import Reducer
-from clippool.server.reports import check_count
+from clippool.server.reports import check_packed, check_records
 from clippool.server.routing import Response, Roles, Router, problem, require
 from clippool.wire.frames import Framed
-from clippool.wire.stream import REQUEST_LINE, SWITCHED, Answer, Call, Reports, Saved, decode_request, encode
+from clippool.wire.stream import (
+    REQUEST_LINE,
+    SWITCHED,
+    Answer,
+    Call,
+    Records,
+    Reports,
+    Saved,
+    decode_request,
+    encode,
+)
 
 OPENING_TIMEOUT_S = 30
 MAX_OPENING_BYTES = 16 * 1024
 MAX_CALLS_PER_STREAM = 10_000
 MAX_UNREAD_BYTES = 2**20  # a client that leaves more unread is not listened to until it reads
+_UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped it
 _AUTHORIZATION = re.compile(rb"\r\nauthorization:([^\r]*)", re.IGNORECASE)
 
 
@@ -45,7 +57,7 @@ class Opening(asyncio.Protocol):
         head, ended, rest = self._data.partition(b"\r\n\r\n")
         if not ended and len(head) < MAX_OPENING_BYTES and head[:1].isupper():
             return
-        if not ended or not head.startswith(REQUEST_LINE):
+        if not ended or not head.startswith(REQUEST_LINE) or not _UPGRADE.search(head):
             self._hand_over(self._http(), self._data)
             return
         header = _AUTHORIZATION.search(head)
@@ -116,7 +128,7 @@ class Stream(Framed):
             self.transport.abort()
             return
         try:
-            if isinstance(request, Reports):
+            if isinstance(request, Records | Reports):
                 self._save(request)
             elif isinstance(request, Call):
                 if len(self._calls) >= MAX_CALLS_PER_STREAM:
@@ -130,16 +142,19 @@ class Stream(Framed):
         except ClippoolError as error:
             self._answer(request.id, problem(error))
 
-    def _save(self, reports: Reports) -> None:
+    def _save(self, batch: Records | Reports) -> None:
         if not self._may_report:
             require(self._roles, "report")
-        count, spare_bytes = divmod(len(reports.rows), PACKED.size)
-        check_count(count)
-        if spare_bytes:
-            raise Invalid(f"rows must be a whole number of {PACKED.size}-byte reports")
-        if len(reports.worker) > limits.MAX_WORKER_CHARS:
-            raise Invalid(f"worker may have {limits.MAX_WORKER_CHARS} characters")
-        self._reducer.saver.submit(reports.worker, reports.rows, partial(self._saved, reports.id))
+        if isinstance(batch, Records):
+            check_records(batch)
+            rows, metrics, done = batch.rows, batch.metrics, partial(self._saved, batch.id)
+        else:
+            check_packed(batch.worker, batch.rows, PACKED.size)
+            rows, metrics, done = from_version_1(batch.rows).tobytes(), (), partial(self._all_saved, batch.id)
+        self._reducer.saver.submit_records(batch.worker, rows, metrics, done)
+
+    def _all_saved(self, request_id: int, outcome: list[Refusal] | Unavailable) -> None:
+        self._saved(request_id, all_or_nothing(outcome))
 
     def _saved(self, request_id: int, outcome: list[Refusal] | Unavailable) -> None:
         if isinstance(outcome, list):

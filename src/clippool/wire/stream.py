@@ -19,11 +19,27 @@ def upgrade_request(host: str, token: str) -> bytes:
 
 
 class Reports(msgspec.Struct, array_like=True, tag=1, gc=False):
-    """`rows` is reports packed as `model.report.PACKED`. Answered by `Saved`, or by an error `Answer`."""
+    """`rows` is reports packed as `model.report.PACKED`. Answered by `Saved`, or by an error `Answer`.
+
+    Its senders take every refusal as final, so one `unavailable` report makes the whole answer a 503.
+    """
 
     id: int
     worker: str
     rows: bytes
+
+
+class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
+    """`rows` is reports packed as `model.report.packed`. Answered by `Saved`, or by an error `Answer`.
+
+    `metrics` is the sorted names of the rows' columns: any of a job's metrics that include its first.
+    It is empty for the one unnamed metric.
+    """
+
+    id: int
+    worker: str
+    rows: bytes
+    metrics: tuple[str, ...] = ()
 
 
 class Call(msgspec.Struct, array_like=True, tag=2, gc=False):
@@ -56,5 +72,5 @@ class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(Reports | Call | Ping).decode
+decode_request = msgspec.msgpack.Decoder(Reports | Records | Call | Ping).decode
 decode_answer = msgspec.msgpack.Decoder(Saved | Answer).decode

@@ -1,0 +1,111 @@
+"""What a closed job found. `docs/estimator.md` says how to read each figure."""
+
+from typing import Literal
+
+import msgspec
+
+from clippool.model.shardset import ShardSet
+
+Cause = Literal["all_shards", "map_ended", "inferred", "deadline", "cancelled"]
+DoubtCause = Literal[
+    "workers_cut",  # workers unlike the rest were cut, but may have been dealt the hard shards
+    "workers_counted",  # workers unlike the rest were counted, as a suite perhaps, but may be broken
+    "outvoted",  # a worker or two sent much of the job, and disagree with the rest
+    "far_cut",  # a few far reports were cut, but may be honest
+    "far_counted",  # a set of far reports was counted, but may be lies
+    "n_clipped",  # a few reports claim far more rollouts than the rest, perhaps truly
+    "precision",  # the mean by precision differs from the mean by n
+    "missing",  # shards or rollouts gave no score
+]
+RangeBasis = Literal["declared", "evident", "seen"]
+
+
+class Failure(msgspec.Struct, frozen=True):
+    """Why an attempt at a shard gave no report."""
+
+    shard: int
+    error: str
+    worker: str = ""
+    attempt: int = 0
+
+
+class Redone(msgspec.Struct, frozen=True):
+    """The shards whose earlier reports a redo made void, and whose reports those were."""
+
+    generation: int
+    shards: ShardSet
+    workers: list[str] = []
+
+
+class Doubt(msgspec.Struct, frozen=True):
+    """One reason that `interval` is wider than chance alone makes it, and by how much at each end."""
+
+    cause: DoubtCause
+    below: float
+    above: float
+
+
+class GroupResult(msgspec.Struct, frozen=True, kw_only=True):
+    """One group of shards. With nothing counted, it has no estimate."""
+
+    estimate: float | None = None
+    stderr: float | None = None
+    interval: tuple[float, float] | None = None
+    coverage: float
+    rollout_coverage: float
+    share: float  # its planned share of the job, which is its weight in the job's estimate
+
+
+class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
+    """One metric. The fields mean what they do in `Result`. With nothing counted, it has no estimate."""
+
+    estimate: float | None = None
+    stderr: float | None = None
+    interval: tuple[float, float] | None = None
+    other_reading: float | None = None
+    doubts: list[Doubt] = []
+    missing_range: tuple[float, float] | None = None
+    missing_range_basis: RangeBasis | None = None
+    clip_bound: float | None = None
+    plain_mean: float | None = None
+    precision_share: float | None = None
+    precision_cap: float | None = None
+    coverage: float
+    rollout_coverage: float
+    rollouts: int | None = None
+    flags: dict[str, ShardSet] = {}
+    by_group: dict[str, GroupResult] = {}
+
+
+class Result(msgspec.Struct, frozen=True, kw_only=True):
+    """The pooled figures are those of the first metric, and are None unless the job is final."""
+
+    estimate: float | None = None
+    stderr: float | None = None  # the sampling error alone
+    interval: tuple[float, float] | None = None  # 95%, allowing for every doubt
+    interval_with_missing: tuple[float, float] | None = None  # `interval`, where a range was declared
+    clip_bound: float | None = None
+    plain_mean: float | None = None
+    precision_share: float | None = None
+    precision_cap: float | None = None
+    estimator_version: int | None = None
+    coverage: float
+    rollouts: int | None = None
+    counted: ShardSet
+    missing: ShardSet
+    flags: dict[str, ShardSet] = {}
+    suspect_workers: list[str] = []
+    failures: list[Failure] = []
+    closed_by: Cause | None = None
+    closed_at: str | None = None
+    other_reading: float | None = None  # the estimate if the undecided shards were judged the other way
+    doubts: list[Doubt] = []  # the largest first
+    missing_range: tuple[float, float] | None = None  # where the scores that are missing are taken to lie
+    missing_range_basis: RangeBasis | None = None  # "seen" is an assumption: the range of the uncut values
+    rollout_coverage: float | None = None  # None in a result stored by estimator version 1
+    unscored: int = 0
+    by_group: dict[str, GroupResult] = {}
+    metrics: dict[str, MetricResult] = {}  # empty for a job with one unnamed metric
+    redone: list[Redone] = []
+    task_code: dict[str, list[str]] = {}  # fingerprint -> workers, only where workers ran different code
+    convicted_workers: list[str] = []  # by the scheduler, on the evidence of many jobs

@@ -1,0 +1,132 @@
+"""What `PUT /v1/jobs/{id}` accepts, and when a repeat of it names the same job."""
+
+from typing import Annotated, Any, NamedTuple
+
+import msgspec
+from msgspec import Meta
+
+from clippool.model import limits
+from clippool.model.codec import from_json, to_json
+from clippool.model.errors import Conflict, Invalid, TooLarge
+from clippool.model.ranges import shard_set
+from clippool.model.spec import FORMAT, Metric, Name, Spec, check_value_range
+
+# What a report means depends on these, so a job has those of the job whose reports it takes over.
+SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
+
+
+class MetricRequest(Metric, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+_Metrics = Annotated[dict[Name, MetricRequest], Meta(min_length=1, max_length=limits.MAX_METRICS)]
+
+
+class SpecRequest(Spec, frozen=True, forbid_unknown_fields=True):
+    """A spec in a request, where an unknown field is most likely a slip."""
+
+    metrics: _Metrics | None = None  # type: ignore[assignment]
+
+
+class Submission(NamedTuple):
+    """Defaults depend on what a team left out, so that is kept until the job is known."""
+
+    given: dict[str, Any]
+    spec: Spec
+
+    @classmethod
+    def parse(cls, body: bytes) -> "Submission":
+        given = from_json(body, dict[str, Any])
+        _check_size(given)
+        _convert(given, SpecRequest)
+        spec = _convert(given, Spec)
+        _check(spec)
+        return cls(given, spec)
+
+    @classmethod
+    def of(cls, spec: Spec) -> "Submission":
+        return cls.parse(to_json(spec))
+
+    def completed_from(self, source: Spec) -> Spec:
+        """The spec, with the seed of `source` if it has none, and all else that `from_job` supplies."""
+        if not self.spec.from_job:
+            return (
+                msgspec.structs.replace(self.spec, seed=source.seed) if self.spec.seed is None else self.spec
+            )
+        supplied = {name: msgspec.to_builtins(getattr(source, name)) for name in SHARED_WITH_FROM_JOB}
+        seed = source.seed if self.spec.seed is None else self.spec.seed
+        return _convert(supplied | self.given | {"seed": seed}, Spec)
+
+    def check_same(self, job_id: str, known: Spec, accepted_in_format: int = FORMAT) -> None:
+        """Raises `Conflict` unless this is the spec of that job, under the defaults of its day."""
+        asked = self.completed_from(known)
+        if accepted_in_format == 1 and self.given.get("close") is None:
+            asked = msgspec.structs.replace(asked, close="auto")
+        if differing := differences(asked, known, Spec.__struct_fields__):
+            raise Conflict(f"job {job_id} exists with another spec: it differs in {', '.join(differing)}")
+
+
+def differences(one: Spec, other: Spec, fields: tuple[str, ...]) -> list[str]:
+    """Those of the fields that differ in meaning, however they are written."""
+    return [
+        name
+        for name in fields
+        if (name == "metrics" or getattr(one, name) != getattr(other, name))
+        and _meaning(one, name) != _meaning(other, name)
+    ]
+
+
+def _meaning(spec: Spec, field: str) -> object:
+    value = getattr(spec, field)
+    if field == "groups" and value:
+        names = list(value)
+        return [names[place] for place in spec.group_index().tolist()]
+    if field == "metrics" and value:
+        return next(iter(value)), value
+    if field == "without_shards":
+        return shard_set(value or [], spec.shards, field)
+    return set(value or ()) if field == "without_workers" else value
+
+
+def _convert(given: dict[str, Any], kind: type[Spec]) -> Spec:
+    try:
+        return msgspec.convert(given, kind)
+    except msgspec.ValidationError as error:
+        raise Invalid(str(error)) from None
+
+
+def _check_size(given: dict[str, Any]) -> None:
+    if _depth(given) > limits.MAX_PARAMS_DEPTH + 1:
+        raise Invalid(f"params may nest lists and objects {limits.MAX_PARAMS_DEPTH} deep at most")
+    size = len(to_json(given | {"groups": None, "without_shards": None}))
+    if size > limits.MAX_SPEC_BYTES + len(b',"groups":null,"without_shards":null'):
+        raise TooLarge(
+            f"a spec may have {limits.MAX_SPEC_BYTES} bytes beside its lists of shards, and has about {size}"
+        )
+
+
+def _depth(value: object) -> int:
+    depth, level = 0, [value]
+    while nests := [one for one in level if isinstance(one, list | dict)]:
+        level = [part for one in nests for part in (one.values() if isinstance(one, dict) else one)]
+        depth += 1
+    return depth
+
+
+def _check(spec: Spec) -> None:
+    try:
+        msgspec.msgpack.encode(spec.params)
+    except OverflowError:
+        raise Invalid("params has a whole number that does not fit in 64 bits; send it as a string") from None
+    if spec.groups:
+        if sum(map(len, spec.groups.values())) > limits.MAX_RANGES:
+            raise TooLarge(f"groups may have {limits.MAX_RANGES:,} ranges in all; use [first, last, step]")
+        spec.group_index()
+    if spec.metrics and spec.value_range:
+        raise Invalid('with metrics, each has its own value_range: {"pass": {"value_range": [0, 1]}}')
+    for value_range in filter(None, (spec.metric_ranges or {}).values()):
+        check_value_range(value_range)
+    if (spec.without_workers or spec.without_shards) and not spec.from_job:
+        raise Invalid("without_workers and without_shards need from_job; an open job has redo")
+    if spec.without_shards:
+        shard_set(spec.without_shards, spec.shards, "without_shards")

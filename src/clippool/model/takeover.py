@@ -1,0 +1,37 @@
+"""`from_job`: whether a job may take over an earlier one's reports, and which of them it takes."""
+
+from collections.abc import Collection
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.errors import Invalid
+from clippool.model.ranges import ids_in
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import SHARED_WITH_FROM_JOB, Submission, differences
+
+
+def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[str]) -> Spec:
+    """The new job's spec. `old_workers` are those of the reports on offer."""
+    old_id = submission.spec.from_job
+    if old.shards != submission.spec.shards:
+        raise Invalid(f"from_job: job {old_id} has {old.shards} shards, not {submission.spec.shards}")
+    spec = submission.completed_from(old)
+    if differing := differences(spec, old, SHARED_WITH_FROM_JOB):
+        raise Invalid(
+            f"from_job: job {old_id} has another {' and '.join(differing)}, so its reports measure "
+            "something else. Submit without from_job to run every shard again"
+        )
+    if spec.metrics and spec.value_range:
+        raise Invalid(f"from_job: job {old_id} has metrics, each with its own value_range")
+    # A slip in a name would quietly keep the very reports that the team meant to discard.
+    if spec.without_workers and set(spec.without_workers).isdisjoint(old_workers):
+        raise Invalid(f"without_workers: job {old_id} has no report from {spec.without_workers[0][:200]!r}")
+    return spec
+
+
+def are_taken_over(spec: Spec, shard: NDArray[np.uint32], worker: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    """For each of the earlier job's reports, by shard and worker key. Those taken keep their flags."""
+    workers = np.array([key_of(name) if name else 0 for name in spec.without_workers or ()], np.uint64)
+    shards = ids_in(spec.without_shards or [], spec.shards, "without_shards")
+    return ~(np.isin(worker, workers) | np.isin(shard, shards))

@@ -1,0 +1,63 @@
+"""The bodies of `close` and `redo`, and what `peek` and `explain` answer."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from clippool.model import limits
+from clippool.model.ranges import Ranges
+from clippool.model.report import CountedReport
+from clippool.model.result import Failure
+
+
+class Close(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """`expect` is the shards that were computed, or their count."""
+
+    expect: Annotated[int, Meta(ge=0, le=limits.MAX_SHARDS)] | Ranges | None = None
+
+
+class Redo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A repeat with the same `request` changes nothing."""
+
+    shards: Ranges = []
+    workers: Annotated[list[str], Meta(max_length=10_000)] = []
+    request: Annotated[str, Meta(max_length=256)] = ""
+
+
+class Provisional(msgspec.Struct, frozen=True, kw_only=True):
+    """Figures that later reports will change. The names differ from a result's, so as not to pass for one."""
+
+    coverage: float
+    rollout_coverage: float
+    provisional_estimate: float | None = None
+    provisional_interval: tuple[float, float] | None = None
+
+
+class ProvisionalMetric(Provisional, frozen=True, kw_only=True):
+    by_group: dict[str, Provisional] = {}
+
+
+class Peek(Provisional, frozen=True, kw_only=True):
+    """A job as its reports so far would have it."""
+
+    id: str
+    provisional: bool = True
+    suspect_workers: list[str] = []
+    by_group: dict[str, Provisional] = {}
+    metrics: dict[str, ProvisionalMetric] = {}
+    time_left_s: float | None = None  # until the last shard, at the pace so far
+    deadline_in_s: float = 0
+
+
+class Explanation(msgspec.Struct, frozen=True, kw_only=True):
+    """What became of one shard. `text` says it in a sentence."""
+
+    job: str
+    shard: int
+    state: Literal["counted", "missing", "void", "late"]
+    group: str | None = None
+    report: CountedReport | None = None
+    flags: list[str] = []
+    failures: list[Failure] = []
+    text: str
