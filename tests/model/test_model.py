@@ -4,7 +4,7 @@ import random
 import pytest
 
 from clippool.ledger.records import Closed, pack_job
-from clippool.model.codec import from_json, to_json
+from clippool.model.codec import to_json
 from clippool.model.errors import Invalid
 from clippool.model.job import Job, Result
 from clippool.model.report import summarize

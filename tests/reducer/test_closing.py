@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from clippool.reducer.closing import MAX_DRAIN_S, MIN_PATIENCE_S, RETRY_S, Arrivals
+from clippool.reducer.closing import EXTENSION_S, MAX_DRAIN_S, MIN_PATIENCE_S, RETRY_S, Arrivals
 
 
 def replay(shards, min_shards, events):
@@ -70,7 +70,7 @@ def test_silence_during_a_disturbance_proves_nothing_and_is_not_learned():
     arrivals = Arrivals(2000, 0.0)
     arrivals.add(1.0, 1500)
     arrivals.disturb(60.0)
-    assert 61 < arrivals.dried_up_at() == 60 + RETRY_S + MIN_PATIENCE_S / 2
+    assert 61 < arrivals.dried_up_at() == 60 + RETRY_S + MIN_PATIENCE_S / 2 + EXTENSION_S
     arrivals.add(60.1, 480)
     assert arrivals.dried_up_at() == 60.1 + MIN_PATIENCE_S
     assert 60 + RETRY_S < arrivals.drained_at(60.0) <= 60 + MAX_DRAIN_S

@@ -20,11 +20,12 @@ RefusalCode = Literal["invalid", "unknown_job", "not_assigned", "closed", "void"
 
 @cache
 def packed(metrics: int = 1) -> struct.Struct:
-    """Version 2: job key, shard, attempt, generation, unscored, then (estimate, precision, n) by metric.
+    """Version 2: job key, shard, attempt, generation, unscored, sample, then each metric's three values.
 
+    The values are estimate, precision and n. `sample` is `key_of` the name of what the shard scored, or 0.
     An n of 0 means that the metric has no score, which is invalid for the job's first metric.
     """
-    return struct.Struct("<QIIII" + "ddd" * metrics)
+    return struct.Struct("<QIIIIQ" + "ddd" * metrics)
 
 
 class Refusal(msgspec.Struct, frozen=True):
@@ -58,6 +59,7 @@ class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
     unscored: int = 0
     generation: int = 0
     metrics: dict[str, Measure] | None = None
+    sample: int = 0  # pairs it with another job's report of the same task; 0 if none was given
 
 
 class CountedReports(msgspec.Struct, frozen=True):

@@ -27,7 +27,7 @@ Rows = NDArray[np.void]
 def report_dtype(metrics: int = 1) -> np.dtype[np.void]:
     """The layout of `report.packed(metrics)`. `values` has (estimate, precision, n) for each metric."""
     counts = [(name, "<u4") for name in ("shard", "attempt", "generation", "unscored")]
-    return np.dtype([("job", "<u8"), *counts, ("values", "<f8", (metrics, 3))])
+    return np.dtype([("job", "<u8"), *counts, ("sample", "<u8"), ("values", "<f8", (metrics, 3))])
 
 
 def from_version_1(rows: bytes) -> Rows:

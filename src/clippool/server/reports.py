@@ -40,6 +40,7 @@ class Report(msgspec.Struct, gc=False, kw_only=True):
     unscored: Annotated[int, Meta(ge=0, le=limits.MAX_UNSCORED)] = 0
     generation: Annotated[int, Meta(ge=0, le=limits.MAX_GENERATION)] = 0
     metrics: Annotated[dict[Name, Values], Meta(min_length=1, max_length=limits.MAX_METRICS)] | None = None
+    sample: Annotated[int, Meta(ge=0)] | Annotated[str, Meta(max_length=1000)] = 0
     ticket: str | None = None
 
 
@@ -99,7 +100,7 @@ def _decode(body: bytes) -> Batch[Any]:
 def _convert(item: Any) -> Report | str:
     try:
         report = msgspec.convert(item, Report)
-        "".join([report.job, *(report.metrics or ())]).encode()
+        "".join([report.job, str(report.sample), *(report.metrics or ())]).encode()
     except (msgspec.ValidationError, UnicodeError) as error:
         return str(error)
     return report
@@ -107,6 +108,8 @@ def _convert(item: Any) -> Report | str:
 
 def _columns(report: Report) -> tuple[tuple[str, ...], tuple[float, ...]]:
     """The sorted names of its metrics, and their values. Raises `Invalid`."""
+    if isinstance(report.sample, int) and report.sample >> 64:
+        raise Invalid("sample must be a name, or a whole number that fits in 64 bits")
     estimate, precision, n = report.estimate, report.precision, report.n
     if report.metrics is None:
         if estimate is UNSET or precision is UNSET or n is UNSET:
@@ -151,8 +154,9 @@ def routes(saver: Saver, secret: str) -> list[Route]:
             assigned = bool(
                 report.ticket and is_genuine(secret, report.ticket, key, shard, attempt, batch.worker)
             )
+            sample = key_of(report.sample) if isinstance(report.sample, str) else report.sample
             alike[names, assigned][index] = packed(len(names) or 1).pack(
-                key, shard, attempt, report.generation, report.unscored, *values
+                key, shard, attempt, report.generation, report.unscored, sample, *values
             )
         saving = [
             saver.save_records(batch.worker, b"".join(rows.values()), names, assigned)
