@@ -11,6 +11,7 @@ DoubtCause = Literal[
     "workers_cut",  # workers unlike the rest were cut, but may have been dealt the hard shards
     "workers_counted",  # workers unlike the rest were counted, as a suite perhaps, but may be broken
     "outvoted",  # a worker or two sent much of the job, and disagree with the rest
+    "workers_differ",  # workers disagree more than chance allows, and none stands out
     "far_cut",  # a few far reports were cut, but may be honest
     "far_counted",  # a set of far reports was counted, but may be lies
     "n_clipped",  # a few reports claim far more rollouts than the rest, perhaps truly
@@ -109,3 +110,4 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     redone: list[Redone] = []
     task_code: dict[str, list[str]] = {}  # fingerprint -> workers, only where workers ran different code
     convicted_workers: list[str] = []  # by the scheduler, on the evidence of many jobs
+    unvouched_workers: list[str] = []  # took more than their share before others vouched for their speed
