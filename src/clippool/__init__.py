@@ -16,6 +16,7 @@ if TYPE_CHECKING:
         Invalid,
         NotFound,
         Overloaded,
+        RetryLater,
         Unauthorized,
         Unavailable,
     )
@@ -39,6 +40,7 @@ __all__ = [
     "Overloaded",
     "Reporter",
     "Result",
+    "RetryLater",
     "Shard",
     "ShardSet",
     "StillRunning",

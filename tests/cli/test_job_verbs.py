@@ -165,3 +165,26 @@ def test_start_up_loads_nothing_heavy():
     heavy = "{'numpy', 'aiohttp', 'grpc', 'cryptography', 'rich.console'}"
     code = f"import sys, clippool.cli, clippool.client; print(sorted({heavy} & set(sys.modules)))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "[]"
+
+
+def test_every_new_spec_field_is_an_option(run, client, name):
+    options = """--shards 20 --deadline 600 --group even=0-18:2 --group odd=1-9:2,11,13-19:2
+        --assignment unknown --weighting shards --task a:f --task-version v2 --priority 5 --max-attempts 7"""
+    run("submit", name, *options.split())
+    spec = client.job(name).cancel().spec
+    assert spec.group_index().tolist() == [0, 1] * 10
+    assert (spec.assignment, spec.weighting) == ("unknown", "shards")
+    assert (spec.task_version, spec.priority, spec.max_attempts) == ("v2", 5, 7)
+    for option, value in [("--group", "0-9"), ("--group", "a=1..3"), ("--metric", "pass=1")]:
+        assert "must be" in run("submit", name, "--shards", 20, "--deadline", 9, option, value, code=2)
+
+
+def test_a_job_waits_for_close_and_a_later_one_leaves_reports_out(run, client, name):
+    run("submit", name, "--shards", 100, "--deadline", 600)
+    report(client, name, [0.5] * 99)
+    assert "not both" in run("close", name, "--expect", 99, "--expect-shards", "0-98", code=2)
+    assert run("close", name, "--expect-shards", "0-98", "--wait", "--json")["status"] == "final"
+    job = run("submit", f"{name}-2", "--from", name, "--without-shards", "3,10-19", "--json")
+    assert job["progress"]["missing"] == [[3, 3], [10, 19], [99, 99]]
+    job = run("submit", f"{name}-3", "--from", name, "--without-worker", "w1", "--json")
+    assert job["progress"]["counted"] == []

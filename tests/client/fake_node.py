@@ -5,7 +5,7 @@ import inspect
 import json
 from contextlib import asynccontextmanager
 
-from clippool.model.report import PACKED, Refusal
+from clippool.model.report import Refusal, packed
 from clippool.wire import stream
 from clippool.wire.frames import LENGTH
 
@@ -14,6 +14,10 @@ TOKEN = "secret"
 
 def problem(code, detail):
     return json.dumps({"code": code, "detail": detail}).encode()
+
+
+def rows_in(batch):
+    return list(packed(len(batch.metrics) or 1).iter_unpack(batch.rows))
 
 
 class FakeNode:
@@ -25,6 +29,7 @@ class FakeNode:
         self.hold = False  # answers pings, and nothing else
         self.retry_after_s = None
         self.refuse = {}  # shard -> code
+        self.never_answers_for = set()  # shards whose whole batch gets no answer
         self.upgrades = self.pings = 0
         self.calls, self.batches, self.writers = [], [], []
 
@@ -41,7 +46,7 @@ class FakeNode:
 
     @property
     def shards(self):
-        return [row[1] for batch in self.batches for row in PACKED.iter_unpack(batch.rows)]
+        return [row[1] for batch in self.batches for row in rows_in(batch)]
 
     async def serve(self, reader, writer):
         self.writers.append(writer)
@@ -77,7 +82,9 @@ class FakeNode:
             return stream.Answer(request.id, self.status, problem(code, f"told {code}"), self.retry_after_s)
         if isinstance(request, stream.Call):
             return stream.Answer(request.id, 200, self.url.encode())
-        rows = enumerate(PACKED.iter_unpack(request.rows))
+        if any(row[1] in self.never_answers_for for row in rows_in(request)):
+            return None
+        rows = enumerate(rows_in(request))
         refused = [Refusal(at, self.refuse[row[1]], "told to") for at, row in rows if row[1] in self.refuse]
         return stream.Saved(request.id, refused)
 

@@ -113,7 +113,7 @@ async def test_a_resent_wait_asks_only_for_the_time_left(nodes):
         second = next(node for node in nodes if node is not first)
         first.hold = second.hold = True
         held = asyncio.create_task(client.job("j").status(wait=50))
-        await until(lambda: first.pings >= 2)
+        await until(lambda: first.pings >= 4)
         first.kill()
         await until(lambda: second.calls)
         held.cancel()

@@ -108,7 +108,7 @@ def test_the_services_errors_are_typed(cluster, client, name):
 
 def test_refusals_name_the_report_and_a_straggler_is_no_error(client, name):
     job = client.submit(name, shards=3, value_range=(0, 1), **SPEC)
-    with client.reporter() as reporter:
+    with client.reporter(wait_for_job_s=0) as reporter:
         reporter.report_many(name, [0, 1, 2, 3], [0.5, 7, np.nan, 0.5], 10, 20)
         reporter.report("absent", 0, 0.5, 10, 20)
         with pytest.raises(clippool.Undelivered) as caught:

@@ -15,12 +15,12 @@ import pytest
 import clippool
 from clippool import AsyncClient, Client, Undelivered
 from clippool.client import spool
-from clippool.client.outbox import MAX_PENDING_REPORTS
+from clippool.client.outbox import MAX_BATCH_BYTES, MAX_PENDING_REPORTS
 from clippool.model.limits import MAX_BATCH_REPORTS
-from clippool.model.report import PACKED
-from clippool.model.rows import REPORT
+from clippool.model.report import PACKED, packed
+from clippool.model.rows import REPORT, report_dtype
 from clippool.model.spec import key_of
-from tests.client.fake_node import TOKEN, on_fakes, serving, until
+from tests.client.fake_node import TOKEN, on_fakes, rows_in, serving, until
 
 SPOOL_V1 = Path(__file__).parent.parent / "fixtures" / "spool-v1"
 
@@ -31,7 +31,7 @@ def report(reporter, *shards):
 
 
 def rows_of(node):
-    return [row for batch in node.batches for row in PACKED.iter_unpack(batch.rows)]
+    return [row[:3] + row[6:] for batch in node.batches for row in rows_in(batch)]
 
 
 async def run_python(code, *arguments):
@@ -49,7 +49,7 @@ async def test_the_first_report_goes_at_once_and_the_rest_share_a_batch(nodes):
         assert reporter.pending == 100
         await reporter.flush()
     assert [len(rows) // PACKED.size for rows in receipts] == [1, 99]
-    assert [batch.rows for batch in nodes[0].batches] == receipts
+    assert rows_of(nodes[0]) == list(PACKED.iter_unpack(b"".join(receipts)))
     assert (reporter.saved, reporter.pending) == (100, 0)
 
 
@@ -82,7 +82,11 @@ async def test_every_way_to_report_packs_the_same_rows(nodes):
         ("report", ("j", 0, 0.5, 1, 2.5), "n must"),
         ("report", ("j", 0, 0.5, 1, 1, -1), "attempt must"),
         ("report_scores", ("j", 0, []), "scores is empty"),
-        ("report_scores", ("j", 0, [1, None]), "scores must"),
+        ("report_scores", ("j", 0, [1, math.nan]), "scores must"),
+        ("report_scores", ("j", 0, [{"": 1}]), "metric's name"),
+        ("report_records", (bytes(40),), "whole number"),
+        ("report_records", (b"", ["b", "a"]), "must be sorted"),
+        ("report_records", (np.zeros(1, report_dtype(1)), ["a", "b"]), "array of"),
         ("report_many", ("j", [0, 2**32], 0.5, 1, 1), "number 1 is"),
         ("report_many", ("j", [0, 1], [0.5], 1, 1), "there are 2 shards"),
         ("report_many", ("j", [0], ["high"], 1, 1), "estimates must"),
@@ -104,7 +108,7 @@ async def test_bad_input_raises_at_once_and_costs_no_other_report(nodes, method,
 @on_fakes(1)
 async def test_refusals_are_raised_once_and_late_reports_are_only_recorded(nodes, caplog):
     nodes[0].refuse = {1: "invalid", 2: "closed", 3: "unknown_job"}
-    async with AsyncClient(nodes[0].url, TOKEN) as client, client.reporter() as reporter:
+    async with AsyncClient(nodes[0].url, TOKEN) as client, client.reporter(wait_for_job_s=0.2) as reporter:
         report(reporter, 0, 1, 2, 3, 4)
         with pytest.raises(Undelivered, match=r"2 report.* j shard 1 \(invalid: told to\)") as caught:
             await reporter.flush()
@@ -156,7 +160,7 @@ async def test_memory_and_batches_are_bounded(nodes):
         with pytest.raises(clippool.Overloaded, match="did not take"):
             report(reporter, 0)
     assert reporter.saved == MAX_PENDING_REPORTS
-    assert {len(batch.rows) for batch in nodes[0].batches} == {MAX_BATCH_REPORTS * PACKED.size}
+    assert max(len(batch.rows) for batch in nodes[0].batches) <= MAX_BATCH_BYTES
 
 
 @on_fakes(2)
@@ -167,7 +171,7 @@ async def test_a_batch_that_a_dying_node_never_answered_is_sent_again(nodes):
         report(reporter, 0, 1)
         await until(lambda: first.batches)
         first.kill()
-    assert sorted(node.shards for node in nodes) == [[0], [0, 1]]
+    assert [sorted(node.shards) for node in nodes if node is not first] == [[0, 1]]
 
 
 @on_fakes(1)
@@ -279,7 +283,7 @@ async def test_a_torn_or_damaged_spool_loses_only_the_record_that_was_hit(nodes,
 
 @on_fakes(1)
 async def test_a_spool_of_a_later_version_is_left_alone(nodes, tmp_path, caplog):
-    (tmp_path / "a.spool").write_bytes(b"clippool spool 2\nwho knows")
+    (tmp_path / "a.spool").write_bytes(b"clippool spool 3\nwho knows")
     assert await resend(nodes[0], tmp_path) == []
     assert (tmp_path / "a.spool").exists()
     assert "left unsent" in caplog.text
@@ -334,3 +338,103 @@ asyncio.run(main())
 @on_fakes(1)
 async def test_an_async_reporter_that_is_never_closed_says_what_it_held(nodes):
     assert "1 of its reports may not be saved" in (await run_python(NEVER_CLOSED, nodes[0].url)).stderr
+
+
+@on_fakes(1)
+async def test_every_field_of_a_report_is_packed(nodes):
+    async with AsyncClient(nodes[0].url, TOKEN) as client, client.reporter() as reporter:
+        reporter.report("j", 1, 0.5, 12, 4, 2, unscored=3, generation=5)
+        reporter.report_scores("j", 1, [1, 0, None, None, None, 0, 1], 2, generation=5)
+        reporter.report_many("j", [1], 0.5, 12, 4, 2, unscored=[3], generation=5)
+        reporter.report_records(plain := packed(1).pack(key_of("j"), 1, 2, 5, 3, 0, 0.5, 12, 4))
+        await reporter.flush()
+        reporter.report("j", 1, unscored=1, metrics={"pass": (1, None, 1), "cost": None})
+        reporter.report(
+            "j", 1, unscored=1, metrics={"pass": {"estimate": 1, "precision": None, "n": 1}, "cost": None}
+        )
+        reporter.report_scores("j", 1, [{"pass": 1, "cost": None}, None])
+    named = packed(2).pack(key_of("j"), 1, 0, 0, 1, 0, 0, math.inf, 0, 1, math.inf, 1)
+    for metrics, expected in [((), plain * 4), (("cost", "pass"), named * 3)]:
+        assert b"".join(batch.rows for batch in nodes[0].batches if batch.metrics == metrics) == expected
+
+
+@on_fakes(1)
+async def test_a_batch_with_no_answer_does_not_hold_up_the_next(nodes):
+    nodes[0].never_answers_for = {0}
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        reporter = client.reporter()
+        report(reporter, *range(10))
+        await until(lambda: reporter.saved == 9)
+        with pytest.raises(Undelivered) as caught:
+            await reporter.close(0)
+    assert [one.shard for one in caught.value.unsent] == [0]
+    assert nodes[0].shards == list(range(10))
+
+
+@on_fakes(1)
+async def test_an_unavailable_report_is_sent_again_alone_and_never_taken_for_saved(nodes, tmp_path):
+    nodes[0].refuse, settled = {2: "unavailable", 3: "invalid"}, []
+
+    def note(rows, refused):
+        shards = [row[1] for row in PACKED.iter_unpack(rows)]
+        settled.append((shards, [shards[one.index] for one in refused]))
+
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        await client.connect()
+        reporter = client.reporter(spool=tmp_path, on_receipt=note)
+        report(reporter, *range(5))
+        await until(lambda: nodes[0].shards.count(2) >= 3)
+        with pytest.raises(Undelivered, match="unavailable: told to") as caught:
+            await reporter.flush(0)
+        assert [one.shard for one in caught.value.unsent] == [2]
+        assert (reporter.saved, reporter.pending) == (3, 1)
+        nodes[0].refuse = {}
+        await reporter.close()
+    assert settled == [([0], []), ([1, 3, 4], [3]), ([2], [])]
+    assert [nodes[0].shards.count(shard) for shard in (0, 1, 3, 4)] == [1] * 4
+    assert [path.suffix for path in tmp_path.iterdir()] == [".refused"]
+
+
+@on_fakes(2)
+async def test_a_report_that_one_node_cannot_save_goes_to_another(nodes):
+    async with AsyncClient([node.url for node in nodes], TOKEN) as client, client.reporter() as reporter:
+        (await serving(client, nodes)).refuse = {0: "unavailable"}
+        report(reporter, 0)
+    assert reporter.saved == 1
+
+
+@on_fakes(1)
+async def test_a_stuck_report_outlives_its_reporter_in_the_spool(nodes, tmp_path):
+    nodes[0].refuse = {0: "unavailable"}
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        reporter = client.reporter(spool=tmp_path)
+        reporter.report("j", 0, metrics={"a": (0.5, 1, 2), "b": (1, 2, 3)}, unscored=4, generation=1)
+        report(reporter, 1)
+        await until(lambda: reporter.saved == 1)
+        with pytest.raises(Undelivered):
+            await reporter.close(0)
+    first, nodes[0].refuse = nodes[0].batches[0], {}
+    assert 0 in await resend(nodes[0], tmp_path)
+    assert (nodes[0].batches[0].rows, nodes[0].batches[0].metrics) == (first.rows, ("a", "b"))
+
+
+@on_fakes(1)
+async def test_refused_reports_are_kept_until_they_are_saved(nodes, tmp_path):
+    nodes[0].refuse = {0: "closed", 1: "void", 2: "unknown_job"}
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        first, second = (client.reporter(name, spool=tmp_path, wait_for_job_s=0) for name in ("a", "b"))
+        for shard in (0, 1):
+            first.report("old", shard, 0.5, 10, 20, generation=3)
+        first.report("other", 2, 0.5, 10, 20)
+        with pytest.raises(Undelivered):
+            await first.flush()
+        with pytest.raises(clippool.Invalid, match="2 jobs: say which"):
+            second.resend(to="new")
+        assert second.resend("old") == 1
+        await second.flush()
+        nodes[0].refuse = {}
+        nodes[0].batches.clear()
+        assert (second.resend("old", to="new"), second.resend(), second.resend()) == (1, 1, 0)
+    sent = [(batch.worker, *row[:4]) for batch in nodes[0].batches for row in rows_in(batch)]
+    assert sent == [("a", key_of("new"), 0, 0, 0), ("a", key_of("other"), 2, 0, 0)]
+    assert not list(tmp_path.iterdir())

@@ -1,4 +1,4 @@
-"""The verbs of a job's life: submit, status, result, close, cancel and jobs."""
+"""The verbs of a job's life: submit, status, result, close, redo and cancel."""
 
 import os
 from pathlib import Path
@@ -9,11 +9,12 @@ import typer
 import clippool
 from clippool.cli import render
 from clippool.cli.options import EXIT_INCOMPLETE, AsJson, JobId
+from clippool.cli.parsing import labels_in, metrics_in, named_shards_in, shards_in
 from clippool.cli.waiting import wait_for
 from clippool.model import limits
 from clippool.model.codec import from_json
 from clippool.model.errors import Invalid
-from clippool.model.job import Job, JobPage
+from clippool.model.job import Job
 
 Wait = Annotated[bool, typer.Option("--wait", help="Wait until the job closes, and print its result.")]
 Timeout = Annotated[
@@ -22,7 +23,7 @@ Timeout = Annotated[
 
 
 def register(app: typer.Typer) -> None:
-    for verb in (submit, status, result, close, cancel, jobs):
+    for verb in (submit, status, result, close, redo, cancel):
         app.command()(verb)
 
 
@@ -36,7 +37,7 @@ def _show_result(client: "clippool.Client", job_id: str, timeout_s: float | None
     job = wait_for(client.job(job_id), timeout_s)
     _show(job, as_json)
     if job.status == "running":
-        raise clippool.StillRunning(f"job {job.id} is still running after {timeout_s:g} s")
+        raise clippool.StillRunning.after(timeout_s or 0, job)
 
 
 def _json_of(name: str, text: bytes, kind: Any) -> Any:
@@ -53,13 +54,6 @@ def _spec_in(path: Path) -> dict[str, Any]:
         raise Invalid(f"{path} is too large for a spec")
     spec: dict[str, Any] = _json_of(str(path), text, dict[str, Any])
     return spec
-
-
-def _labels_in(pairs: list[str]) -> dict[str, str]:
-    for pair in pairs:
-        if "=" not in pair:
-            raise typer.BadParameter(f"{pair!r} must be KEY=VALUE", param_hint="--label")
-    return dict(pair.split("=", 1) for pair in pairs)
 
 
 def _option(help: str, metavar: str, *names: str) -> Any:
@@ -80,14 +74,39 @@ def submit(
     ] = None,
     value_range: Annotated[tuple[float, float] | None, _option("The range of a score.", "LOW HIGH")] = None,
     weighting: Annotated[
-        str | None, _option("'precision' always weighs by claimed precision.", "auto|precision")
+        str | None,
+        _option(
+            "'precision' always weighs by claimed precision, and 'shards' counts each alike.",
+            "auto|precision|shards",
+        ),
     ] = None,
     close: Annotated[
-        str | None, _option("'manual' never infers that the map phase has ended.", "auto|manual")
+        str | None,
+        _option(
+            "'auto' infers the end of the map phase. It is the default only with --min-coverage.",
+            "auto|manual",
+        ),
+    ] = None,
+    group: Annotated[
+        list[str] | None,
+        _option("A suite and its shards, such as swe=0-499. Repeat it for each.", "NAME=SHARDS"),
+    ] = None,
+    assignment: Annotated[
+        str | None,
+        _option("'random' if shards were dealt without regard to their content.", "unknown|random"),
+    ] = None,
+    metric: Annotated[
+        list[str] | None,
+        _option(
+            "A metric, such as cost or pass=0:1. Repeat it for each; the first leads.", "NAME[=LOW:HIGH]"
+        ),
     ] = None,
     task: Annotated[
         str | None, _option("The function that `clippool worker` runs.", "MODULE:FUNCTION")
     ] = None,
+    task_version: Annotated[str | None, _option("Only workers of this version get shards.", "TEXT")] = None,
+    priority: Annotated[int | None, _option("Workers serve a higher one first.", "N")] = None,
+    max_attempts: Annotated[int | None, _option("Failures before a shard is given up.", "N")] = None,
     params: Annotated[str | None, _option("Given to the task as shard.params.", "JSON")] = None,
     redundancy: Annotated[str | None, _option("none, hedge, replicate:R or parity:K+M.", "POLICY")] = None,
     seed: Annotated[int | None, _option("Fixes the rollout seeds.", "N")] = None,
@@ -96,6 +115,18 @@ def submit(
     ] = None,
     from_job: Annotated[
         str | None, _option("Take over this closed job's spec and counted reports.", "OLD", "--from")
+    ] = None,
+    without_worker: Annotated[
+        list[str] | None,
+        _option(
+            "With --from: leave out its reports. Repeat it for more.",
+            "NAME",
+            "--without-worker",
+            "--without-workers",
+        ),
+    ] = None,
+    without_shards: Annotated[
+        str | None, _option("With --from: leave out these, such as 3,10-19.", "SHARDS")
     ] = None,
     spec_file: Annotated[
         Path | None, _option("A JSON spec, which other options override.", "FILE", "--spec")
@@ -117,8 +148,16 @@ def submit(
         "params": None if params is None else _json_of("--params", os.fsencode(params), Any),
         "redundancy": redundancy,
         "seed": seed,
-        "labels": _labels_in(label) if label else None,
+        "labels": labels_in(label) if label else None,
         "from_job": from_job,
+        "groups": named_shards_in(group, "--group") if group else None,
+        "assignment": assignment,
+        "metrics": metrics_in(metric) if metric else None,
+        "task_version": task_version,
+        "priority": priority,
+        "max_attempts": max_attempts,
+        "without_workers": without_worker or None,
+        "without_shards": None if without_shards is None else shards_in(without_shards, "--without-shards"),
     }
     spec = _spec_in(spec_file) if spec_file else {}
     spec |= {name: value for name, value in given.items() if value is not None}
@@ -147,51 +186,58 @@ def result(job_id: JobId, timeout: Timeout = None, as_json: AsJson = False) -> N
         _show_result(client, job_id, timeout, as_json)
 
 
-def close(job_id: JobId, wait: Wait = False, timeout: Timeout = None, as_json: AsJson = False) -> None:
+def close(
+    job_id: JobId,
+    expect: Annotated[
+        int | None, _option("How many shards were computed: close once they are in.", "N")
+    ] = None,
+    expect_shards: Annotated[
+        str | None, _option("The same by their ids, such as 0-16,18-99.", "SHARDS")
+    ] = None,
+    wait: Wait = False,
+    timeout: Timeout = None,
+    as_json: AsJson = False,
+) -> None:
     """Say that a job's map phase has ended."""
+    if expect is not None and expect_shards is not None:
+        raise typer.BadParameter("give it or --expect-shards, not both", param_hint="--expect")
+    expected = expect if expect_shards is None else shards_in(expect_shards, "--expect-shards")
     with clippool.Client() as client:
-        client.job(job_id).close()
+        client.job(job_id).close(expected)
         if wait:
             _show_result(client, job_id, timeout, as_json)
         else:
             _show(client.job(job_id).status(), as_json)
 
 
+def redo(
+    job_id: JobId,
+    shards: Annotated[
+        str | None, _option("Shards, such as 17,40-49.", "SHARDS", "--shards", "--shard")
+    ] = None,
+    worker: Annotated[
+        list[str] | None,
+        _option("Every shard that it reported. Repeat it for more.", "NAME", "--worker", "--workers"),
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Make some of an open job's reports void, so that reruns replace them."""
+    if shards is None and not worker:
+        raise typer.BadParameter("say what to redo", param_hint="--shards or --worker")
+    with clippool.Client() as client:
+        redone = client.job(job_id).make_void(shards_in(shards or "", "--shards"), worker or ())
+    if as_json:
+        render.print_json(redone)
+        return
+    fields = [
+        ("void", render.shard_list(redone.shards) if redone.shards else "no shard"),
+        ("from workers", render.some(redone.workers) or "none"),
+        ("generation", f"{redone.generation}  (reruns must report with it; `clippool worker` does)"),
+    ]
+    render.print_fields(f"{job_id}: redo", fields)
+
+
 def cancel(job_id: JobId, as_json: AsJson = False) -> None:
     """Cancel a job. One that has closed stays as it is."""
     with clippool.Client() as client:
         render.print_job(client.job(job_id).cancel(), as_json=as_json)
-
-
-def jobs(
-    limit: Annotated[int, typer.Option(min=1, max=limits.MAX_PAGE_JOBS, help="How many to list.")] = 50,
-    cursor: Annotated[str | None, typer.Option(help="Go on from an earlier page.")] = None,
-    as_json: AsJson = False,
-) -> None:
-    """List jobs, newest first."""
-    with clippool.Client() as client:
-        page = client.jobs(limit, cursor)
-    if as_json:
-        render.print_json(page)
-    elif page.jobs:
-        _print_page(page)
-    else:
-        print("No jobs.")
-
-
-def _print_page(page: JobPage) -> None:
-    rows = (
-        (
-            job.id,
-            job.status,
-            f"{job.shards:,}",
-            "-" if job.coverage is None else render.percent(job.coverage),
-            "-" if job.estimate is None else f"{job.estimate:.6g}",
-            job.accepted_at,
-            " ".join(f"{key}={value}" for key, value in (job.labels or {}).items()),
-        )
-        for job in page.jobs
-    )
-    render.print_table(("JOB", "STATUS", "SHARDS", "COVERAGE", "ESTIMATE", "ACCEPTED", "LABELS"), rows)
-    if page.next:
-        print(f"For more: clippool jobs --cursor {render.printable(page.next)}")

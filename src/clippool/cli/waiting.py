@@ -5,6 +5,7 @@ import sys
 import time
 from typing import TYPE_CHECKING
 
+from clippool.cli.render import printable, say
 from clippool.model.errors import Unavailable
 from clippool.model.job import Job
 
@@ -12,15 +13,35 @@ if TYPE_CHECKING:
     from clippool.client import JobHandle
 
 REDRAW_S = 0.5
+NOTE_EVERY_S = 10
 
 
 def wait_for(handle: "JobHandle", timeout_s: float | None) -> Job:
     """The job once it has closed, or as it stands after `timeout_s`."""
-    if not sys.stderr.isatty():
-        return handle.wait(timeout_s)
     until = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
+    if not sys.stderr.isatty():
+        return _wait_with_notes(handle, until)
     job = handle.status()
     return _wait_with_bar(handle, job, until) if job.progress else job
+
+
+def _wait_with_notes(handle: "JobHandle", until: float) -> Job:
+    """A job that needs more than reports says so once, or a script would hang without a word."""
+    said, job = None, None
+    while True:
+        left_s = max(until - time.monotonic(), 0)
+        try:
+            job = handle.wait(min(left_s, NOTE_EVERY_S))
+        except Unavailable:
+            if job is None or left_s <= NOTE_EVERY_S:
+                raise
+            time.sleep(REDRAW_S)
+            continue
+        if not job.progress or left_s <= NOTE_EVERY_S:
+            return job
+        if job.progress.waiting_for not in (None, said):
+            said = job.progress.waiting_for
+            say(f"{job.id}: {said}")
 
 
 def _wait_with_bar(handle: "JobHandle", job: Job, until: float) -> Job:
@@ -40,7 +61,8 @@ def _wait_with_bar(handle: "JobHandle", job: Job, until: float) -> Job:
                 break
             try:
                 job = handle.wait(min(REDRAW_S, left_s))
-                bar.update(task, note="shards")
+                why = job.progress and job.progress.waiting_for
+                bar.update(task, note=f"shards. {printable(why)}" if why else "shards")
             except Unavailable:
                 bar.update(task, note="shards (the cluster is not answering)")
     return job

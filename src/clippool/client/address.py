@@ -7,10 +7,9 @@ import ssl
 from collections.abc import Sequence
 from functools import cache
 from typing import NamedTuple
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
 from clippool.model.errors import Invalid, Unauthorized
-from clippool.wire.stream import upgrade_request
 
 _clients_made = itertools.count(random.SystemRandom().getrandbits(32))  # containers all have the same pid
 
@@ -20,9 +19,10 @@ class Address(NamedTuple):
     host: str
     port: int
     tls: ssl.SSLContext | None
-    upgrade: bytes
+    proxy: SplitResult | None
+    headers: list[tuple[str, str]]
 
-    def __repr__(self) -> str:  # `upgrade` holds the token
+    def __repr__(self) -> str:  # `headers` holds the token
         return self.url
 
 
@@ -71,16 +71,35 @@ class Access(NamedTuple):
         if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
             raise Invalid(f"cluster URL {url!r} must look like http://HOST:PORT or https://HOST:PORT")
         tls = _tls_context(self.ca) if parts.scheme == "https" else None
-        return Address(url, parts.hostname, port, tls, upgrade_request(parts.netloc, self.token))
+        headers = [("Host", parts.netloc.rpartition("@")[2]), ("Authorization", f"Bearer {self.token}")]
+        return Address(url, parts.hostname, port, tls, _proxy_for(parts) if tls else None, headers)
+
+
+def _proxy_for(url: SplitResult) -> SplitResult | None:
+    """As HTTPS_PROXY and NO_PROXY say. Plain http never takes a proxy, which would see the token."""
+    if not (os.environ.get("HTTPS_PROXY") or os.environ.get("https_proxy")):
+        return None
+    from urllib.request import getproxies, proxy_bypass  # slow to import
+
+    text = getproxies().get("https")
+    if not text or proxy_bypass(url.netloc):
+        return None
+    try:
+        proxy = urlsplit(text if "://" in text else f"http://{text}")
+        if proxy.scheme in ("http", "https") and proxy.hostname and proxy.port != 0:
+            return proxy
+    except ValueError:
+        pass
+    raise Invalid("HTTPS_PROXY must look like http://HOST:PORT or https://HOST:PORT")
 
 
 def _tls_context(ca: str | None) -> ssl.SSLContext:
     if ca is None:
-        return _system_tls_context()
+        return system_tls_context()
     try:
         return ssl.create_default_context(cafile=ca)
     except OSError as error:
         raise Invalid(f"cannot read the CA certificate {ca}: {error}") from None
 
 
-_system_tls_context = cache(ssl.create_default_context)
+system_tls_context = cache(ssl.create_default_context)

@@ -4,31 +4,47 @@ import asyncio
 import math
 import os
 import time
-from collections.abc import Sequence
+import uuid
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 from urllib.parse import urlencode
 
-import msgspec
-
 from clippool.client.address import Access
+from clippool.client.arguments import (
+    Moment,
+    Shards,
+    as_expected,
+    as_id,
+    as_names,
+    as_ranges,
+    as_spec,
+    as_time,
+    inherited_from,
+)
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import StillRunning, body_of
-from clippool.client.link import Link
+from clippool.client.link import Transport
 from clippool.client.names import job_key
 from clippool.client.outbox import Outbox
+from clippool.client.records import Metrics, rows_of_records
 from clippool.client.reporter import AsyncReporter, worker_name
-from clippool.client.sender import OnReceipt, Sender
+from clippool.client.sender import OnRecords, Sender
+from clippool.client.tables import ReportList
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Cancelled, ClippoolError, Incomplete, Invalid, TooLarge
-from clippool.model.job import Job, JobPage, Result
-from clippool.model.report import CountedReport, CountedReports
+from clippool.model.job import Job, JobPage, Status
+from clippool.model.report import CountedReports, Refusal
+from clippool.model.result import Redone, Result
+from clippool.model.views import Close, Explanation, Peek, Redo
 from clippool.wire.stream import Answer, Call, Ping
 
 DEFAULT_TIMEOUT_S = 30.0
 LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
+
+OnReceipt = Callable[[bytes, list[Refusal]], object]
 
 
 class _HeldRequest(Request):
@@ -38,10 +54,17 @@ class _HeldRequest(Request):
     held_until: float
     path: str
 
-    def write_to(self, link: Link) -> None:
-        wait_s = max(self.held_until - time.monotonic(), 0)
+    def write_to(self, transport: Transport) -> None:
+        wait_s = min(max(self.held_until - time.monotonic(), 0), transport.max_hold_s)
         self.message = Call(self.message.id, "GET", f"{self.path}?wait={wait_s:.3f}")
-        super().write_to(link)
+        super().write_to(transport)
+
+
+def _as_rows(on_receipt: OnReceipt) -> OnRecords:
+    def on_records(records: bytes, metrics: Metrics, refused: list[Refusal]) -> None:
+        on_receipt(rows_of_records(records, metrics), refused)
+
+    return on_records
 
 
 class AsyncClient(AsyncClosesOnExit):
@@ -98,11 +121,9 @@ class AsyncClient(AsyncClosesOnExit):
 
         With `from_job`, that job's spec supplies the fields that are not given.
         """
-        handle = self.job(id)
+        handle, spec = self.job(id), as_spec(spec)
         if spec.get("from_job") is not None:
-            inherited = msgspec.structs.asdict((await self.job(spec["from_job"]).status()).spec)
-            if spec.get("task", inherited["task"]) != inherited["task"]:
-                del inherited["redundancy"]
+            inherited = inherited_from((await self.job(spec["from_job"]).status()).spec)
             spec = inherited | spec
         body_of(await self.call("PUT", f"/v1/jobs/{id}", to_json(spec), timeout=timeout))
         return handle
@@ -111,10 +132,30 @@ class AsyncClient(AsyncClosesOnExit):
         """A handle on a job. This makes no call."""
         return AsyncJobHandle(self, id)
 
-    async def jobs(self, limit: int = 50, cursor: str | None = None) -> JobPage:
-        """One page of jobs, newest first. Pass its `next` as `cursor` for the one after."""
-        query = urlencode({"limit": limit} | ({"cursor": cursor} if cursor else {}))
-        return from_json(body_of(await self.call("GET", f"/v1/jobs?{query}")), JobPage)
+    async def jobs(
+        self,
+        limit: int = 50,
+        cursor: str | None = None,
+        *,
+        labels: Mapping[str, str] | None = None,
+        status: Status | None = None,
+        since: Moment | None = None,
+        until: Moment | None = None,
+        search: str | None = None,
+        owner: str | None = None,
+    ) -> JobPage:
+        """One page of the jobs that pass every filter, newest first. Its `next` is the next one's `cursor`.
+
+        `since` and `until` bound the time of acceptance, and `search` is part of an id.
+        """
+        times = {"since": since, "until": until}
+        query = [
+            *{"limit": limit, "cursor": cursor, "status": status, "search": search, "owner": owner}.items(),
+            *((name, as_time(name, moment)) for name, moment in times.items() if moment is not None),
+            *(("label", f"{name}={value}") for name, value in (labels or {}).items()),
+        ]
+        given = urlencode([(name, value) for name, value in query if value not in (None, "")])
+        return from_json(body_of(await self.call("GET", f"/v1/jobs?{given}")), JobPage)
 
     async def cluster(self) -> ClusterView:
         return from_json(body_of(await self.call("GET", "/v1/cluster")), ClusterView)
@@ -124,24 +165,42 @@ class AsyncClient(AsyncClosesOnExit):
         worker: str | None = None,
         *,
         spool: str | os.PathLike[str] | None = None,
+        wait_for_job_s: float | None = None,
         on_receipt: OnReceipt | None = None,
+        on_records: OnRecords | None = None,
     ) -> AsyncReporter:
         """A reporter that sends as `worker`, by default the host's name and the process id.
 
         With a `spool` folder, reports outlive this process: the next reporter on that folder sends them.
-        `on_receipt(rows, refused)` gets each answered batch as packed rows, and the refusals that index them.
+        A report to an unknown job is sent again for `wait_for_job_s`, by default half of `timeout`.
+        `on_records(records, metrics, refused)` gets reports once they are saved or refused for good, packed
+        as `report_records` takes them, with the refusals that index them. `on_receipt(rows, refused)` is the
+        same for the rows of `report_rows`.
         """
-        sender = self._new_sender(worker, spool, on_receipt)
+        sender = self._new_sender(worker, spool, wait_for_job_s, on_receipt, on_records)
         if sender.outbox.added:
             sender.send_next()
         return AsyncReporter(sender)
 
     def _new_sender(
-        self, worker: str | None, spool: str | os.PathLike[str] | None, on_receipt: OnReceipt | None
+        self,
+        worker: str | None,
+        spool: str | os.PathLike[str] | None,
+        wait_for_job_s: float | None,
+        on_receipt: OnReceipt | None,
+        on_records: OnRecords | None,
     ) -> Sender:
         if self._channel.closed:
             raise ClippoolError("the client is closed")
-        sender = Sender(self._channel, Outbox(worker_name(worker), spool), on_receipt, self.timeout)
+        if on_receipt and on_records:
+            raise Invalid("give on_receipt or on_records, not both")
+        sender = Sender(
+            self._channel,
+            Outbox(worker_name(worker), spool),
+            _as_rows(on_receipt) if on_receipt else on_records,
+            self.timeout,
+            self.timeout / 2 if wait_for_job_s is None else wait_for_job_s,
+        )
         self._senders.add(sender)
         sender.on_close = self._senders.discard
         return sender
@@ -169,7 +228,7 @@ class AsyncJobHandle:
 
     async def _read(self, held_until: float, deadline: float) -> Job:
         request = _HeldRequest(Call(0, "GET", self._path), deadline)
-        request.path, request.held_until = self._path, min(held_until, time.monotonic() + limits.MAX_WAIT_S)
+        request.path, request.held_until = self._path, held_until
         return from_json(body_of(await self._client._ask(request)), Job)
 
     async def _wait(self, wait_s: float, grace_s: float) -> Job:
@@ -197,25 +256,58 @@ class AsyncJobHandle:
         """
         job = await self.wait(timeout)
         if job.result is None:
-            raise StillRunning(f"job {job.id} is still running after {timeout:g} s", job)
+            raise StillRunning.after(timeout or 0, job)
         if job.status == "final":
             return job.result
         counted = f"{len(job.result.counted):,} of {job.spec.shards:,} shards"
         if job.status == "cancelled":
             raise Cancelled(f"job {job.id} was cancelled with {counted} counted", job)
-        raise Incomplete(
-            f"job {job.id} is incomplete: {counted} counted, {job.spec.min_shards:,} needed", job
+        why = f"{counted} counted, {job.spec.min_shards:,} needed"
+        if len(job.result.counted) >= job.spec.min_shards and job.result.rollout_coverage is not None:
+            why = (
+                f"{counted} counted, but only {job.result.rollout_coverage:.2%} of rollouts have a score, "
+                f"and {job.spec.min_coverage:.2%} must"
+            )
+        raise Incomplete(f"job {job.id} is incomplete: {why}", job)
+
+    async def close(self, expect: int | Shards | None = None) -> None:
+        """Say that the map phase has ended. Under `min_coverage`, the job runs on.
+
+        `expect` is the shards that were computed, or their count. The job closes as soon as their reports are
+        in, and waits 2 s at most for any that are still on their way.
+        """
+        body = b"" if expect is None else to_json(Close(as_expected(expect)))
+        body_of(await self._client.call("POST", f"{self._path}/close", body))
+
+    async def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
+        """Void the reports of these shards and workers. Returns the `generation` that reruns report with.
+
+        The job must be open. Afterwards, `status().progress.missing` has the shards to run again.
+        """
+        return (await self.make_void(shards, workers)).generation
+
+    async def make_void(self, shards: Shards = (), workers: Iterable[str] = ()) -> Redone:
+        """As `redo`, but it also returns which shards those are."""
+        # The id lets the service tell this call's resends from another redo.
+        redo = Redo(as_ranges("shards", shards), as_names("workers", workers), uuid.uuid4().hex)
+        return from_json(
+            body_of(await self._client.call("POST", f"{self._path}/redo", to_json(redo))), Redone
         )
 
-    async def close(self) -> None:
-        """Say that the map phase has ended. Under `min_coverage`, the job runs on."""
-        body_of(await self._client.call("POST", f"{self._path}/close"))
+    async def peek(self) -> Peek:
+        """Provisional figures, suspects and the time left. Later reports will change them."""
+        return from_json(body_of(await self._client.call("GET", f"{self._path}/peek")), Peek)
+
+    async def explain(self, shard: int) -> Explanation:
+        """Why that shard counted, was clipped, or is missing."""
+        target = f"{self._path}/shards/{as_id('shard', shard)}"
+        return from_json(body_of(await self._client.call("GET", target)), Explanation)
 
     async def cancel(self) -> Job:
         """The job as it then stands, which is final if it got there first."""
         return from_json(body_of(await self._client.call("POST", f"{self._path}/cancel")), Job)
 
-    async def reports(self) -> list[CountedReport]:
+    async def reports(self) -> ReportList:
         """The reports that a closed job counted."""
         answer = await self._client.call("GET", f"{self._path}/reports")
-        return from_json(body_of(answer), CountedReports).reports
+        return ReportList(from_json(body_of(answer), CountedReports).reports)

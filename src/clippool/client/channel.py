@@ -5,7 +5,7 @@ A closed connection or a 503 sends the request to the next node at once, and bac
 Silence is harder, since a paused node and a busy one look alike. When a request is overdue, its node is
 pinged. When the ping is overdue too, another node is pinged, and requests move only if that one answers
 first. So a service that is busy everywhere gets pings, and no resends. The old connection stays open, and
-the first answer from either node counts.
+the first answer from either node counts. A client that has lately seen slow pings waits longer for the next.
 """
 
 import asyncio
@@ -16,14 +16,17 @@ from collections.abc import Callable
 
 from clippool.client.address import Address
 from clippool.client.errors import error_of
-from clippool.client.link import PING_ID, Link
+from clippool.client.link import PING_ID, Link, Transport
+from clippool.client.plain import SLOWEST_BYTES_PER_S
 from clippool.client.ticker import Ticker, ticker_of
 from clippool.model.errors import ClippoolError, Overloaded, Unauthorized, Unavailable
-from clippool.wire.stream import Answer, Call, Ping, Reports, Saved, encode
+from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
-OVERDUE_S = 0.1  # a request unanswered for this long gets its node pinged
-PING_GAP_S = 0.2
-PATIENCE_S = 0.15  # for a ping's answer; doubles each time that silence moves the same request
+OVERDUE_S = 0.04  # a request unanswered for this long gets its node pinged
+MAX_PING_GAP_S = 0.15  # pings thin out to this while a request is held
+PATIENCE_S = 0.04  # the least, for a ping's answer; doubles each time that silence moves the same request
+MAX_BUSY_S = 0.5  # a ping that takes longer met a node that had stopped, and says nothing about load
+BUSY_HALF_LIFE_S = 2
 DEAD_S = 5  # a connection silent for this long is closed
 AVOID_S = 1  # after a node fails, others are preferred for this long
 RETURN_S = 30  # how often a client that has moved tries its first node, so that load evens out again
@@ -32,7 +35,6 @@ MIN_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1
 # A ping queues behind an upload, so the limits on silence grow with the request's size.
 USUAL_BYTES_PER_S = 4 * 2**20
-SLOWEST_BYTES_PER_S = 32 * 2**10
 
 Outcome = Saved | Answer | ClippoolError
 
@@ -49,30 +51,38 @@ class Request:
         "link",
         "message",
         "moves",
+        "on_overdue",
         "retries",
         "retry_at",
         "sent_at",
-        "size",
     )
     done: Callable[[Outcome], None]
 
-    def __init__(self, message: Reports | Call | Ping, deadline: float) -> None:
+    def __init__(self, message: Records | Call | Ping, deadline: float) -> None:
         self.message = message
         self.deadline = deadline
         self.link: Link | None = None  # None while it waits for `retry_at`
         self.error: ClippoolError | None = None  # why the last try failed
-        self.retries = self.moves = self.size = 0
+        self.on_overdue: Callable[[Request, float], None] | None = None  # at each tick, with the time waited
+        self.retries = self.moves = 0
         self.sent_at = self.retry_at = 0.0
 
-    def write_to(self, link: Link) -> None:
-        frame = encode(self.message)
-        self.size = len(frame)
-        link.send_frame(frame)
+    @property
+    def size(self) -> int:
+        message = self.message
+        return (
+            0
+            if isinstance(message, Ping)
+            else len(message.body if isinstance(message, Call) else message.rows)
+        )
 
-    def stuck(self, now: float) -> bool:
+    def write_to(self, transport: Transport) -> None:
+        transport.send(self.message)
+
+    def stuck(self, now: float, patience_s: float) -> bool:
         if self.link is None:
             return False
-        patience_s = PATIENCE_S * 2.0**self.moves + self.size / USUAL_BYTES_PER_S
+        patience_s = patience_s * 2.0**self.moves + self.size / USUAL_BYTES_PER_S
         return self.link.unfit is not None or self.link.silent_s(now) > patience_s
 
 
@@ -97,6 +107,7 @@ class Channel:
         self._rescuing = False
         self._returning = False
         self._home_at = time.monotonic()  # when it last used or tried its first node
+        self._slow_ping_s, self._slow_ping_at = 0.0, 0.0
         self.closed = False
 
     def send(self, request: Request, done: Callable[[Outcome], None]) -> None:
@@ -114,6 +125,12 @@ class Channel:
 
     def abandon(self, request: Request) -> None:
         self._requests.pop(request.message.id, None)
+
+    def turn_from(self, answered: Request, error: ClippoolError) -> None:
+        """Prefer another node to the one that has just answered this request."""
+        for node in self._nodes:
+            if node.link is not None and node.link is answered.link:
+                self._blame(node, error)
 
     def close(self) -> None:
         self.closed = True
@@ -148,18 +165,25 @@ class Channel:
     def _place(self, request: Request) -> None:
         request.link = link = self._current.link or self._link_to(self._current)
         request.sent_at = self._ticker.now
-        if link.ready:
-            request.write_to(link)
+        if link.transport:
+            request.write_to(link.transport)
 
     def _finish(self, request: Request, outcome: Outcome) -> None:
         if self._requests.pop(request.message.id, None):
             request.done(outcome)
 
+    def _patience_s(self) -> float:
+        """Twice the slowest recent ping, so that nodes that are all busy do not pass for silent in turn."""
+        fading = 0.5 ** ((time.monotonic() - self._slow_ping_at) / BUSY_HALF_LIFE_S)
+        return max(PATIENCE_S, 2 * self._slow_ping_s * float(fading))
+
+    def _is_silent(self, node: _Node) -> bool:
+        return node.link is not None and node.link.silent_s(self._ticker.now) > self._patience_s()
+
     def _others(self) -> list[_Node]:
         """The nodes after the current one, in order, that are not known to be silent."""
-        at, now = self._nodes.index(self._current), self._ticker.now
-        others = self._nodes[at + 1 :] + self._nodes[:at]
-        return [node for node in others if not node.link or node.link.silent_s(now) <= PATIENCE_S]
+        at = self._nodes.index(self._current)
+        return [node for node in self._nodes[at + 1 :] + self._nodes[:at] if not self._is_silent(node)]
 
     def _node_of(self, link: Link) -> _Node:
         return next(node for node in self._nodes if node.link is link)
@@ -183,8 +207,8 @@ class Channel:
         self._reached = True
         self._node_of(link).error = None
         for request in self._requests.values():
-            if request.link is link:
-                request.write_to(link)
+            if request.link is link and link.transport:
+                request.write_to(link.transport)
 
     def link_lost(self, link: Link, error: ClippoolError) -> None:
         node = self._node_of(link)
@@ -204,6 +228,7 @@ class Channel:
                 self._ping_answered(link)
         elif isinstance(answer, Saved) or answer.status not in (Unavailable.status, Overloaded.status):
             del self._requests[answer.id]
+            request.link = link
             request.done(answer)
         elif request.link is link:
             self._turned_away(request, link, error_of(answer))
@@ -219,6 +244,9 @@ class Channel:
             self._finish(request, error)
 
     def _ping_answered(self, link: Link) -> None:
+        now, patience_s = self._ticker.now, self._patience_s()
+        if patience_s / 2 < (ping_s := now - link.pinged_at) < MAX_BUSY_S:
+            self._slow_ping_s, self._slow_ping_at = ping_s, time.monotonic()
         if link.unfit:
             self._node_of(link).failed_at = time.monotonic()
             return
@@ -227,7 +255,7 @@ class Channel:
         if self._rescuing:
             self._rescuing = False
             for request in self._requests.values():
-                if request.stuck(self._ticker.now):
+                if request.stuck(now, self._patience_s()):
                     self._current = self._node_of(link)
                     request.moves += 1
                     self._place(request)
@@ -253,6 +281,8 @@ class Channel:
                     self._place(request)
             elif now - request.sent_at >= OVERDUE_S:
                 overdue.setdefault(request.link, []).append(request)
+                if request.on_overdue:
+                    request.on_overdue(request, now - request.sent_at)
         for link, requests in overdue.items():
             self._check_on(link, requests)
         if overdue:
@@ -260,14 +290,22 @@ class Channel:
 
     def _check_on(self, link: Link, overdue: list[Request]) -> None:
         now = self._ticker.now
-        if link.ready and now - link.pinged_at >= PING_GAP_S:
-            link.ping(now)
-        if not (link.unfit or link.silent_s(now) > PATIENCE_S) or not any(one.stuck(now) for one in overdue):
+        if link.transport:
+            # The gap between pings doubles for as long as no new request falls overdue.
+            waited_s = link.pinged_at - max(request.sent_at for request in overdue)
+            if now - link.pinged_at >= max(
+                min(waited_s, MAX_PING_GAP_S), OVERDUE_S, link.transport.min_ping_gap_s
+            ):
+                link.ping(now)
+        if not (link.unfit or link.silent_s(now) > PATIENCE_S):
+            return
+        patience_s = self._patience_s()
+        if not any(request.stuck(now, patience_s) for request in overdue):
             return
         for node in (self._current, *self._others()):
             if node.link is link or time.monotonic() - node.failed_at < AVOID_S:
                 continue
-            if not node.link or node.link.silent_s(now) <= PATIENCE_S:
+            if not self._is_silent(node):
                 self._rescuing = True
                 self._link_to(node).ping(now)
                 return

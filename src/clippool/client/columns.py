@@ -7,7 +7,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from clippool.model import limits
 from clippool.model.errors import Invalid
-from clippool.model.rows import REPORT, Rows
+from clippool.model.rows import REPORT, Rows, report_dtype
 
 
 def _floats(name: str, values: ArrayLike | None, none_is: float = np.nan) -> NDArray[np.float64]:
@@ -36,21 +36,26 @@ def pack_columns(
     precisions: ArrayLike | None,
     ns: ArrayLike,
     attempts: ArrayLike,
+    unscored: ArrayLike,
+    generation: ArrayLike,
 ) -> bytes:
     ids = _ids("shards", shards, limits.MAX_SHARDS - 1)
     if ids.ndim != 1:
         raise Invalid(f"shards must be a flat list, not of shape {ids.shape}")
-    rows = np.empty(len(ids), REPORT)
+    rows = np.zeros(len(ids), report_dtype(1))
     rows["job"], rows["shard"] = key, ids
-    for field, column in (
-        ("estimate", _floats("estimates", estimates)),
-        ("precision", _floats("precisions", precisions, none_is=np.inf)),
-        ("n", _floats("ns", ns)),
-        ("attempt", _ids("attempts", attempts, limits.MAX_ATTEMPT)),
+    values = rows["values"][:, 0]
+    for name, target, column in (
+        ("estimates", values[:, 0], _floats("estimates", estimates)),
+        ("precisions", values[:, 1], _floats("precisions", precisions, none_is=np.inf)),
+        ("ns", values[:, 2], _floats("ns", ns)),
+        ("attempts", rows["attempt"], _ids("attempts", attempts, limits.MAX_ATTEMPT)),
+        ("unscored", rows["unscored"], _ids("unscored", unscored, limits.MAX_UNSCORED)),
+        ("generation", rows["generation"], _ids("generation", generation, limits.MAX_GENERATION)),
     ):
         if column.shape not in ((), ids.shape):
-            raise Invalid(f"{field}s has shape {column.shape}, but there are {len(ids)} shards")
-        rows[field] = column
+            raise Invalid(f"{name} has shape {column.shape}, but there are {len(ids)} shards")
+        target[:] = column
     return rows.tobytes()
 
 
@@ -58,3 +63,11 @@ def bytes_of_rows(rows: Rows) -> bytes:
     if not isinstance(rows, np.ndarray) or rows.dtype != REPORT:
         raise Invalid("rows must be an array of clippool.model.rows.REPORT, or its bytes")
     return rows.tobytes()
+
+
+def bytes_of_records(records: Rows, metrics: int) -> bytes:
+    if not isinstance(records, np.ndarray) or records.dtype != report_dtype(metrics):
+        raise Invalid(
+            f"records must be an array of clippool.model.rows.report_dtype({metrics}), or its bytes"
+        )
+    return records.tobytes()

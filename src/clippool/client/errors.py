@@ -22,9 +22,17 @@ class StillRunning(ClippoolError, TimeoutError):
         super().__init__(detail)
         self.job = job
 
+    @classmethod
+    def after(cls, waited_s: float, job: Job) -> "StillRunning":
+        why = f". {job.progress.waiting_for}" if job.progress and job.progress.waiting_for else ""
+        return cls(f"job {job.id} is still running after {waited_s:g} s{why}", job)
+
 
 class Unsaved(NamedTuple):
-    """A report that the service did not save. `code` is a refusal's code, or "unsent"."""
+    """A report that the service did not save. `code` is a refusal's code, or "unsent".
+
+    `metrics` has each metric's (estimate, precision, n). The first also fills the fields of those names.
+    """
 
     job: str
     shard: int
@@ -34,6 +42,9 @@ class Unsaved(NamedTuple):
     n: float
     code: str
     detail: str
+    unscored: int = 0
+    generation: int = 0
+    metrics: dict[str, tuple[float, ...]] | None = None
 
     def __str__(self) -> str:
         return f"{self.job} shard {self.shard} ({self.code}: {self.detail})"

@@ -1,25 +1,29 @@
-"""One connection to one node: dialling, the upgrade, frames, and how long the node has been silent."""
+"""A client's link to one node: opening it, and how long the node has been silent.
+
+A link asks for the stream. A reverse proxy that does not pass the upgrade on gets plain HTTP in its place.
+"""
 
 import asyncio
 import math
-import re
-import ssl
 from typing import Protocol
 
+import h11
 import msgspec
 
 from clippool.client.address import Address
+from clippool.client.dial import Http, dial
 from clippool.client.errors import error_of
+from clippool.client.plain import GATEWAY_STATUSES, PlainHttp
+from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
 from clippool.wire.frames import Framed
-from clippool.wire.stream import Answer, Ping, Saved, decode_answer, encode
+from clippool.wire.stream import Answer, Call, Ping, Records, Saved, decode_answer, encode
 
 PING_ID = 0
 MAX_UPGRADE_BYTES = 64 * 1024
 
-_PING = encode(Ping(PING_ID))
-_STATUS = re.compile(rb"HTTP/1\.[01] (\d{3})")
-_CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d{1,9})", re.IGNORECASE)
+_UPGRADE = [("Connection", "Upgrade"), ("Upgrade", "clippool.1")]
+_PING = Ping(PING_ID)
 
 
 class Owner(Protocol):
@@ -28,114 +32,127 @@ class Owner(Protocol):
     def link_lost(self, link: "Link", error: ClippoolError) -> None: ...
 
 
-class Link(Framed):
-    """Starts to connect when it is made. Times are on the owner's clock."""
-
+class _Stream(Framed):
     max_frame_bytes = 2**30  # the counted reports of the largest job
+    max_hold_s = limits.MAX_WAIT_S
+    min_ping_gap_s = 0
 
-    def __init__(self, owner: Owner, address: Address, now: float) -> None:
+    def __init__(self, link: "Link", transport: asyncio.Transport) -> None:
         super().__init__()
-        self.address = address
-        self.ready = False
-        self.reached = False  # a clippool node has spoken, if only to say that it cannot serve
-        self.unfit: ClippoolError | None = None  # the node's answer to the last ping, if that was an error
-        self.pinged_at = -math.inf
-        self._owner: Owner | None = owner
-        self._upgrade_answer = b""
-        self._pinging = False
-        self._heard = False
-        self._quiet_since = now
-        self._dialling = asyncio.get_running_loop().create_task(self._dial())
+        self._link = link
+        self.connection_made(transport)
+        transport.set_protocol(self)
 
-    def ping(self, now: float) -> None:
-        if self._pinging:
-            return
-        self._pinging, self.pinged_at = True, now
-        if self.ready:
-            self._heard, self._quiet_since = False, now
-            self.send_frame(_PING)
+    def send(self, message: Records | Call | Ping) -> None:
+        self.send_frame(encode(message))
 
-    def silent_s(self, now: float) -> float:
-        """For how long the node has owed a prompt answer, to the upgrade or a ping, and sent no byte."""
-        if self._heard:
-            self._heard, self._quiet_since = False, now
-        return now - self._quiet_since if self._pinging or not self.ready else 0
-
-    def close(self, error: ClippoolError) -> None:
-        owner, self._owner, self.ready = self._owner, None, False
-        if owner is None:
-            return
-        self._dialling.cancel()
-        if hasattr(self, "transport"):
-            self.transport.abort()
-        owner.link_lost(self, error)
-
-    async def _dial(self) -> None:
-        address = self.address
-        try:
-            await asyncio.get_running_loop().create_connection(
-                lambda: self, address.host, address.port, ssl=address.tls
-            )
-        except ConnectionRefusedError:
-            self.close(Unavailable(f"nothing is listening at {address.url}"))
-        except ssl.SSLCertVerificationError as error:
-            hint = "set CLIPPOOL_CA to the cluster's CA certificate"
-            self._drop(f"has a certificate that is not trusted ({error.verify_message}): {hint}")
-        except (OSError, UnicodeError) as error:
-            self._drop(f"cannot be reached: {str(error) or type(error).__name__}")
-
-    def _drop(self, reason: str) -> None:
-        self.close(Unavailable(f"{self.address.url} {reason}"))
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        super().connection_made(transport)
-        if self._owner is None:
-            self.transport.abort()
-        else:
-            self.transport.write(self.address.upgrade)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        hint = "" if self.ready or self.address.tls else " before it answered (does it need https?)"
-        self._drop(f"closed the connection{hint}")
+    def close(self) -> None:
+        self.transport.abort()
 
     def data_received(self, data: bytes) -> None:
-        self._heard = True
-        if self.ready:
-            super().data_received(data)
-        elif self._owner is not None:
-            self._upgrade_answer += data
-            self._read_upgrade_answer(self._owner)
-
-    def _read_upgrade_answer(self, owner: Owner) -> None:
-        head, whole, body = self._upgrade_answer.partition(b"\r\n\r\n")
-        status, length = _STATUS.match(head), _CONTENT_LENGTH.search(head)
-        if len(self._upgrade_answer) > MAX_UPGRADE_BYTES or (whole and not status):
-            self._drop("is not a clippool node")
-        elif not whole or not status or (length and len(body) < int(length[1])):
-            return
-        elif status[1] == b"101":
-            self.ready = self.reached = True
-            if self._pinging:
-                self.send_frame(_PING)
-            owner.link_ready(self)
-        else:
-            self._refused(error_of(Answer(0, int(status[1]), body)))
-
-    def _refused(self, error: ClippoolError) -> None:
-        self.reached = isinstance(error, Unauthorized | Unavailable)
-        if isinstance(error, Unauthorized):
-            self.close(type(error)(f"{self.address.url} refused the token: {error}"))
-        else:
-            self._drop(f"cannot serve: {error}" if self.reached else f"is not a clippool node: {error}")
+        self._link.heard = True
+        super().data_received(data)
 
     def frame_received(self, frame: memoryview) -> None:
         try:
             answer = decode_answer(frame)
         except msgspec.DecodeError as error:
-            self._drop(f"sent a frame that this client cannot read: {error}")
+            self._link.drop(f"sent a frame that this client cannot read: {error}")
+        else:
+            self._link.answered(answer)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._link.drop("closed the connection")
+
+
+Transport = _Stream | PlainHttp
+
+
+class Link:
+    """Starts to connect when it is made. Times are on the owner's clock."""
+
+    def __init__(self, owner: Owner, address: Address, now: float) -> None:
+        self.address = address
+        self.transport: Transport | None = None  # None until the link is ready, and once it is lost
+        self.reached = False  # a clippool node has spoken, if only to say that it cannot serve
+        self.unfit: ClippoolError | None = None  # the node's answer to the last ping, if that was an error
+        self.heard = False  # a byte has come since `silent_s` last looked
+        self.pinged_at = -math.inf
+        self._owner: Owner | None = owner
+        self._pinging = False
+        self._quiet_since = now
+        self._opening = asyncio.get_running_loop().create_task(self._open())
+
+    def ping(self, now: float) -> None:
+        if self._pinging:
             return
+        self._pinging, self.pinged_at = True, now
+        if self.transport:
+            self.heard, self._quiet_since = False, now
+            self.transport.send(_PING)
+
+    def silent_s(self, now: float) -> float:
+        """For how long the node has owed a prompt answer, to the upgrade or a ping, and sent no byte."""
+        if self.heard:
+            self.heard, self._quiet_since = False, now
+        return now - self._quiet_since if self._pinging or not self.transport else 0
+
+    def answered(self, answer: Saved | Answer) -> None:
+        self.heard = True
         if answer.id == PING_ID and isinstance(answer, Answer):
             self._pinging = False
             self.unfit = None if answer.status == 200 else error_of(answer)
         if self._owner is not None:
             self._owner.link_answered(self, answer)
+
+    def close(self, error: ClippoolError) -> None:
+        owner, transport, self._owner, self.transport = self._owner, self.transport, None, None
+        if owner is None:
+            return
+        self._opening.cancel()
+        if transport:
+            transport.close()
+        owner.link_lost(self, error)
+
+    def drop(self, reason: str) -> None:
+        self.close(Unavailable(f"{self.address.url} {reason}"))
+
+    async def _open(self) -> None:
+        try:
+            http = await dial(self.address)
+            try:
+                self.transport = await self._upgrade(http)
+            finally:
+                if not isinstance(self.transport, _Stream):
+                    http.transport.abort()
+        except ClippoolError as error:
+            self.close(error)
+            return
+        self.reached = self.heard = True
+        if self._pinging:
+            self.transport.send(_PING)
+        if self._owner is not None:
+            self._owner.link_ready(self)
+
+    async def _upgrade(self, http: Http) -> Transport:
+        url, headers = self.address.url, [*self.address.headers, *_UPGRADE]
+        try:
+            status, fields, body = await http.exchange("GET", "/v1/stream", headers, b"", MAX_UPGRADE_BYTES)
+            if status == 101 and http.transport.is_closing():
+                raise ConnectionResetError
+        except OSError:
+            hint = "" if self.address.tls else " (does it need https?)"
+            raise Unavailable(f"{url} closed the connection before it answered{hint}") from None
+        except h11.ProtocolError:
+            raise Unavailable(f"{url} is not a clippool node") from None
+        if status == 101:
+            return _Stream(self, http.transport)
+        error = error_of(Answer(0, status, body))
+        self.reached = isinstance(error, Unauthorized | Unavailable)
+        if isinstance(error, Unauthorized):
+            raise type(error)(f"{url} refused the token: {error}")
+        if self.reached or status in GATEWAY_STATUSES:
+            raise Unavailable(f"{url} cannot serve: {error}")
+        if not fields.get(b"content-type", b"").startswith(b"application/problem+json"):
+            raise Unavailable(f"{url} is not a clippool node: {error}")
+        return PlainHttp(self.address, self.answered)

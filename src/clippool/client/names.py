@@ -20,5 +20,9 @@ def job_key(job: str) -> int:
     return key
 
 
+def job_id_of(key: int) -> str | None:
+    return _names.get(key)
+
+
 def job_name(key: int) -> str:
     return _names.get(key) or f"the job with key {key}"

@@ -6,23 +6,29 @@ import os
 import socket
 import weakref
 from asyncio import get_running_loop
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.errors import Unsaved
 from clippool.client.names import job_key
 from clippool.client.outbox import Outbox
+from clippool.client.records import Metrics, for_job, record_bytes, records_of_rows
 from clippool.client.sender import Sender, log
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.job import Failure
-from clippool.model.report import PACKED, summarize, why_invalid
+from clippool.model.report import PACKED, packed, why_invalid
+from clippool.model.scores import NO_SCORE, Score, summarize_rollouts
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
 
     from clippool.model.rows import Rows
+
+Values = Sequence[Any] | Mapping[str, Any]  # an estimate, a precision and an n
+
+_pack_plain = packed(1).pack
 
 
 def worker_name(worker: str | None) -> str:
@@ -49,12 +55,57 @@ def _number(name: str, value: Any) -> float:
         raise Invalid(f"{name} must be a number, not {value!r}") from None
 
 
+def _values(estimate: Any, precision: Any, n: Any) -> tuple[float, float, float]:
+    if type(estimate) is float is type(precision) and type(n) is int and n < 2**53:
+        values: tuple[float, float, float] = estimate, precision, n
+    else:
+        precision = math.inf if precision is None else _number("precision", precision)
+        values = _number("estimate", estimate), precision, _number("n", n)
+    if why := why_invalid(*values):
+        raise Invalid(why)
+    return values
+
+
+def _values_of_metric(name: str, given: Values | None) -> tuple[float, float, float]:
+    if given is None:
+        return NO_SCORE
+    try:
+        return _values(**given) if isinstance(given, Mapping) else _values(*given)
+    except TypeError:
+        raise Invalid(f"metric {name!r} must be (estimate, precision, n) or None, not {given!r}") from None
+    except Invalid as error:
+        raise Invalid(f"metric {name!r}: {error}") from None
+
+
+def _checked_names(names: Iterable[str]) -> Metrics:
+    """A batch with bad names would be refused whole, and for ever."""
+    metrics = tuple(names)
+    for name in metrics:
+        if not (isinstance(name, str) and 0 < len(name) <= limits.MAX_NAME_CHARS and name.isprintable()):
+            raise Invalid(f"a metric's name must be 1 to {limits.MAX_NAME_CHARS} printable characters")
+    if len(set(metrics)) != len(metrics) or len(metrics) > limits.MAX_METRICS:
+        raise Invalid(f"a report may have {limits.MAX_METRICS} metrics, each named once")
+    return metrics
+
+
+def _ids(shard: int, attempt: int, generation: int, unscored: int) -> tuple[int, int, int, int]:
+    shard = _whole("shard", shard, limits.MAX_SHARDS - 1)
+    if type(attempt) is type(generation) is type(unscored) is int and not (attempt or generation or unscored):
+        return shard, 0, 0, 0
+    return (
+        shard,
+        _whole("attempt", attempt, limits.MAX_ATTEMPT),
+        _whole("generation", generation, limits.MAX_GENERATION),
+        _whole("unscored", unscored, limits.MAX_UNSCORED),
+    )
+
+
 class Reporting:
     """The methods that `Reporter` and `AsyncReporter` share."""
 
     _sender: Sender
 
-    def _queue(self, job: str, rows: bytes) -> None:
+    def _queue(self, job: str, records: bytes, metrics: Metrics = (), worker: str | None = None) -> None:
         raise NotImplementedError
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
@@ -71,7 +122,7 @@ class Reporting:
 
     @property
     def pending(self) -> int:
-        """How many reports the service has not answered for."""
+        """How many reports the service has not yet saved or refused for good."""
         return self._sender.outbox.pending
 
     @property
@@ -80,24 +131,55 @@ class Reporting:
         return list(self._sender.late)
 
     def report(
-        self, job: str, shard: int, estimate: float, precision: float | None, n: int, attempt: int = 0
+        self,
+        job: str,
+        shard: int,
+        estimate: float | None = None,
+        precision: float | None = None,
+        n: int | None = None,
+        attempt: int = 0,
+        *,
+        unscored: int = 0,
+        generation: int = 0,
+        metrics: Mapping[str, Values | None] | None = None,
     ) -> None:
         """Queue one shard's report. `precision` is 1 / the variance of `estimate`; None or inf if no spread.
 
+        With named metrics, `metrics` has each one's (estimate, precision, n) in place of those three.
         Raises `Invalid` at once for what no job could accept. Other refusals come from `flush`.
         """
-        key = job_key(job)
-        shard = _whole("shard", shard, limits.MAX_SHARDS - 1)
-        attempt = _whole("attempt", attempt, limits.MAX_ATTEMPT)
-        estimate, count = _number("estimate", estimate), _number("n", n)
-        precision = math.inf if precision is None else _number("precision", precision)
-        if why := why_invalid(estimate, precision, count):
-            raise Invalid(f"{job} shard {shard}: {why}")
-        self._queue(job, PACKED.pack(key, shard, attempt, estimate, precision, count))
+        key, ids = job_key(job), _ids(shard, attempt, generation, unscored)
+        names: Metrics = ()
+        try:
+            if metrics is None:
+                record = _pack_plain(key, *ids, 0, *_values(estimate, precision, n))
+            elif metrics and isinstance(metrics, Mapping) and estimate is precision is n is None:
+                names = tuple(sorted(_checked_names(metrics)))
+                values = [value for name in names for value in _values_of_metric(name, metrics[name])]
+                record = packed(len(names)).pack(key, *ids, 0, *values)
+            else:
+                raise Invalid(
+                    "metrics must be a dict by name, and takes the place of estimate, precision and n"
+                )
+        except Invalid as error:
+            raise Invalid(f"{job} shard {shard}: {error}") from None
+        self._queue(job, record, names)
 
-    def report_scores(self, job: str, shard: int, scores: Iterable[float], attempt: int = 0) -> None:
-        """Queue the report that summarizes one score per rollout."""
-        self.report(job, shard, *summarize(scores), attempt)
+    def report_scores(
+        self, job: str, shard: int, scores: Iterable[Score], attempt: int = 0, *, generation: int = 0
+    ) -> None:
+        """Queue the report that summarizes the rollouts: each a score, a dict of scores by metric, or None.
+
+        None, or a dict with no score for the first key, is `unscored`. If all are, the shard has failed.
+        """
+        key = job_key(job)
+        summary = summarize_rollouts(scores)
+        if summary is None:
+            self.fail(job, shard, "no rollout gave a score", attempt)
+            return
+        names = _checked_names(summary.metrics)
+        ids = _ids(shard, attempt, generation, summary.unscored)
+        self._queue(job, packed(len(names) or 1).pack(key, *ids, 0, *summary.values), names)
 
     def report_many(
         self,
@@ -107,11 +189,15 @@ class Reporting:
         precisions: "ArrayLike | None",
         ns: "ArrayLike",
         attempts: "ArrayLike" = 0,
+        *,
+        unscored: "ArrayLike" = 0,
+        generation: "ArrayLike" = 0,
     ) -> None:
         """Queue reports from columns. A scalar fills its column. One with bad values is refused alone."""
         from clippool.client.columns import pack_columns  # loads numpy
 
-        self._queue(job, pack_columns(job_key(job), shards, estimates, precisions, ns, attempts))
+        columns = shards, estimates, precisions, ns, attempts, unscored, generation
+        self._queue(job, pack_columns(job_key(job), *columns))
 
     def report_rows(self, rows: "Rows | bytes | bytearray | memoryview") -> None:
         """Queue packed reports: an array of `model.rows.REPORT`, or its bytes. They may span jobs."""
@@ -122,7 +208,56 @@ class Reporting:
         rows = bytes(rows)
         if len(rows) % PACKED.size:
             raise Invalid(f"rows must be a whole number of {PACKED.size}-byte reports, not {len(rows)} bytes")
-        self._queue("", rows)
+        self._queue("", records_of_rows(rows))
+
+    def report_records(
+        self, records: "Rows | bytes | bytearray | memoryview", metrics: Sequence[str] = ()
+    ) -> None:
+        """As `report_rows`, for `model.rows.report_dtype`, which has every field of a report.
+
+        `metrics` is the sorted names of the columns of `values`, or empty for the one unnamed metric.
+        """
+        names = _checked_names(metrics) if metrics else ()
+        if names and list(names) != sorted(names):
+            raise Invalid(f"metrics must be sorted, as the records' columns are, not {names}")
+        if type(records) is not bytes:
+            if isinstance(records, bytes | bytearray | memoryview):
+                records = bytes(records)
+            else:
+                from clippool.client.columns import bytes_of_records
+
+                records = bytes_of_records(records, len(names) or 1)
+        if len(records) % (size := record_bytes(names)):
+            raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
+        self._queue("", records, names)
+
+    def resend(self, job: str | None = None, *, to: str | None = None) -> int:
+        """Queue the refused reports that the spool kept, or only one job's, and return how many.
+
+        With `to`, they go to that job in place of their own, as those of a closed or misspelt job must.
+        """
+        outbox = self._sender.outbox
+        if outbox.spool is None:
+            raise Invalid("only a reporter with a spool keeps refused reports")
+        from clippool.client.spool import taking_refused
+
+        paths, count = outbox.spool.refused_files(job), 0
+        if to is not None and job is None and len(paths) > 1:
+            raise Invalid(
+                f"{outbox.spool.folder} has refused reports of {len(paths)} jobs: say which to send"
+            )
+        for path in paths:
+            with taking_refused(path) as entries:
+                for entry in entries:
+                    name, records, metrics = to or entry.job, entry.records, entry.metrics
+                    key = job_key(name) if name else 0  # which also lets an error name the job
+                    self._queue(
+                        name, for_job(records, metrics, key) if to else records, metrics, entry.worker
+                    )
+                    count += len(records) // record_bytes(metrics)
+                with outbox.lock:
+                    outbox.spool.sync()
+        return count
 
     def fail(self, job: str, shard: int, error: str | BaseException, attempt: int = 0) -> None:
         """Record why an attempt gave no report. The shard stays missing, and is never scored as zero."""
@@ -130,11 +265,18 @@ class Reporting:
         text = f"{type(error).__name__}: {error}" if isinstance(error, BaseException) else str(error)
         failure = Failure(
             _whole("shard", shard, limits.MAX_SHARDS - 1),
-            text[: limits.MAX_FAILURE_CHARS].encode(errors="replace").decode(),
+            _shortened(text).encode(errors="replace").decode(),
             self.worker,
             _whole("attempt", attempt, limits.MAX_ATTEMPT),
         )
         self._queue_failure(job, failure)
+
+
+def _shortened(text: str) -> str:
+    """A traceback's last lines say the most, so the cut is in the middle."""
+    head = limits.MAX_FAILURE_CHARS // 4
+    tail = limits.MAX_FAILURE_CHARS - head - len(" ... ")
+    return text if len(text) <= limits.MAX_FAILURE_CHARS else f"{text[:head]} ... {text[-tail:]}"
 
 
 def _log_if_abandoned(outbox: Outbox, pid: int) -> None:
@@ -149,9 +291,9 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
         self._sender = sender
         weakref.finalize(sender, _log_if_abandoned, sender.outbox, os.getpid())
 
-    def _queue(self, job: str, rows: bytes) -> None:
+    def _queue(self, job: str, records: bytes, metrics: Metrics = (), worker: str | None = None) -> None:
         get_running_loop()  # off the loop, raise before the report is taken
-        if self._sender.outbox.add(job, rows):
+        if self._sender.outbox.add(job, records, metrics, worker):
             self._sender.send_next()
 
     def _queue_failure(self, job: str, failure: Failure) -> None:

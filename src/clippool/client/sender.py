@@ -1,53 +1,80 @@
-"""Empties an outbox, one batch at a time, and accounts for every report in it. Runs on the event loop."""
+"""Empties an outbox, and accounts for every report in it. Runs on the event loop.
+
+One batch is in flight at a time, so that reports gather behind it. But a job that cannot be saved must not
+hold up the others: the next batch goes out once the last is overdue, and a report that the service turns away
+for now waits in a queue of its own.
+"""
 
 import asyncio
 import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 
-from clippool.client.channel import SLOWEST_BYTES_PER_S, Channel, Outcome, Request
+from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.names import job_name
-from clippool.client.outbox import Outbox
+from clippool.client.outbox import Batch, Outbox
+from clippool.client.plain import SLOWEST_BYTES_PER_S
+from clippool.client.records import Metrics, pick, record_bytes
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError, Invalid, Unauthorized
+from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
 from clippool.model.job import Failure
-from clippool.model.report import PACKED, Refusal
-from clippool.wire.stream import Answer, Call, Reports, Saved
+from clippool.model.report import Refusal, packed
+from clippool.wire.stream import Answer, Call, Records, Saved
 
 MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
 MAX_FAILURES_IN_FLIGHT = 1000
-RESEND_S = 1
+MAX_BATCHES_IN_FLIGHT = 64
+BATCH_GAP_S = 0.05  # the wait for an answer before the next batch goes too, for each batch in flight
+MAX_BATCH_GAP_S = 0.25
+FIRST_RETRY_S = 0.01
+MAX_RETRY_S = 1
 LOG_GAP_S = 30
 
-OnReceipt = Callable[[bytes, list[Refusal]], object]
+OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
 
 log = logging.getLogger("clippool.reporter")
 
 
-def _unsaved(rows: bytes, index: int, code: str, detail: str) -> Unsaved:
-    key, shard, attempt, estimate, precision, n = PACKED.unpack_from(rows, index * PACKED.size)
-    return Unsaved(job_name(key), shard, attempt, estimate, precision, n, code, detail)
+def _unsaved(batch: Batch, index: int, code: str, detail: str) -> Unsaved:
+    metrics = batch.source.metrics
+    key, shard, attempt, generation, unscored, _, *values = packed(len(metrics) or 1).unpack_from(
+        batch.records, index * record_bytes(metrics)
+    )
+    by_name = {name: tuple(values[3 * at : 3 * at + 3]) for at, name in enumerate(metrics)} or None
+    estimate, precision, n = values[:3]
+    name = job_name(key)
+    return Unsaved(name, shard, attempt, estimate, precision, n, code, detail, unscored, generation, by_name)
 
 
 class Sender:
     def __init__(
-        self, channel: Channel, outbox: Outbox, on_receipt: OnReceipt | None, timeout_s: float
+        self,
+        channel: Channel,
+        outbox: Outbox,
+        on_records: OnRecords | None,
+        timeout_s: float,
+        wait_for_job_s: float,
     ) -> None:
         self.outbox = outbox
         self.saved = 0
         self.late: deque[Unsaved] = deque(maxlen=MAX_LISTED_REPORTS)
         self.on_close: Callable[[Sender], object] = lambda _: None
         self._channel = channel
-        self._on_receipt = on_receipt
+        self._on_records = on_records
         self._timeout_s = timeout_s
-        self._batch = b""
-        self._request: Request | None = None
-        self._error: ClippoolError | None = None  # why the batch in flight last failed
+        self._wait_for_job_s = wait_for_job_s
+        self._requests: dict[Batch, Request] = {}
+        self._newest: Batch | None = None  # the last fresh batch, while it is in flight
+        self._retry_timer: asyncio.TimerHandle | None = None
+        self._retry_s = 0.0
+        self._unknown_since: dict[bytes, float] = {}  # by record, while its job is waited for
+        self._error: ClippoolError | None = None  # why some reports are being sent again
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
         self._refused_count = 0
@@ -57,53 +84,119 @@ class Sender:
         self._stopped = False
 
     def send_next(self) -> None:
-        if not self._stopped and self._request is None and (batch := self.outbox.take()):
-            self._send(*batch)
+        if self._newest is None and not self._stopped:
+            self._newest = batch = self.outbox.take(self.outbox.fresh)
+            if batch is not None:
+                self._send(batch)
 
-    def _send(self, worker: str, rows: bytes) -> None:
-        if not self._stopped:
-            self._batch = rows
-            # The batch is never given up. The deadline only brings it back here, to be logged.
-            deadline = time.monotonic() + LOG_GAP_S + len(rows) / SLOWEST_BYTES_PER_S
-            self._request = Request(Reports(0, worker, rows), deadline)
-            self._channel.send(self._request, self._answered)
+    def _send(self, batch: Batch) -> None:
+        # A batch is never given up. The deadline only brings it back here, to be logged.
+        deadline = time.monotonic() + LOG_GAP_S + len(batch.records) / SLOWEST_BYTES_PER_S
+        worker, metrics = batch.source
+        request = self._requests[batch] = Request(Records(0, worker, batch.records, metrics), deadline)
+        request.on_overdue = self._overdue
+        self._channel.send(request, partial(self._answered, batch))
 
-    def _answered(self, outcome: Outcome) -> None:
-        if not isinstance(outcome, Saved):
-            self._failed(error_of(outcome) if isinstance(outcome, Answer) else outcome)
+    def _overdue(self, request: Request, waited_s: float) -> None:
+        count = len(self._requests)
+        if self._newest is None or self._requests[self._newest] is not request:
             return
-        rows, self._batch, self._request, self._error = self._batch, b"", None, None
-        self.saved += len(rows) // PACKED.size - len(outcome.refused)
-        if outcome.refused:
-            self._note_refusals(rows, outcome.refused)
-        self.outbox.settle(rows)
+        if count < MAX_BATCHES_IN_FLIGHT and waited_s > min(count * BATCH_GAP_S, MAX_BATCH_GAP_S):
+            self._newest = None
+            self.send_next()
+
+    def _answered(self, batch: Batch, outcome: Outcome) -> None:
+        request = self._requests.pop(batch)
+        if batch is self._newest:
+            self._newest = None
+        if not isinstance(outcome, Saved):
+            self.outbox.settle(batch, to_retry=batch.records)
+            self._retry_later(error_of(outcome) if isinstance(outcome, Answer) else outcome, MAX_RETRY_S)
+            self._wake()
+            asyncio.get_running_loop().call_later(MAX_RETRY_S, self.send_next)
+            return
+        records, refused = batch.records, outcome.refused
+        if refused:
+            records, refused = self._settle_in_part(batch, request, refused)
+        else:
+            self.outbox.settle(batch)
+        self.saved += len(records) // record_bytes(batch.source.metrics) - len(refused)
+        if self._error and not self._retry_timer and not self._requests:
+            self._error, self._retry_s = None, 0
+            self._unknown_since.clear()
         self.send_next()
-        if self._on_receipt:
+        if self._on_records and records:
             try:
-                self._on_receipt(rows, outcome.refused)
+                self._on_records(records, batch.source.metrics, refused)
             except Exception:
                 log.exception("on_receipt raised")
         if self._changed:
             self._wake()
 
-    def _failed(self, error: ClippoolError) -> None:
+    def _settle_in_part(
+        self, batch: Batch, request: Request, refusals: list[Refusal]
+    ) -> tuple[bytes, list[Refusal]]:
+        """The records that are done with, and the refusals that index them."""
+        metrics = batch.source.metrics
+        again = {one.index: one for one in refusals if self._is_worth_repeating(batch, one)}
+        final = [one for one in refusals if one.index not in again]
+        self._note_refusals(batch, final)
+        self.outbox.settle(batch, to_retry=pick(batch.records, metrics, again))
+        if not again:
+            return batch.records, final
+        first = next(iter(again.values()))
+        error = Unavailable(str(_unsaved(batch, first.index, first.code, first.detail)))
+        if any(one.code == "unavailable" for one in again.values()):
+            self._channel.turn_from(request, error)  # the node may be the one that is cut off
+        self._retry_later(error, FIRST_RETRY_S)
+        done = {index: at for at, index in enumerate(i for i in range(len(batch)) if i not in again)}
+        return pick(batch.records, metrics, done), [Refusal(done[r.index], r.code, r.detail) for r in final]
+
+    def _is_worth_repeating(self, batch: Batch, refusal: Refusal) -> bool:
+        """Workers often start before `submit` has returned, so an unknown job gets some time to appear."""
+        if refusal.code != "unknown_job":
+            return refusal.code == "unavailable"
+        record, now = pick(batch.records, batch.source.metrics, [refusal.index]), time.monotonic()
+        return self._wait_for_job_s > 0 and (
+            now - self._unknown_since.setdefault(record, now) < self._wait_for_job_s
+        )
+
+    def _retry_later(self, error: ClippoolError, least_s: float) -> None:
         self._error = error
-        if time.monotonic() - self._logged_at >= LOG_GAP_S:
+        if self._retry_timer is None:
+            self._retry_s = min(max(2 * self._retry_s, least_s), MAX_RETRY_S)
+            self._retry_timer = asyncio.get_running_loop().call_later(self._retry_s, self._retry)
+        if self._retry_s == MAX_RETRY_S and time.monotonic() - self._logged_at >= LOG_GAP_S:
             self._logged_at = time.monotonic()
             log.warning("reports are not saved yet, and will be sent again: %s", error)
-        if self._request and isinstance(batch := self._request.message, Reports):
-            asyncio.get_running_loop().call_later(RESEND_S, self._send, batch.worker, batch.rows)
-        self._wake()
 
-    def _note_refusals(self, rows: bytes, refusals: list[Refusal]) -> None:
-        unsaved = [_unsaved(rows, one.index, one.code, one.detail) for one in refusals]
+    def _retry(self) -> None:
+        self._retry_timer = None
+        while not self._stopped and (batch := self.outbox.take(self.outbox.to_retry)) is not None:
+            self._send(batch)
+
+    def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
+        unsaved = [_unsaved(batch, one.index, one.code, one.detail) for one in refusals]
+        kept = self._keep(batch, [one.index for one in refusals if one.code != "void"])
         if late := [one for one in unsaved if one.code == "closed"]:
             self.late += late
-            log.warning("%d report(s) came after the job closed: %s", len(late), name_some(late))
+            log.warning("%d report(s) came after the job closed: %s%s", len(late), name_some(late), kept)
         if refused := [one for one in unsaved if one.code != "closed"]:
             self._refused += refused[: MAX_LISTED_REPORTS - len(self._refused)]
             self._refused_count += len(refused)
-            log.error("%d report(s) were refused: %s", len(refused), name_some(refused))
+            log.error("%d report(s) were refused: %s%s", len(refused), name_some(refused), kept)
+
+    def _keep(self, batch: Batch, indexes: list[int]) -> str:
+        """Put refused reports where the team can send them again, and say where that is."""
+        if not (self.outbox.spool and indexes):
+            return ""
+        by_job: dict[int, bytearray] = {}
+        for index in indexes:
+            record = pick(batch.records, batch.source.metrics, [index])
+            by_job.setdefault(int.from_bytes(record[:8], "little"), bytearray()).extend(record)
+        for key, records in by_job.items():
+            self.outbox.spool.keep_refused(batch.source, key, bytes(records))
+        return f". To send them again: clippool resend {self.outbox.spool.folder}"
 
     def send_failure(self, job: str, failure: Failure) -> None:
         """A failure only explains a missing shard, so one that cannot be delivered is just logged."""
@@ -133,7 +226,7 @@ class Sender:
         position, failures = self.outbox.added, set(self._failures)
         with suppress(TimeoutError):
             async with asyncio.timeout(self._timeout_s if timeout_s is None else timeout_s):
-                while self.outbox.settled < position or failures & self._failures:
+                while not self.outbox.is_settled_to(position) or failures & self._failures:
                     if self._stopped or isinstance(self._error, Unauthorized | Invalid):
                         break  # waiting will not help
                     self._changed = self._changed or asyncio.Event()
@@ -154,8 +247,8 @@ class Sender:
             self._stopped = True
             self.on_close(self)
             self._wake()
-            if self._request:
-                self._channel.abandon(self._request)
+            for request in self._requests.values():
+                self._channel.abandon(request)
             if self.outbox.spool:
                 self.outbox.spool.close()
 
@@ -164,19 +257,19 @@ class Sender:
         self._refused, self._refused_count = [], 0
         lines = [f"{refused_count:,} report(s) were refused: {name_some(refused)}"] if refused else []
         unsent: list[Unsaved] = []
-        if (unsent_count := (position - self.outbox.settled) // PACKED.size) > 0:
-            why = str(self._why_unsent())
-            listed = min(unsent_count, MAX_LISTED_REPORTS)
-            rows = self._batch + self.outbox.waiting(listed * PACKED.size)
-            unsent = [_unsaved(rows, index, "unsent", why) for index in range(listed)]
+        if batches := self.outbox.unsettled(position):
+            unsent = list(islice(self._unsent(batches), MAX_LISTED_REPORTS))
+            first, count = unsent[0], sum(map(len, batches))
             where = f"; they are kept in {self.outbox.spool.folder}" if self.outbox.spool else ""
-            first = f"{unsent[0].job} shard {unsent[0].shard}"
-            lines.append(f"{unsent_count:,} report(s) are not saved, from {first} on: {why}{where}")
+            lines.append(
+                f"{count:,} report(s) are not saved, from {first.job} shard {first.shard} on: "
+                f"{first.detail}{where}"
+            )
             log.error("%s", lines[-1])
         if lines:
             raise Undelivered(". ".join(lines), refused, unsent)
 
-    def _why_unsent(self) -> ClippoolError | str:
-        if self._error:
-            return self._error
-        return self._channel.why_unanswered(self._request) if self._request else "no answer yet"
+    def _unsent(self, batches: list[Batch]) -> Iterator[Unsaved]:
+        unanswered = (self._channel.why_unanswered(request) for request in self._requests.values())
+        why = str(self._error or next(unanswered, "no answer yet"))
+        return (_unsaved(batch, index, "unsent", why) for batch in batches for index in range(len(batch)))

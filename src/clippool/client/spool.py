@@ -1,40 +1,28 @@
-"""Reports on disk until the service has answered for them, so that they outlive a killed worker.
+"""Reports on disk until the service has saved them, so that they outlive a killed worker or a refusal.
 
 A folder holds segments, named *.spool. Each is locked by the process that is sending it, and any other is
-free for the next reporter to take. A segment is `MAGIC`, then records: the length and CRC-32 of a payload,
-as two little-endian 32-bit numbers, then the payload, a msgpack `Record`.
+free for the next reporter to take. Refused reports wait in one *.refused file for each job, which is locked
+only while it is written or taken. `segments` has the format of both.
 """
 
 import fcntl
 import logging
 import os
-import struct
 import time
-import zlib
 from collections import deque
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
+from clippool.client.names import job_id_of, job_key
+from clippool.client.records import Source, record_bytes
+from clippool.client.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
 from clippool.model.errors import Invalid
 
-MAGIC = b"clippool spool 1\n"
 MAX_SEGMENT_BYTES = 4 * 2**20
 
-_HEAD = struct.Struct("<II")
-
 log = logging.getLogger("clippool.reporter")
-
-
-class Record(msgspec.Struct, array_like=True, gc=False):
-    """`rows` is reports packed as `model.report.PACKED`. `job` is their job's id, if that is known."""
-
-    worker: str
-    job: str
-    rows: bytes
 
 
 @dataclass
@@ -52,6 +40,7 @@ class Spool:
         self.folder = Path(folder).absolute()
         self._full: deque[_Segment] = deque()
         self._failing = False
+        self._keeps_all = False
         try:
             self.folder.mkdir(parents=True, exist_ok=True)
             self._open: _Segment | None = self._create()
@@ -64,7 +53,7 @@ class Spool:
         fd = os.open(unlisted, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o600)
         try:
             fcntl.flock(fd, fcntl.LOCK_EX)
-            _write_all(fd, MAGIC)
+            write_all(fd, MAGIC)
             unlisted.rename(path)
         except OSError:
             os.close(fd)
@@ -72,29 +61,29 @@ class Spool:
             raise
         return _Segment(path, fd)
 
-    def append(self, worker: str, job: str, rows: bytes, end: int) -> None:
+    def append(self, source: Source, job: str, records: bytes, end: int) -> None:
         """A disk error is logged, not raised: the report is still in memory, and will be sent."""
-        payload = msgspec.msgpack.encode(Record(worker, job, rows))
+        entry = pack_entry(source, job, records)
         try:
             segment = self._open = self._open or self._create()
             segment.end = end
-            segment.size += len(payload)
-            _write_all(segment.fd, _HEAD.pack(len(payload), zlib.crc32(payload)) + payload)
+            segment.size += len(entry)
+            write_all(segment.fd, entry)
             self._failing = False
         except OSError as error:
             if not self._failing:
                 log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
             self._failing = True
-        # Nothing may follow a record that was written in part.
+        # Nothing may follow an entry that was written in part.
         if self._open and (self._failing or self._open.size >= MAX_SEGMENT_BYTES):
             self._full.append(self._open)
             self._open = None
 
-    def adopt(self, max_bytes: int) -> Iterator[Record]:
-        """The records that ended reporters left, which must be the first in the outbox."""
-        position = 0
+    def adopt(self, max_bytes: int) -> Iterator[Entry]:
+        """The entries that ended reporters left, which must be the first in the outbox."""
+        position = size = 0
         for path in sorted(self.folder.glob("*.spool")):
-            if position >= max_bytes:
+            if size >= max_bytes:
                 log.warning(
                     "%s holds more than one reporter can take: the next one sends the rest", self.folder
                 )
@@ -103,17 +92,20 @@ class Spool:
             if fd is None:
                 continue
             data = path.read_bytes()
-            if not MAGIC.startswith(data[: len(MAGIC)]):
+            if not is_readable(data):
                 log.error("%s is not a spool of this version, so it is left unsent", path)
                 os.close(fd)
                 continue
-            for record in _read(data, path):
-                position += len(record.rows)
-                yield record
+            for entry in read_entries(data, path):
+                size += len(entry.records)
+                position += len(entry.records) // record_bytes(entry.metrics)
+                yield entry
             self._full.append(_Segment(path, fd, position))
 
     def release(self, position: int) -> None:
         """Forget the reports before this position."""
+        if self._keeps_all:
+            return
         try:
             while self._full and self._full[0].end <= position:
                 segment = self._full.popleft()
@@ -126,6 +118,32 @@ class Spool:
             log.warning(
                 "cannot trim the spool in %s; saved reports may be sent again: %s", self.folder, error
             )
+
+    def keep_refused(self, source: Source, key: int, records: bytes) -> None:
+        """Add one job's refused reports to its file. If that fails, the segments keep them."""
+        job = job_id_of(key) or ""
+        # The key tells apart ids that differ only in case, which some file systems do not.
+        path = self.folder / f"{job or 'job'}-{key:016x}.refused"
+        try:
+            while True:
+                with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as file:
+                    fcntl.flock(file, fcntl.LOCK_EX)
+                    if (status := os.fstat(file.fileno())).st_nlink:  # else it has just been taken
+                        file.write(MAGIC[status.st_size :] + pack_entry(source, job, records))
+                        return
+        except OSError as error:
+            log.error("cannot keep refused reports in %s, so the spool is no longer trimmed: %s", path, error)
+            self._keeps_all = True
+
+    def refused_files(self, job: str | None) -> list[Path]:
+        return sorted(self.folder.glob("*.refused" if job is None else f"*-{job_key(job):016x}.refused"))
+
+    def sync(self) -> None:
+        """Raises `OSError` unless every report that was appended is on disk."""
+        if self._failing:
+            raise OSError(f"cannot write to {self.folder}")
+        for segment in self._segments():
+            os.fsync(segment.fd)
 
     def close(self) -> None:
         """Leave what is unsent, durably, to the next reporter."""
@@ -150,13 +168,24 @@ class Spool:
         return [*self._full, self._open] if self._open else [*self._full]
 
 
-def _write_all(fd: int, data: bytes) -> None:
-    while data:
-        data = data[os.write(fd, data) :]
+@contextmanager
+def taking_refused(path: Path) -> Iterator[list[Entry]]:
+    """The file's entries. It is deleted once the block ends without an error."""
+    fd = _lock(path, fcntl.LOCK_EX)
+    if fd is None:
+        yield []
+        return
+    try:
+        if not is_readable(data := path.read_bytes()):
+            raise Invalid(f"{path} is not a spool of this version")
+        yield list(read_entries(data, path))
+        path.unlink()
+    finally:
+        os.close(fd)
 
 
-def _lock(path: Path) -> int | None:
-    """The segment's descriptor, or None if another reporter has it or has just finished it."""
+def _lock(path: Path, how: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> int | None:
+    """The file's descriptor, or None if another reporter has it or has just finished it."""
     try:
         fd = os.open(path, os.O_RDWR)
     except FileNotFoundError:
@@ -165,38 +194,10 @@ def _lock(path: Path) -> int | None:
         log.warning("%s is another user's, so it is left unsent", path)
         return None
     try:
-        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(fd, how)
         if os.fstat(fd).st_nlink:
             return fd
     except BlockingIOError:
         pass
     os.close(fd)
     return None
-
-
-def _read(data: bytes, path: Path) -> Iterator[Record]:
-    """Every intact record. A segment with any other bytes is also copied aside, for a person to look at."""
-    at, skipped = len(MAGIC), 0
-    while at < len(data):
-        payload = _payload_at(data, at)
-        if payload is None:
-            at, skipped = at + 1, skipped + 1
-        else:
-            yield msgspec.msgpack.decode(payload, type=Record)
-            at += _HEAD.size + len(payload)
-    if skipped:
-        copy = path.with_suffix(".damaged")
-        log.warning(
-            "%s has %d torn or damaged bytes: the rest is sent, and a copy is in %s", path, skipped, copy
-        )
-        with suppress(OSError):  # a full disk must not hold up the intact records
-            copy.write_bytes(data)
-
-
-def _payload_at(data: bytes, at: int) -> memoryview | None:
-    start = at + _HEAD.size
-    if data[start : start + 1] != b"\x93":  # msgpack for an array of three
-        return None
-    length, crc = _HEAD.unpack_from(data, at)
-    payload = memoryview(data)[start : start + length]
-    return payload if 0 < length == len(payload) and zlib.crc32(payload) == crc else None

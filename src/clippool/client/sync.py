@@ -6,21 +6,25 @@ A forked child gets its own connection and an empty reporter on first use. The p
 import os
 import threading
 import weakref
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
 from clippool.client.address import Access
-from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient, AsyncJobHandle
+from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient, AsyncJobHandle, OnReceipt
+from clippool.client.arguments import Moment, Shards
 from clippool.client.background import background, keep_untouched
 from clippool.client.blocks import ClosesOnExit
 from clippool.client.errors import Undelivered
+from clippool.client.records import Metrics
 from clippool.client.reporter import Reporting
-from clippool.client.sender import OnReceipt, Sender
+from clippool.client.sender import OnRecords, Sender
+from clippool.client.tables import ReportList
 from clippool.model.cluster import ClusterView
-from clippool.model.job import Failure, Job, JobPage, Result
-from clippool.model.report import CountedReport
+from clippool.model.job import Job, JobPage, Status
+from clippool.model.result import Failure, Redone, Result
+from clippool.model.views import Explanation, Peek
 from clippool.wire.stream import Answer
 
 T = TypeVar("T")
@@ -83,8 +87,30 @@ class Client(ClosesOnExit):
     def job(self, id: str) -> "JobHandle":
         return JobHandle(self, id)
 
-    def jobs(self, limit: int = 50, cursor: str | None = None) -> JobPage:
-        return _run(self._start().jobs(limit, cursor))
+    def jobs(
+        self,
+        limit: int = 50,
+        cursor: str | None = None,
+        *,
+        labels: Mapping[str, str] | None = None,
+        status: Status | None = None,
+        since: Moment | None = None,
+        until: Moment | None = None,
+        search: str | None = None,
+        owner: str | None = None,
+    ) -> JobPage:
+        return _run(
+            self._start().jobs(
+                limit,
+                cursor,
+                labels=labels,
+                status=status,
+                since=since,
+                until=until,
+                search=search,
+                owner=owner,
+            )
+        )
 
     def cluster(self) -> ClusterView:
         return _run(self._start().cluster())
@@ -94,9 +120,11 @@ class Client(ClosesOnExit):
         worker: str | None = None,
         *,
         spool: str | os.PathLike[str] | None = None,
+        wait_for_job_s: float | None = None,
         on_receipt: OnReceipt | None = None,
+        on_records: OnRecords | None = None,
     ) -> "Reporter":
-        return Reporter(self, worker, spool, on_receipt)
+        return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records)
 
     def close(self, timeout: float | None = None) -> None:
         try:
@@ -128,13 +156,25 @@ class JobHandle:
     def result(self, timeout: float | None = None) -> Result:
         return _run(self._handle().result(timeout))
 
-    def close(self) -> None:
-        _run(self._handle().close())
+    def close(self, expect: int | Shards | None = None) -> None:
+        _run(self._handle().close(expect))
+
+    def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
+        return _run(self._handle().redo(shards, workers))
+
+    def make_void(self, shards: Shards = (), workers: Iterable[str] = ()) -> Redone:
+        return _run(self._handle().make_void(shards, workers))
+
+    def peek(self) -> Peek:
+        return _run(self._handle().peek())
+
+    def explain(self, shard: int) -> Explanation:
+        return _run(self._handle().explain(shard))
 
     def cancel(self) -> Job:
         return _run(self._handle().cancel())
 
-    def reports(self) -> list[CountedReport]:
+    def reports(self) -> ReportList:
         return _run(self._handle().reports())
 
 
@@ -146,10 +186,12 @@ class Reporter(Reporting, ClosesOnExit):
         client: Client,
         worker: str | None,
         spool: str | os.PathLike[str] | None,
+        wait_for_job_s: float | None,
         on_receipt: OnReceipt | None,
+        on_records: OnRecords | None,
     ) -> None:
         self._client = client
-        self._arguments = (worker, spool, on_receipt)
+        self._arguments = (worker, spool, wait_for_job_s, on_receipt, on_records)
         self._started: Sender | None = None
         self._start()
 
@@ -171,9 +213,9 @@ class Reporter(Reporting, ClosesOnExit):
     def _sender(self) -> Sender:  # type: ignore[override]
         return self._started or self._start()
 
-    def _queue(self, job: str, rows: bytes) -> None:
+    def _queue(self, job: str, records: bytes, metrics: Metrics = (), worker: str | None = None) -> None:
         sender = self._sender
-        if sender.outbox.add(job, rows):
+        if sender.outbox.add(job, records, metrics, worker):
             self._loop.call_soon_threadsafe(sender.send_next)
 
     def _queue_failure(self, job: str, failure: Failure) -> None:

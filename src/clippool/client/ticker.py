@@ -5,7 +5,8 @@ import time
 from typing import Protocol
 from weakref import WeakKeyDictionary
 
-TICK_S = 0.025
+TICK_S = 0.01
+MAX_STEP_S = 0.025  # of `now` in one tick
 
 
 class Watched(Protocol):
@@ -34,7 +35,7 @@ class Ticker:
         asyncio.get_running_loop().call_later(TICK_S, self._tick, self._armed_at)
 
     def _tick(self, armed_at: float) -> None:
-        self.now += min(time.monotonic() - armed_at, 2 * TICK_S)
+        self.now += min(time.monotonic() - armed_at, MAX_STEP_S)
         self._armed_at = None
         if self.watched:
             self._arm()

@@ -1,0 +1,145 @@
+"""The verbs that look without changing anything: peek, explain and jobs."""
+
+from typing import Annotated, Any
+
+import typer
+
+import clippool
+from clippool.cli import render
+from clippool.cli.options import AsJson, JobId
+from clippool.cli.parsing import labels_in
+from clippool.model import limits
+from clippool.model.job import JobPage
+from clippool.model.report import CountedReport, Measure
+from clippool.model.views import Peek, Provisional
+
+
+def register(app: typer.Typer) -> None:
+    for verb in (peek, explain, jobs):
+        app.command()(verb)
+
+
+def peek(job_id: JobId, as_json: AsJson = False) -> None:
+    """Show a running job's provisional figures, its suspects and the time left."""
+    with clippool.Client() as client:
+        seen = client.job(job_id).peek()
+    if as_json:
+        render.print_json(seen)
+    else:
+        render.print_fields(f"{seen.id}: PROVISIONAL, not a result", _peek_fields(seen))
+
+
+def _so_far(figures: Provisional) -> str:
+    covered = f"{render.percent(figures.rollout_coverage)} in"
+    if figures.provisional_estimate is None:
+        return f"nothing yet  ({covered})"
+    interval = figures.provisional_interval
+    scale = (interval[1] - interval[0]) / 4 if interval else None
+    span = f"{render.span(interval, scale)}, with " if interval else ""
+    return f"{render.figure(figures.provisional_estimate, scale)}  ({span}{covered})"
+
+
+def _duration(seconds: float) -> str:
+    for unit, size_s in (("d", 86_400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * size_s:
+            return f"{seconds / size_s:.0f} {unit}"
+    return f"{max(seconds, 0):.0f} s"
+
+
+def _peek_fields(seen: Peek) -> render.Fields:
+    fields = [("so far", _so_far(seen))]
+    fields += [(f"metric {render.printable(name)}", _so_far(one)) for name, one in seen.metrics.items()]
+    fields += [(f"group {render.printable(name)}", _so_far(one)) for name, one in seen.by_group.items()]
+    if seen.suspect_workers:
+        fields.append(("suspect workers", render.some(seen.suspect_workers)))
+    left = "unknown" if seen.time_left_s is None else f"about {_duration(seen.time_left_s)}"
+    return [*fields, ("time left", f"{left}  (the deadline is in {_duration(seen.deadline_in_s)})")]
+
+
+def explain(
+    job_id: JobId,
+    shard: Annotated[int, typer.Argument(metavar="SHARD", min=0, help="The shard's id.")],
+    as_json: AsJson = False,
+) -> None:
+    """Say what became of one shard."""
+    with clippool.Client() as client:
+        story = client.job(job_id).explain(shard)
+    if as_json:
+        render.print_json(story)
+        return
+    fields = [("why", story.text)]
+    if story.group is not None:
+        fields.append(("group", story.group))
+    if report := story.report:
+        fields.append(
+            ("report", f"attempt {report.attempt}{f' from {report.worker}' if report.worker else ''}")
+        )
+        values: dict[str, Measure | CountedReport] = {**(report.metrics or {"values": report})}
+        fields += [(render.printable(name), _values(one)) for name, one in values.items()]
+    if story.flags:
+        fields.append(("flags", ", ".join(story.flags)))
+    for failure in story.failures:
+        first, *rest = failure.error.splitlines() or [""]
+        on = f" on {failure.worker}" if failure.worker else ""
+        fields += [("failed", f"attempt {failure.attempt}{on}: {first}"), *(("", line) for line in rest)]
+    render.print_fields(f"{story.job} shard {story.shard}: {story.state}", fields)
+
+
+def _values(one: Measure | CountedReport) -> str:
+    precision = "no spread" if one.precision is None else f"precision {one.precision:.4g}"
+    return f"estimate {one.estimate:.6g}, {precision}, n {one.n:,}"
+
+
+def _filter(help: str, metavar: str) -> Any:
+    return typer.Option(help=help, metavar=metavar, show_default=False)
+
+
+def jobs(
+    label: Annotated[list[str] | None, _filter("Has this label. Repeat it for more.", "KEY=VALUE")] = None,
+    status: Annotated[str | None, _filter("Has this status.", "running|final|incomplete|cancelled")] = None,
+    since: Annotated[str | None, _filter("Accepted since this UTC time, or age such as 7d.", "TIME")] = None,
+    until: Annotated[str | None, _filter("Accepted before this.", "TIME")] = None,
+    search: Annotated[str | None, _filter("Has this in its id.", "TEXT")] = None,
+    owner: Annotated[str | None, _filter("Submitted with the token of this name.", "NAME")] = None,
+    limit: Annotated[int, typer.Option(min=1, max=limits.MAX_PAGE_JOBS, help="How many to list.")] = 50,
+    cursor: Annotated[str | None, typer.Option(help="Go on from an earlier page.")] = None,
+    as_json: AsJson = False,
+) -> None:
+    """List jobs, newest first."""
+    filters: dict[str, Any] = {
+        "status": status,
+        "since": since,
+        "until": until,
+        "search": search,
+        "owner": owner,
+    }
+    filters["labels"] = labels_in(label or [])
+    with clippool.Client() as client:
+        page = client.jobs(limit, cursor, **filters)
+    if as_json:
+        render.print_json(page)
+    elif page.jobs:
+        _print_page(page)
+    else:
+        print("No jobs.")
+    if page.next and not as_json:
+        again = "the same filters, and" if any(filters.values()) else "clippool jobs"
+        print(f"For more: {again} --cursor {render.printable(page.next)}")
+    if page.partial:
+        render.say("Part of the cluster did not answer, so some jobs may be left out.")
+
+
+def _print_page(page: JobPage) -> None:
+    rows = (
+        (
+            job.id,
+            job.status,
+            f"{job.shards:,}",
+            "-" if job.coverage is None else render.percent(job.coverage),
+            "-" if job.estimate is None else f"{job.estimate:.6g}",
+            job.accepted_at,
+            " ".join(f"{key}={value}" for key, value in (job.labels or {}).items()),
+        )
+        for job in page.jobs
+    )
+    render.print_table(("JOB", "STATUS", "SHARDS", "COVERAGE", "ESTIMATE", "ACCEPTED", "LABELS"), rows)

@@ -1,0 +1,57 @@
+"""The verb that empties a reporter's spool."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+import clippool
+from clippool.cli import render
+from clippool.cli.options import EXIT_ERROR, AsJson
+
+if TYPE_CHECKING:
+    from clippool.client import Unsaved
+
+
+def register(app: typer.Typer) -> None:
+    app.command()(resend)
+
+
+def resend(
+    folder: Annotated[Path, typer.Argument(exists=True, file_okay=False, help="A reporter's spool.")],
+    job: Annotated[str | None, typer.Option(metavar="OLD", help="Only this job's refused reports.")] = None,
+    to: Annotated[
+        str | None,
+        typer.Option(metavar="NEW", help="Send the refused ones to this job, in place of their own."),
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
+    """Send the reports that a spool holds: those that were refused, and those never sent."""
+    import logging
+
+    logging.getLogger("clippool.reporter").setLevel(logging.CRITICAL)  # the summary says it once
+    with clippool.Client() as client, client.reporter(spool=folder, wait_for_job_s=0) as reporter:
+        # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
+        _flush(reporter)
+        late_before = len(reporter.late)
+        reporter.resend(job, to=to)
+        refused = _flush(reporter) + reporter.late[late_before:]
+    if as_json:
+        render.print_json({"saved": reporter.saved, "refused": [one._asdict() for one in refused]})
+    else:
+        print(f"Saved {render.count(reporter.saved, 'report')}.")
+    if refused:
+        render.say(f"{render.count(len(refused), 'report')} refused again, such as {refused[0]}")
+        if any(one.code == "closed" for one in refused):
+            render.say("A closed job takes no more. Use `clippool submit NEW --from OLD`, and --to NEW here.")
+        raise typer.Exit(EXIT_ERROR)
+
+
+def _flush(reporter: "clippool.Reporter") -> list["Unsaved"]:
+    try:
+        reporter.flush()
+    except clippool.Undelivered as error:
+        if error.unsent:
+            raise
+        return error.refused
+    return []

@@ -1,0 +1,98 @@
+"""Python's values, as the HTTP API writes them."""
+
+import operator
+import re
+from collections.abc import Iterable, Mapping
+from datetime import UTC, date, datetime, timedelta
+from typing import Any
+
+import msgspec
+
+from clippool.model.errors import Invalid
+from clippool.model.ranges import Ranges, ranges_of
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
+
+Shards = Iterable[Any]  # ids, or the API's [first, last] and [first, last, step]
+Moment = datetime | date | timedelta | float | str
+
+_AGE = re.compile(r"(\d{1,6})([smhdw])")
+_UNITS = {"s": "seconds", "m": "minutes", "h": "hours", "d": "days", "w": "weeks"}
+
+
+def as_id(field: str, value: Any) -> int:
+    try:
+        if not isinstance(value, bool):  # a mask would pass for shards 0 and 1
+            return operator.index(value)
+    except TypeError:
+        pass
+    raise Invalid(f"{field} takes whole numbers as shard ids, not {value!r}")
+
+
+def as_ranges(field: str, shards: Shards) -> Ranges:
+    if isinstance(shards, ShardSet):
+        return [list(pair) for pair in shards.ranges]
+    if isinstance(shards, str | bytes) or not isinstance(shards, Iterable):
+        raise Invalid(f"{field} must be a list of shard ids, not {shards!r}")
+    ids: list[int] = []
+    ranges: Ranges = []
+    for item in shards:
+        if isinstance(item, range):
+            ids += item
+        elif type(item) is int:
+            ids.append(item)
+        elif isinstance(item, Iterable) and not isinstance(item, str):
+            ranges.append([as_id(field, end) for end in item])
+        else:
+            ids.append(as_id(field, item))
+    return ranges + ranges_of(ids)
+
+
+def as_names(field: str, names: Iterable[str]) -> list[str]:
+    if isinstance(names, str) or not isinstance(names, Iterable):
+        raise Invalid(f"{field} must be a list of names, not {names!r}")
+    return list(names)
+
+
+def as_expected(expect: int | Shards) -> int | Ranges:
+    return as_ranges("expect", expect) if isinstance(expect, Iterable) else as_id("expect", expect)
+
+
+def as_spec(fields: dict[str, Any]) -> dict[str, Any]:
+    spec = dict(fields)
+    if isinstance(groups := spec.get("groups"), Mapping):
+        spec["groups"] = {name: as_ranges(f"groups.{name}", shards) for name, shards in groups.items()}
+    if (shards := spec.get("without_shards")) is not None:
+        spec["without_shards"] = as_ranges("without_shards", shards)
+    if (workers := spec.get("without_workers")) is not None:
+        spec["without_workers"] = as_names("without_workers", workers)
+    return spec
+
+
+def inherited_from(old: Spec) -> dict[str, Any]:
+    """What `from_job` supplies. The reports that the old job left out are already gone."""
+    fields: dict[str, Any] = msgspec.to_builtins(old)
+    return {name: value for name, value in fields.items() if not name.startswith("without_")}
+
+
+def as_time(field: str, moment: Moment) -> str:
+    """From a time, seconds since 1970, or an age such as "7d". Text or a date with no zone is in UTC."""
+    value: Any = moment
+    try:
+        if isinstance(value, str):
+            age = _AGE.fullmatch(value)
+            value = timedelta(**{_UNITS[age[2]]: int(age[1])}) if age else datetime.fromisoformat(value)
+            if isinstance(value, datetime) and not value.tzinfo:
+                value = value.replace(tzinfo=UTC)
+        if isinstance(value, timedelta):
+            value = datetime.now(UTC) - value
+        elif not isinstance(value, date):
+            value = datetime.fromtimestamp(value, UTC)
+        elif not isinstance(value, datetime):
+            value = datetime(value.year, value.month, value.day, tzinfo=UTC)
+        return f"{value.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%f}Z"
+    except (TypeError, ValueError, OverflowError, OSError):
+        raise Invalid(
+            f"{field} must be a time, such as 2027-01-05 or 2027-01-05T12:00Z, or an age, such as 7d or 3h; "
+            f"not {moment!r}"
+        ) from None

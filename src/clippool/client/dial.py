@@ -1,0 +1,121 @@
+"""Opens a connection to a node, through the proxy of HTTPS_PROXY if there is one, and reads HTTP on it."""
+
+import asyncio
+import base64
+import ssl
+from collections.abc import Callable
+from typing import cast
+from urllib.parse import SplitResult, unquote
+
+import h11
+
+from clippool.client.address import Address, system_tls_context
+from clippool.model.cluster import host_and_port
+from clippool.model.errors import Unavailable
+
+Headers = list[tuple[str, str]]
+
+
+class Http(asyncio.Protocol):
+    """An HTTP/1.1 connection, with one exchange at a time."""
+
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.on_data: Callable[[], None] | None = None
+        self._received_bytes = 0
+        self._parser = h11.Connection(h11.CLIENT)
+        self._arrived = asyncio.Event()
+        self._lost = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def data_received(self, data: bytes) -> None:
+        self._received_bytes += len(data)
+        self._parser.receive_data(data)
+        self._arrived.set()
+        if self.on_data:
+            self.on_data()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._lost = True
+        self.data_received(b"")
+
+    @property
+    def is_reusable(self) -> bool:
+        return not self._lost and self._parser.our_state is self._parser.their_state is h11.DONE
+
+    async def exchange(
+        self, method: str, target: str, headers: Headers, body: bytes = b"", max_bytes: int = 2**30
+    ) -> tuple[int, dict[bytes, bytes], bytes]:
+        """The answer's status, headers and body. Raises `h11.ProtocolError` or `OSError`."""
+        if self.is_reusable:
+            self._parser.start_next_cycle()
+        if body or method in ("POST", "PUT"):
+            headers = [*headers, ("Content-Length", str(len(body)))]
+        events = (
+            h11.Request(method=method, target=target, headers=headers),
+            h11.Data(body),
+            h11.EndOfMessage(),
+        )
+        self.transport.write(b"".join(self._parser.send(event) or b"" for event in events))
+        status, fields, parts, self._received_bytes = 0, {}, [], 0
+        while self._received_bytes <= max_bytes:
+            if self._lost and not self._received_bytes:
+                raise ConnectionResetError("the connection was closed")
+            event = self._parser.next_event()
+            if event is h11.NEED_DATA:
+                self._arrived.clear()
+                await self._arrived.wait()
+            elif isinstance(event, h11.Response | h11.InformationalResponse):
+                status, fields = event.status_code, dict(event.headers)
+            elif isinstance(event, h11.Data):
+                parts.append(event.data)
+            else:  # the end of the answer, or of HTTP on this connection
+                return status, fields, b"".join(parts)
+        raise h11.RemoteProtocolError(f"the answer has more than {max_bytes:,} bytes")
+
+
+async def dial(address: Address) -> Http:
+    """Raises `Unavailable` with the cause."""
+    try:
+        if address.proxy and address.tls:
+            return await _through(address.proxy, address, address.tls)
+        return await _connect(address.host, address.port, address.tls)
+    except ssl.SSLCertVerificationError as error:
+        hint = "set CLIPPOOL_CA to the cluster's CA certificate"
+        reason = f"has a certificate that is not trusted ({error.verify_message}): {hint}"
+    except (OSError, UnicodeError, h11.ProtocolError) as error:
+        if isinstance(error, ConnectionRefusedError) and not address.proxy:
+            raise Unavailable(f"nothing is listening at {address.url}") from None
+        way = f" through {address.proxy.hostname}, the proxy of HTTPS_PROXY" if address.proxy else ""
+        reason = f"cannot be reached{way}: {str(error) or type(error).__name__}"
+    raise Unavailable(f"{address.url} {reason}")
+
+
+async def _connect(host: str, port: int, tls: ssl.SSLContext | None) -> Http:
+    return (await asyncio.get_running_loop().create_connection(Http, host, port, ssl=tls))[1]
+
+
+async def _through(proxy: SplitResult, address: Address, tls: ssl.SSLContext) -> Http:
+    target = host_and_port(address.host, address.port)
+    headers = [("Host", target)]
+    if proxy.username:
+        pair = f"{unquote(proxy.username)}:{unquote(proxy.password or '')}"
+        headers.append(("Proxy-Authorization", f"Basic {base64.b64encode(pair.encode()).decode()}"))
+    port, proxy_tls = (443, system_tls_context()) if proxy.scheme == "https" else (80, None)
+    tunnel = await _connect(proxy.hostname or "", proxy.port or port, proxy_tls)
+    try:
+        status, _, _ = await tunnel.exchange("CONNECT", target, headers, max_bytes=2**16)
+        if not 200 <= status < 300:
+            raise OSError(f"the proxy answered HTTP {status}")
+        loop, http = asyncio.get_running_loop(), Http()
+        transport = await loop.start_tls(tunnel.transport, http, tls, server_hostname=address.host)
+        if transport is None:
+            raise ConnectionResetError("the proxy closed the connection")
+    except BaseException:
+        tunnel.transport.abort()
+        raise
+    http.connection_made(transport)
+    return http

@@ -1,0 +1,111 @@
+"""The stream's messages as plain HTTP requests, for a node behind a proxy that passes on no upgrade.
+
+Each request has a connection to itself, and may reach another node behind the proxy. So trouble costs only
+that request: it is answered here with a 503, which the channel sends again.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+import h11
+import msgspec
+
+from clippool.client.address import Address
+from clippool.client.dial import Http, dial
+from clippool.model.errors import Invalid, Unavailable
+from clippool.wire.stream import Answer, Call, Ping, Records, Saved, decode_answer, encode
+
+GATEWAY_STATUSES = (502, 504)
+MAX_IDLE_CONNECTIONS = 16
+MAX_SHORT_REQUESTS = 32  # at once; waits and pings do not count, or they could starve the rest
+FIRST_TIMEOUT_S = 8  # with no byte of an answer; it doubles each time that it passes
+MAX_TIMEOUT_S = 120
+SLOWEST_BYTES_PER_S = 32 * 2**10
+
+
+class PlainHttp:
+    max_hold_s = 5  # under the time-out, so that a wait on a node that has stopped is noticed
+    min_ping_gap_s = 1  # each is a line in the proxy's log
+
+    def __init__(self, address: Address, answered: Callable[[Saved | Answer], None]) -> None:
+        self._address = address
+        self._answered = answered
+        self._idle: list[Http] = []
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._short_turn = asyncio.Semaphore(MAX_SHORT_REQUESTS)
+        self._timeouts_s: dict[int, float] = {}  # by request, once it has timed out
+
+    def send(self, message: Records | Call | Ping) -> None:
+        self._tasks.add(task := asyncio.get_running_loop().create_task(self._serve(message)))
+        task.add_done_callback(self._tasks.discard)
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        while self._idle:
+            self._idle.pop().transport.abort()
+
+    async def _serve(self, message: Records | Call | Ping) -> None:
+        try:
+            if isinstance(message, Ping):
+                answer: Saved | Answer = await self._call(Call(message.id, "GET", "/healthz"))
+            elif isinstance(message, Call) and "?wait=" in message.target:
+                answer = await self._call(message)
+            else:
+                async with self._short_turn:
+                    answer = await (self._call(message) if isinstance(message, Call) else self._save(message))
+        except h11.LocalProtocolError as error:
+            answer = _problem(message.id, Invalid(f"this call cannot be written as HTTP: {error}"))
+        except (OSError, h11.ProtocolError, msgspec.DecodeError) as error:
+            reason = str(error) or "no answer in time"
+            answer = _problem(message.id, Unavailable(f"{self._address.url} failed a request: {reason}"))
+        except Unavailable as error:
+            answer = _problem(message.id, error)
+        self._answered(answer)
+
+    async def _save(self, records: Records) -> Saved | Answer:
+        answer = await self._call(Call(records.id, "POST", "/v1/records", encode(records)))
+        return decode_answer(answer.body) if answer.status == 200 else answer
+
+    async def _call(self, call: Call) -> Answer:
+        timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
+        http = None
+        try:
+            async with asyncio.timeout(timeout_s + len(call.body) / SLOWEST_BYTES_PER_S) as timeout:
+                http = await self._connection()
+                http.on_data = lambda: _put_off(timeout, timeout_s)
+                status, fields, body = await http.exchange(
+                    call.method, call.target, self._address.headers, call.body
+                )
+        except TimeoutError:
+            self._timeouts_s[call.id] = min(2 * timeout_s, MAX_TIMEOUT_S)
+            raise
+        finally:
+            if http:
+                self._put_back(http)
+        if status in GATEWAY_STATUSES:
+            raise Unavailable(f"the proxy at {self._address.url} reaches no node (HTTP {status})")
+        retry_after = fields.get(b"retry-after", b"")
+        return Answer(call.id, status, body, float(retry_after) if retry_after.isdigit() else None)
+
+    async def _connection(self) -> Http:
+        while self._idle:
+            if (http := self._idle.pop()).is_reusable:
+                return http
+        return await dial(self._address)
+
+    def _put_back(self, http: Http) -> None:
+        http.on_data = None
+        if http.is_reusable and len(self._idle) < MAX_IDLE_CONNECTIONS:
+            self._idle.append(http)
+        else:
+            http.transport.abort()
+
+
+def _put_off(timeout: asyncio.Timeout, seconds: float) -> None:
+    if not timeout.expired():
+        timeout.reschedule(asyncio.get_running_loop().time() + seconds)
+
+
+def _problem(request_id: int, error: Invalid | Unavailable) -> Answer:
+    return Answer(request_id, error.status, msgspec.json.encode({"code": error.code, "detail": str(error)}))

@@ -1,0 +1,49 @@
+"""Packed reports as the client queues and sends them: `model.report.packed`, with their metrics' names."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from clippool.model.report import PACKED, packed
+
+Metrics = tuple[str, ...]  # sorted, or empty for the one unnamed metric
+
+_PLAIN = packed(1)
+_IDS_BYTES = 16  # job, shard and attempt lead both layouts
+_METRIC_BYTES = 24
+_HEAD_BYTES = _PLAIN.size - _METRIC_BYTES
+
+
+class Source(NamedTuple):
+    """What the reports of one batch have in common."""
+
+    worker: str
+    metrics: Metrics
+
+
+def record_bytes(metrics: Metrics) -> int:
+    return _HEAD_BYTES + _METRIC_BYTES * (len(metrics) or 1)
+
+
+def pick(records: bytes, metrics: Metrics, indexes: Iterable[int]) -> bytes:
+    size = record_bytes(metrics)
+    return b"".join([records[index * size : (index + 1) * size] for index in indexes])
+
+
+def records_of_rows(rows: bytes) -> bytes:
+    """From `PACKED`, which has no generation, unscored or sample."""
+    zeros, size = bytes(_HEAD_BYTES - _IDS_BYTES), PACKED.size
+    starts = range(0, len(rows), size)
+    return b"".join([rows[at : at + _IDS_BYTES] + zeros + rows[at + _IDS_BYTES : at + size] for at in starts])
+
+
+def rows_of_records(records: bytes, metrics: Metrics) -> bytes:
+    """As `PACKED`, with the values of the first column."""
+    starts, end = range(0, len(records), record_bytes(metrics)), _PLAIN.size
+    return b"".join([records[at : at + _IDS_BYTES] + records[at + _HEAD_BYTES : at + end] for at in starts])
+
+
+def for_job(records: bytes, metrics: Metrics, key: int) -> bytes:
+    """The same reports for another job. Generations belong to the old one, so they start again."""
+    layout = packed(len(metrics) or 1)
+    rows = layout.iter_unpack(records)
+    return b"".join([layout.pack(key, shard, attempt, 0, *rest) for _, shard, attempt, _, *rest in rows])

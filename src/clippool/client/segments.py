@@ -1,0 +1,79 @@
+"""The format of the spool's files.
+
+A file is `MAGIC`, then entries: the length and CRC-32 of a payload, as two little-endian 32-bit numbers, then
+the payload, a msgpack `Entry`. Version 1 had no `metrics`, and held reports as `model.report.PACKED`.
+"""
+
+import logging
+import os
+import struct
+import zlib
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from clippool.client.records import Metrics, Source, records_of_rows
+
+MAGIC = b"clippool spool 2\n"
+MAGIC_1 = b"clippool spool 1\n"
+
+_HEAD = struct.Struct("<II")
+_ARRAY_OF_3_OR_4 = (b"\x93", b"\x94")  # how a payload starts, in msgpack
+
+log = logging.getLogger("clippool.reporter")
+
+
+class Entry(msgspec.Struct, array_like=True, gc=False):
+    """`job` is the id of the records' job, if that is known."""
+
+    worker: str
+    job: str
+    records: bytes
+    metrics: Metrics = ()
+
+
+def pack_entry(source: Source, job: str, records: bytes) -> bytes:
+    payload = msgspec.msgpack.encode(Entry(source.worker, job, records, source.metrics))
+    return _HEAD.pack(len(payload), zlib.crc32(payload)) + payload
+
+
+def write_all(fd: int, data: bytes) -> None:
+    while data:
+        data = data[os.write(fd, data) :]
+
+
+def is_readable(data: bytes) -> bool:
+    return any(magic.startswith(data[: len(magic)]) for magic in (MAGIC, MAGIC_1))
+
+
+def read_entries(data: bytes, path: Path) -> Iterator[Entry]:
+    """Every intact entry. A file with any other bytes is also copied aside, for a person to look at."""
+    at, skipped = len(MAGIC), 0
+    while at < len(data):
+        payload = _payload_at(data, at)
+        if payload is None:
+            at, skipped = at + 1, skipped + 1
+            continue
+        entry = msgspec.msgpack.decode(payload, type=Entry)
+        if payload[:1] == _ARRAY_OF_3_OR_4[0]:  # not by `MAGIC`, which no checksum covers
+            entry.records = records_of_rows(entry.records)
+        yield entry
+        at += _HEAD.size + len(payload)
+    if skipped:
+        copy = path.with_suffix(".damaged")
+        log.warning(
+            "%s has %d torn or damaged bytes: the rest is sent, and a copy is in %s", path, skipped, copy
+        )
+        with suppress(OSError):  # a full disk must not hold up the intact entries
+            copy.write_bytes(data)
+
+
+def _payload_at(data: bytes, at: int) -> memoryview | None:
+    start = at + _HEAD.size
+    if data[start : start + 1] not in _ARRAY_OF_3_OR_4:
+        return None
+    length, crc = _HEAD.unpack_from(data, at)
+    payload = memoryview(data)[start : start + length]
+    return payload if 0 < length == len(payload) and zlib.crc32(payload) == crc else None
