@@ -10,6 +10,8 @@ from functools import cached_property
 import msgspec
 from msgspec.structs import replace
 
+from clippool.model.spec import FORMAT
+
 PARTITIONS = 1024
 PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
 
@@ -65,6 +67,7 @@ class Run(msgspec.Struct, frozen=True):
 
     incarnation: int = 0  # the version at which it claimed its slots
     id: int = 0  # random, and in its log before the claim
+    format: int = FORMAT  # the latest kind of spec that its release can run
 
 
 class PartitionMap(msgspec.Struct, frozen=True, dict=True):
@@ -109,6 +112,10 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         """Whether any partition still needs a disk of this node."""
         slots = (slot for placement in self.placements for slot in placement.slots)
         return any(node in (node_of(slot.reducer), node_of(slot.leaver)) for slot in slots)
+
+    def all_know(self, format: int) -> bool:
+        """Whether every reducer in use last ran a release that knows this format."""
+        return all(self.run_of(reducer).format >= format for reducer in self.planned_for)
 
     def claim(self, reducer: str, run_id: int) -> "PartitionMap":
         version = self.version + 1

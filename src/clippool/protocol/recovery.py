@@ -55,7 +55,7 @@ def judge(
     return Verdict.ASK_OPERATOR
 
 
-class History(msgspec.Struct, tag=40):
+class History(msgspec.Struct):
     """Logged: what lets the next run judge this disk."""
 
     runs: list[int] = []  # the ids of the latest runs

@@ -23,20 +23,22 @@ NEVER = 2**62
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 RETURN_PAGES_FROM_BYTES = 2**20  # smaller tables are reused, since a first touch of a page is costly
 
-# What a row must fit to be taken without a closer look, and where it then goes.
-GATE = np.dtype(
-    [
-        ("key", "<u8"),
-        ("base", "<i8"),
-        ("shards", "<u4"),
-        ("generation", "<u4"),
-        ("kind", "<i8"),  # stands for its metrics' names, and for whether it has a task
-        ("open_from", "<i8"),  # the least map version whose frames it takes, or NEVER
-        ("low", "<f8"),  # of the first column
-        ("high", "<f8"),
-        ("handle", "<i8"),
-    ]
-)
+
+def _gate_dtype(metrics: int) -> np.dtype[np.void]:
+    """What a job's rows must fit to be taken without a closer look, and where they then go."""
+    return np.dtype(
+        [
+            ("key", "<u8"),
+            ("base", "<i8"),
+            ("shards", "<u4"),
+            ("generation", "<u4"),
+            ("kind", "<i8"),  # stands for its metrics' names, and for whether it has a task
+            ("open_from", "<i8"),  # the least map version whose frames it takes, or NEVER
+            ("range", "<f8", (metrics, 2)),
+            ("headline", "<i8"),  # the column that must have a score
+            ("handle", "<i8"),
+        ]
+    )
 
 
 class _Column:
@@ -53,11 +55,11 @@ class _Column:
         self.array = np.frombuffer(self._pages, dtype)
 
     def give_back(self, start: int, end: int) -> tuple[int, int]:
-        """Return the whole pages among these cells to the system. Gives the bytes that it left alone."""
+        """Return the whole pages among these cells to the system, and say which cells are now surely zero."""
         size = self.array.itemsize
         first, last = -(-start * size // mmap.PAGESIZE), end * size // mmap.PAGESIZE
         self._pages.madvise(mmap.MADV_DONTNEED, first * mmap.PAGESIZE, (last - first) * mmap.PAGESIZE)
-        return first * mmap.PAGESIZE // size, last * mmap.PAGESIZE // size
+        return -(-first * mmap.PAGESIZE // size), last * mmap.PAGESIZE // size
 
     def clear(self, start: int, end: int, needs_zeros: bool = True) -> None:
         first = last = end
@@ -80,7 +82,7 @@ class Tables:
         self._edit = 0
         self.keys: list[int] = []  # ascending, as the first of `_gates` are
         self._keys = np.zeros(FIRST_JOBS, np.uint64)
-        self._gates = np.zeros(FIRST_JOBS, GATE)
+        self._gates = np.zeros(FIRST_JOBS, _gate_dtype(metrics))
         self._spare_handles: list[int] = []
         self.key_of_handle: list[int] = []
         self.count, self.edits = np.zeros(FIRST_JOBS, np.int64), np.zeros(FIRST_JOBS, np.int64)
@@ -88,14 +90,16 @@ class Tables:
         self.changed_at = np.zeros(FIRST_JOBS)
         self.redone_jobs = 0
 
-    def open(self, key: int, shards: int, kind: int, first_range: tuple[float, float], now: float) -> "Table":
+    def open(
+        self, key: int, shards: int, kind: int, ranges: list[tuple[float, float]], headline: int, now: float
+    ) -> "Table":
         if not self._spare_handles:
             self._add_handle()
         handle, base = self._spare_handles.pop(), self._allocate(shards)
         at, jobs = bisect.bisect(self.keys, key), len(self.keys)
         self.keys.insert(at, key)
         self._shift(at, jobs, at + 1)
-        self._keys[at], self._gates[at] = key, (key, base, shards, 0, kind, NEVER, *first_range, handle)
+        self._keys[at], self._gates[at] = key, (key, base, shards, 0, kind, NEVER, ranges, headline, handle)
         self.key_of_handle[handle], self.changed_at[handle] = key, now
         return Table(self, key, handle, base, shards)
 
@@ -154,8 +158,10 @@ class Tables:
 
     def gates_of(self, keys: Words) -> Rows:
         """For a key that is not here, another job's gate, or one that is all zeros."""
-        at = self._keys[: len(self.keys)].searchsorted(keys)
-        return self._gates[: len(self.keys)].take(at, mode="clip") if self.keys else np.zeros(len(keys), GATE)
+        jobs = len(self.keys)
+        if not jobs:
+            return np.zeros(len(keys), self._gates.dtype)
+        return self._gates[:jobs].take(self._keys[:jobs].searchsorted(keys), mode="clip")
 
     def floors_of(self, cells: Ints) -> NDArray[np.uint32]:
         return self._floors.array.take(cells, mode="clip")
@@ -244,6 +250,12 @@ class Table:
         seen: NDArray[np.bool_] = self._own(self.tables._stamps) != 0
         return seen
 
+    def short(self) -> NDArray[np.bool_]:
+        """By shard: whether its report has unscored rollouts."""
+        short = np.zeros(self.shards, bool)
+        short[self.seen()] = self.column("unscored") != 0
+        return short
+
     def has(self, shard: int) -> bool:
         return bool(self.tables._stamps.array.item(self.base + shard))
 
@@ -252,8 +264,8 @@ class Table:
 
     def column(self, name: str) -> NDArray[Any]:
         """Of the reports that it has, in shard order."""
-        column: NDArray[Any] = self._own(self.tables._rows).view(self.tables.dtype)[name][self.seen()]
-        return column
+        column: NDArray[Any] = self._own(self.tables._rows).view(self.tables.dtype)[name]
+        return column.copy() if self.count == self.shards else column[self.seen()]
 
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""

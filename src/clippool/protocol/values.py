@@ -13,7 +13,7 @@ from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import Spec
+from clippool.model.spec import FORMAT, Spec, StoredSpec
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
 
@@ -44,19 +44,19 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
 NO_REPORTS = Reports().digest()
 
 
-class Entry(msgspec.Struct, frozen=True, tag=1, dict=True):
+class Entry(msgspec.Struct, frozen=True, tag=1):
     """An accepted job."""
 
     id: str
-    spec_json: bytes
+    stored: StoredSpec
     accepted_ms: int
     nonce: int  # tells a submitter its own write from a twin's
     owner: str | None = None
     digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
 
-    @cached_property
+    @property
     def spec(self) -> Spec:
-        return msgspec.json.decode(self.spec_json, type=Spec, dec_hook=decode_extra)
+        return self.stored.spec
 
 
 class Redo(msgspec.Struct, frozen=True, tag=2):
@@ -77,6 +77,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     closed_ms: int
     nonce: int
     workers: bytes = b""  # the keys of the counted reports' workers, as ascending uint64
+    format: int = FORMAT  # of the release that accepted it
 
     @cached_property
     def job(self) -> Job:

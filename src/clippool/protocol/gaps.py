@@ -1,0 +1,94 @@
+"""Replicas fill each other's gaps: they compare fingerprints of open jobs, and pull what they lack.
+
+Safety never rests on this. It lets a replica that missed a frame see that its job is complete.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from clippool.protocol.job import to_bitmap
+from clippool.protocol.messages import Decide, Holding, Pull
+from clippool.protocol.replica import Replica
+from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
+from clippool.protocol.values import Unreadable
+
+QUIET_S = FAILURE_TIMEOUT_S / 2  # replicas of a busy job always differ a little, so they compare only in a lull
+MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
+
+
+class Gaps:
+    def __init__(self, replica: Replica) -> None:
+        self._replica, self._state, self._out = replica, replica.state, replica.out
+        self._told: dict[int, tuple[int, int]] = {}  # key -> the table's edit and the fingerprint then
+        self._pulled_until: dict[int, float] = {}
+
+    def forget(self, key: int) -> None:
+        self._told.pop(key, None)
+
+    def tell(self, keys: Iterable[int], now: float, *, again: bool) -> None:
+        """Send the fingerprints of those jobs that have gone quiet. Unless `again`, only if they have changed."""
+        told: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
+        for key in keys:
+            job = self._state.jobs.get(key)
+            if not job or not job.entry or now - job.table.changed_at < QUIET_S:
+                continue
+            edit, fingerprint = self._told.get(key, (-1, 0))
+            if edit != job.table.edit:
+                self._told[key] = edit, fingerprint = job.table.edit, job.fingerprint()
+            elif not again:
+                continue
+            for name in self._replica.siblings(key):
+                told[name].append((key, job.step, fingerprint))
+        self._out.messages += [(name, Holding(jobs)) for name, jobs in told.items()]
+        self._pulled_until = {key: until for key, until in self._pulled_until.items() if until > now}
+
+    def on_holding(self, sender: str, holding: Holding, now: float) -> None:
+        wanted = []
+        for key, step, fingerprint in holding.jobs:
+            job = self._state.jobs.get(key)
+            if not job:
+                if not self._tell_result(sender, key):
+                    wanted.append(key)
+            elif job.step < step or (job.step == step and not job.is_sealed and self._differs(key, fingerprint)):
+                wanted.append(key)
+        self._pull(dict.fromkeys(wanted, (sender,)), now)
+
+    def _differs(self, key: int, fingerprint: int) -> bool:
+        job = self._state.jobs[key]
+        return self._told.get(key) != (job.table.edit, fingerprint) and job.fingerprint() != fingerprint
+
+    def _tell_result(self, to: str, key: int) -> bool:
+        try:
+            if closed := self._state.closed(key):
+                self._out.messages.append((to, Decide(key, 0, closed)))
+        except Unreadable:
+            return True
+        return bool(closed)
+
+    def pull_wanted(self, now: float) -> None:
+        wanted = sorted(filter(self._replica.is_news, self._out.wanted))
+        self._out.wanted.clear()
+        self._pull({key: self._replica.siblings(key) for key in wanted}, now)
+
+    def _pull(self, sources: dict[int, Iterable[str]], now: float) -> None:
+        pulls: dict[str, list[tuple[int, int, bytes]]] = defaultdict(list)
+        shards = 0
+        for key, names in sources.items():
+            if self._pulled_until.get(key, now) > now or shards > MAX_PULLED_SHARDS:
+                continue
+            job = self._state.jobs.get(key)
+            have, size = (to_bitmap(job.table.seen()), job.spec.shards) if job and job.entry else (b"", 0)
+            shards += size and size - self._state.jobs[key].table.count
+            self._pulled_until[key] = now + QUIET_S + size * TRANSFER_S_PER_SHARD / 10
+            for name in names:
+                pulls[name].append((key, job.step if job else 0, have))
+        self._out.messages += [(name, Pull(jobs)) for name, jobs in pulls.items()]
+
+    def on_pull(self, sender: str, pull: Pull, now: float) -> None:
+        for key, step, have in pull.jobs:
+            job = self._state.jobs.get(key)
+            if not job:
+                self._tell_result(sender, key)
+            elif job.entry and job.step >= step:
+                copy = job.copy(self._state.names, now, but=have if job.step == step else b"")
+                self._out.messages.append((sender, copy))

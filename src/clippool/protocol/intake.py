@@ -1,0 +1,237 @@
+"""A replica takes frames of reports: nearly all by array operations, and the exceptions one by one."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from itertools import accumulate
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.model.report import packed, why_invalid
+from clippool.model.rows import Rows, report_dtype
+from clippool.model.spec import Spec
+from clippool.protocol.job import headline_column
+from clippool.protocol.messages import Ack, Append, Late, Vote
+from clippool.protocol.replica import Replica
+from clippool.protocol.state import State, kind_of, ranges_of
+from clippool.protocol.values import Closed, Reports, Unreadable, row_dtype
+
+Verdict = tuple[Vote, str]
+Row = tuple[float, ...]  # as `model.report.packed` unpacks it
+
+_RETRY: Verdict = Vote.RETRY, ""
+_NO_SCORE = 0.0, np.inf, 0.0
+_SHARD, _GENERATION, _FIRST_VALUE = 1, 3, 6
+_ALL_SAVED = Ack()
+
+
+def merge_frames(state: State, frames: Sequence[Append], now: float, *, replaying: bool) -> NDArray[np.int64]:
+    """Merge the rows that plainly fit an open job, and give the places of the others.
+
+    The frames have the same version, metrics and `assigned`. A logged row was taken once, so no seal stops it.
+    """
+    first, metrics = frames[0], len(frames[0].metrics) or 1
+    rows = np.frombuffer(bytearray().join(frame.rows for frame in frames), row_dtype(metrics))
+    if not (tables := state.tables.get(metrics)):
+        return np.arange(len(rows))
+    keys, shards, generations = rows["worker"], rows["shard"], rows["generation"]  # the job's key, so far
+    gates = tables.gates_of(keys)
+    cells = gates["base"] + shards
+    fits = (gates["key"] == keys) & (shards < gates["shards"]) & (generations <= gates["generation"])
+    fits &= (gates["kind"] | 1 if first.assigned else gates["kind"]) == kind_of(first.metrics, first.assigned)
+    if not replaying:
+        fits &= gates["open_from"] <= first.version
+    if tables.redone_jobs:
+        fits &= generations >= tables.floors_of(cells)
+    values, ranges = rows["values"], gates["range"]
+    within = (values[:, :, 0] >= ranges[:, :, 0]) & (values[:, :, 0] <= ranges[:, :, 1])
+    if first.metrics:
+        scored = values[:, :, 2] > 0
+        fits &= (within | ~scored).all(axis=1) & scored[np.arange(len(rows)), gates["headline"]]
+    else:
+        fits &= within[:, 0]
+
+    keys[:] = np.frombuffer(b"".join(frame.workers for frame in frames), np.uint64)
+    sizes = [len(frame.workers) // 8 for frame in frames]
+    stamps = np.array([frame.stamp for frame in frames], np.uint64).repeat(sizes)
+    for frame in frames:
+        state.learn_names(frame.names)
+    if fits.all():
+        tables.merge(gates["handle"], cells, rows, stamps, now)
+        return cells[:0]
+    if fits.any():
+        tables.merge(gates["handle"][fits], cells[fits], rows.compress(fits), stamps[fits], now)
+    return (~fits).nonzero()[0]
+
+
+def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack]:
+    """An answer for each of the frames, which have the same version, metrics and `assigned`."""
+    state, out = replica.state, replica.out
+    ends = list(accumulate(len(frame.workers) // 8 for frame in frames))
+    if frames[0].version > replica.map.version:
+        left = np.arange(ends[-1])
+    else:
+        left = merge_frames(state, frames, now, replaying=False)
+    acks = [_ALL_SAVED] * len(frames)
+    if not len(left):
+        out.records += frames
+    else:
+        cuts = [0, *left.searchsorted(ends).tolist()]
+        for at, frame in enumerate(frames):
+            places = (left[cuts[at] : cuts[at + 1]] - (ends[at - 1] if at else 0)).tolist()
+            if len(places) < len(frame.workers) // 8:
+                out.records.append(_without(frame, places) if places else frame)
+            if places:
+                acks[at] = _Exceptions(replica, frame, now).judge(places)
+    for tables in state.tables.values():
+        for key in tables.woken():
+            out.changed[key] = state.jobs[key]
+    return acks
+
+
+def _without(frame: Append, places: list[int]) -> Append:
+    """The log gets just the rows that were taken, so that a replay rebuilds the very same tables."""
+
+    def cut(packed_rows: bytes) -> bytes:
+        size = len(packed_rows) * 8 // len(frame.workers)
+        pairs = zip([-1, *places], [*places, len(packed_rows) // size], strict=True)
+        return b"".join([packed_rows[(after + 1) * size : before * size] for after, before in pairs])
+
+    return replace(frame, rows=cut(frame.rows), workers=cut(frame.workers))
+
+
+class _Exceptions:
+    """The rows of one frame that did not plainly fit."""
+
+    def __init__(self, replica: Replica, frame: Append, now: float) -> None:
+        self._replica, self._state, self._frame, self._now = replica, replica.state, frame, now
+        self._judges: dict[int, Callable[[Row], Verdict]] = {}
+
+    def judge(self, places: list[int]) -> Ack:
+        frame, ack = self._frame, Ack([], [], [])
+        layout = packed(len(frame.metrics) or 1)
+        kept: dict[tuple[int, Vote], list[int]] = defaultdict(list)
+        for place in places:
+            row = layout.unpack_from(frame.rows, place * layout.size)
+            judge = self._judges.get(row[0]) or self._judges.setdefault(row[0], self._judge_for(row[0]))
+            vote, detail = judge(row)
+            if vote in (Vote.SAVED, Vote.LATE):
+                kept[row[0], vote].append(place)
+            if vote != Vote.SAVED:
+                ack.rows.append(place)
+                ack.votes.append(vote)
+                ack.details.append(detail)
+        if kept:
+            self._keep(kept)
+        return ack
+
+    def _judge_for(self, key: int) -> Callable[[Row], Verdict]:
+        replica, job = self._replica, self._state.jobs.get(key)
+        if not replica.votes_on(key, self._frame.version):
+            return lambda _: _RETRY
+        try:
+            closed = self._state.closed(key)
+        except Unreadable:
+            return lambda _: _RETRY
+        if closed:
+            return lambda row: self._judge_late(closed, row)
+        if not job or not job.entry:
+            replica.out.wanted.add(key)
+            verdict = _RETRY if job and job.register.accepted else (Vote.UNKNOWN, "job: no job has this id")
+            return lambda _: verdict
+        entry, table = job.entry, job.table
+
+        def judge(row: Row) -> Verdict:
+            if verdict := self._refusal(entry.id, job.spec, row):
+                return verdict
+            if row[_GENERATION] > table.generation:
+                replica.out.wanted.add(key)
+                return Vote.AHEAD, f"generation must be 0 or one that redo returned, not {row[_GENERATION]}"
+            if row[_GENERATION] < table.floor(int(row[_SHARD])):
+                return _void(entry.id, row, table.floor(int(row[_SHARD])))
+            return _RETRY if job.is_sealed else (Vote.SAVED, "")
+
+        return judge
+
+    def _judge_late(self, closed: Closed, row: Row) -> Verdict:
+        job, shard = closed.job, row[_SHARD]
+        if verdict := self._refusal(job.id, job.spec, row):
+            return verdict
+        for redone in reversed(job.result.redone if job.result else ()):
+            if row[_GENERATION] < redone.generation and shard in redone.shards:
+                return _void(job.id, row, redone.generation)
+        if shard in closed.counted:
+            return Vote.COUNTED, ""
+        return Vote.LATE, f"job {job.id} closed without shard {shard}"
+
+    def _refusal(self, job_id: str, spec: Spec, row: Row) -> Verdict | None:
+        if spec.task and not self._frame.assigned:
+            detail = f"ticket: job {job_id} has a task, so it takes only the reports of assigned shards"
+            return Vote.NOT_ASSIGNED, detail
+        detail = _why_unfit(spec, self._frame.metrics, row)
+        return (Vote.INVALID, detail) if detail else None
+
+    def _keep(self, kept: dict[tuple[int, Vote], list[int]]) -> None:
+        frame, state, late = self._frame, self._state, []
+        rows = np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1))
+        workers = np.frombuffer(frame.workers, np.uint64)
+        state.learn_names(frame.names)
+        for (key, vote), places in kept.items():
+            closed = state.closed(key)
+            names = (closed.job.spec if closed else state.jobs[key].spec).metric_names
+            some = _widened(rows.take(places), frame.metrics, names)
+            if vote == Vote.LATE:
+                late.append((key, _late_reports(some, workers.take(places), state.names)))
+            else:  # it named only some of the job's metrics
+                wide = replace(frame, metrics=names, rows=some.tobytes(), workers=workers[places].tobytes())
+                if len(merge_frames(state, [wide], self._now, replaying=False)):
+                    raise RuntimeError(f"rows judged fit for job key {key} were not taken")
+                self._replica.out.records.append(wide)
+        if late:
+            state.keep_late(record := Late(late))
+            self._replica.out.records.append(record)
+
+
+def _void(job_id: str, row: Row, generation: int) -> Verdict:
+    return Vote.VOID, f"shard {row[_SHARD]} of job {job_id} was redone: report it with generation {generation}"
+
+
+def _why_unfit(spec: Spec, metrics: tuple[str, ...], row: Row) -> str:
+    """What is wrong with a well-formed report for this job, if anything."""
+    if row[_SHARD] >= spec.shards:
+        return f"shard {row[_SHARD]} is out of range: the job's shards are 0 to {spec.shards - 1}"
+    if not spec.metrics:
+        if metrics:
+            return f"metrics: the job has one unnamed metric, not {metrics[0]!r}"
+        return why_invalid(*row[_FIRST_VALUE:], spec.value_range) or ""  # type: ignore[call-arg]
+    names = spec.metric_names
+    if unknown := [name for name in metrics if name not in spec.metrics]:
+        return f"metrics: the job has {', '.join(map(repr, names))}, and no {unknown[0]!r}"
+    values = {name: row[_FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(metrics)}
+    for column, (name, value_range) in enumerate(zip(names, ranges_of(spec), strict=True)):
+        estimate, precision, n = values.get(name, _NO_SCORE)
+        if not n and column == headline_column(spec):
+            return f"metrics: a report needs a score for the job's first metric, {name!r}"
+        if n and (problem := why_invalid(estimate, precision, n, value_range)):
+            return f"metric {name!r}: {problem}"
+    return ""
+
+
+def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:
+    """With a column for each of the job's metrics."""
+    if given == names:
+        return rows
+    wide = np.zeros(len(rows), report_dtype(len(names)))
+    for field in rows.dtype.names or ():
+        wide[field] = _NO_SCORE if field == "values" else rows[field]
+    wide["values"][:, [names.index(name) for name in given]] = rows["values"]
+    return wide
+
+
+def _late_reports(rows: Rows, workers: NDArray[np.uint64], names: dict[int, str]) -> Reports:
+    rows["job"] = workers
+    if len(rows) > 1:
+        rows = rows.take(np.unique(rows["shard"], return_index=True)[1])
+    present = {key: names[key] for key in rows["job"].tolist()}
+    return Reports(rows.tobytes(), present, rows.dtype["values"].shape[0])

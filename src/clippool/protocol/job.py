@@ -1,0 +1,184 @@
+"""One replica's state of one open job, and when that job is due to close."""
+
+import math
+import zlib
+from collections.abc import Mapping
+from typing import Literal
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.model.job import Cause, Failure
+from clippool.model.spec import Spec
+from clippool.pooling import rollout_coverage
+from clippool.protocol.closing import Arrivals, Ending
+from clippool.protocol.messages import Copy, encode
+from clippool.protocol.notes import Note, Notes, RedoRequest
+from clippool.protocol.partitions import partition_of
+from clippool.protocol.register import Register
+from clippool.protocol.tables import NEVER, Table
+from clippool.protocol.values import Entry, Redo, Reports
+
+Reason = Cause | Literal["redo"]
+
+
+def to_bitmap(seen: NDArray[np.bool_]) -> bytes:
+    return np.packbits(seen).tobytes()
+
+
+def from_bitmap(bitmap: bytes, shards: int) -> NDArray[np.bool_]:
+    return np.unpackbits(np.frombuffer(bitmap, np.uint8), count=shards).view(bool)
+
+
+class JobReplica:
+    """Until its first register is decided, it has nothing but that register."""
+
+    spec: Spec
+    table: Table
+
+    def __init__(self, key: int, now: float) -> None:
+        self.key, self.partition = key, partition_of(key)
+        self.entry: Entry | None = None
+        self.redos: list[Redo] = []
+        self.step = 0
+        self.register = Register()
+        self.register_changed_at = now
+        self.notes = Notes()
+        self.segment: float = math.inf  # the oldest log segment that it needs
+
+    @property
+    def is_sealed(self) -> bool:
+        return not self.register.is_empty
+
+    def open(self, entry: Entry, table: Table, now: float) -> None:
+        self.entry, self.spec, self.table = entry, entry.spec, table
+        self.min_shards = self.spec.min_shards
+        self.opened_at = now  # never before the job's acceptance, so its deadline is never early
+        self._covered: tuple[int, bool] = -1, False
+        self._next_step()
+        self.start_map(now)
+
+    def redo(self, redo: Redo, now: float) -> None:
+        self.redos.append(redo)
+        self._next_step()
+        if redo.request:
+            self.notes.redos.pop(redo.request, None)
+            self.table.redo(redo.shards, now)
+            self.start_map(now)
+
+    def _next_step(self) -> None:
+        self.step += 1
+        self.register = Register()
+
+    def start_map(self, now: float) -> None:
+        """The reports held so far say nothing of the pace of the rest."""
+        self.ending = Ending(self.spec)
+        self._watch_arrivals(self.table.count, now)
+
+    def _watch_arrivals(self, held: int, now: float) -> None:
+        self._arrivals = Arrivals(max(self.spec.shards - held, 1), now, self.min_shards - held)
+        self._noticed = self.table.count
+
+    def resume(self, now: float) -> None:
+        """After recovery, when the times of the arrivals so far are lost."""
+        self._watch_arrivals(0, now)
+        self._arrivals.resume(now, self.table.count, now - self.opened_at)
+
+    @property
+    def infers_end(self) -> bool:
+        return self.spec.close == "auto" and not self.spec.task
+
+    def arrivals(self) -> Arrivals:
+        """The shards that came since the last call are noted as if they had come together."""
+        count = self.table.count
+        self._arrivals.add(self.table.changed_at, count - self._noticed)
+        self._noticed = count
+        return self._arrivals
+
+    def take_note(self, note: Note, now: float) -> None:
+        if note.map_ended and note.generation >= self.table.generation:
+            self.ending.end(now, note.expect)
+        self.notes.add(note)
+        if note.redos:
+            for redo in self.redos:
+                self.notes.redos.pop(redo.request, None)
+
+    def take_age(self, age_s: float, now: float) -> None:
+        self.opened_at = min(self.opened_at, now - age_s)
+
+    def failures(self) -> list[Failure]:
+        """Of the shards that still have no report."""
+        failures = self.notes.failures
+        return [failures[shard] for shard in sorted(failures) if not self.table.has(shard)]
+
+    def note(self) -> Note:
+        total, ending = self.notes.total(self.failures()), self.ending
+        if ending.ended_at is None:
+            return total
+        return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
+
+    def copy(self, names: Mapping[int, str], now: float, *, but: bytes = b"", whole: bool = False) -> Copy:
+        """Without the shards in the bitmap `but`. Only a `whole` one has the register."""
+        register = replace(self.register) if whole else None
+        if not self.entry:
+            return Copy(self.key, None, [], Reports(), Note(), 0, register)
+        reports = self.table.copy(names, ~from_bitmap(but, self.spec.shards) if but else None)
+        return Copy(self.key, self.entry, self.redos[:], reports, self.note(), now - self.opened_at, register)
+
+    def fingerprint(self) -> int:
+        note = self.note()
+        facts = replace(note, failures=[], expect=None), [(f.shard, f.attempt) for f in note.failures]
+        return zlib.crc32(to_bitmap(self.table.seen()), zlib.crc32(encode(facts)))
+
+    def is_covered(self) -> bool:
+        """Whether it would close as final."""
+        table = self.table
+        if table.count < self.min_shards:
+            return False
+        if self._covered[0] != table.edit:
+            self._covered = table.edit, self._rollout_coverage() >= self.spec.min_coverage
+        return self._covered[1]
+
+    def _rollout_coverage(self) -> float:
+        unscored = self.table.column("unscored")
+        if not unscored.any():
+            return self.table.count / self.spec.shards
+        n = self.table.column("values")[:, headline_column(self.spec), 2]
+        return rollout_coverage(n, unscored, self.spec.shards)
+
+    def pending_redo(self) -> RedoRequest | None:
+        return self.notes.redos[min(self.notes.redos)] if self.notes.redos else None
+
+    def due(self) -> tuple[float, Reason]:
+        """When its register should be decided if nothing more arrives, and why."""
+        if self.notes.cancelled or self.notes.redos:
+            return -math.inf, "cancelled" if self.notes.cancelled else "redo"
+        table = self.table
+        deadline: tuple[float, Reason] = self.opened_at + self.spec.deadline_s, "deadline"
+        if table.count < self.min_shards:
+            return deadline
+        ending: tuple[float, Reason] = table.changed_at, "all_shards"
+        if table.count < self.spec.shards:
+            if self.ending.ended_at is None and not self.infers_end:
+                return deadline
+            arrivals = self.arrivals()
+            arrivals.has_failures = not all(map(table.has, self.notes.failures))
+            ending = self.ending.due(arrivals, table.changed_at, table.count, table.seen)
+        return ending if ending[0] < deadline[0] and self.is_covered() else deadline
+
+    def next_telling_count(self) -> int:
+        """The count of reports at which `due` may next come sooner."""
+        count, expect = self.table.count, self.ending.expect
+        if count < self.min_shards:
+            return self.min_shards
+        if count == self.spec.shards:
+            return NEVER
+        if isinstance(expect, int) and count < expect:
+            return min(expect, self.spec.shards)
+        return count + 1 if self.ending.ended_at is not None or self.infers_end else self.spec.shards
+
+
+def headline_column(spec: Spec) -> int:
+    """The column of the job's first metric, since columns are in the order of their names."""
+    return spec.metric_names.index(next(iter(spec.metrics))) if spec.metrics else 0

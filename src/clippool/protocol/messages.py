@@ -1,0 +1,315 @@
+"""What reducers say to each other, and what they write to their logs.
+
+A `version` is that of the sender's partition map. A later release may append fields, or add tags.
+"""
+
+from enum import IntEnum
+from typing import Any, Literal
+
+import msgspec
+
+from clippool.protocol.notes import Note
+from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.recovery import Disk, History
+from clippool.protocol.register import Ballot, Proposal, Register
+from clippool.protocol.values import Decision, Entry, Listed, Redo, Reports, Search
+
+
+class Message(msgspec.Struct, array_like=True, gc=False):
+    pass
+
+
+# Reports
+
+
+class Append(Message, tag=1):
+    """Packed reports with the same metrics, of any jobs. Answered by `Ack`, and logged as it came."""
+
+    version: int
+    stamp: int
+    metrics: tuple[str, ...]
+    assigned: bool
+    rows: bytes
+    workers: bytes  # the key of each row's worker, as uint64
+    names: list[str]  # of at least those workers
+
+
+class Vote(IntEnum):
+    """One replica's word on one report. The first four count only from a quorum."""
+
+    SAVED = 0
+    UNKNOWN = 1  # no such job
+    LATE = 2  # its job closed without the shard, and it is kept
+    AHEAD = 3  # of the job's generation
+    RETRY = 4
+    COUNTED = 5  # its job closed with the shard. From here on, one replica's word is enough
+    VOID = 6
+    INVALID = 7
+    NOT_ASSIGNED = 8
+
+
+class Ack(Message, tag=2):
+    """Every row is saved, apart from these."""
+
+    rows: list[int] = []
+    votes: list[int] = []
+    details: list[str] = []
+
+
+class Late(Message, tag=3):
+    """Logged: reports that met their job closed."""
+
+    reports: list[tuple[int, Reports]]
+
+
+class AddNote(Message, tag=4):
+    """Answered by `Done`, `Decide` if the job is closed, or `Nothing`."""
+
+    version: int
+    key: int
+    note: Note
+
+
+# Registers. A job's `step` is the number of decisions that it has had.
+
+
+class Prepare(Message, tag=5):
+    """Past step 0, this is the seal. Send your reports unless they have this digest."""
+
+    version: int
+    key: int
+    step: int
+    ballot: Ballot
+    digest: bytes = b""
+    wish: Proposal | None = None
+
+
+class Promise(Message, tag=6):
+    key: int
+    step: int
+    ballot: Ballot
+    accepted_in: Ballot
+    accepted: Proposal | None
+    reports: Reports | None = None
+    note: Note = Note()
+    dry_in_s: float = 0  # until this replica too would infer that the map phase has ended
+
+
+class Accept(Message, tag=7):
+    """With no `reports`, the acceptor's own must have the value's digest."""
+
+    version: int
+    key: int
+    step: int
+    ballot: Ballot
+    value: Decision
+    reports: Reports | None = None
+
+
+class Accepted(Message, tag=8):
+    key: int
+    step: int
+    ballot: Ballot
+
+
+class Reject(Message, tag=9):
+    key: int
+    step: int
+    ballot: Ballot
+    why: Literal["outbid", "lacks_reports", "not_now"]
+    promised: Ballot
+
+
+class Decide(Message, tag=10):
+    key: int
+    step: int
+    value: Decision
+
+
+class Submit(Message, tag=11):
+    """Get a job's first register decided. Answered by `Decide` with what stands, or by `Busy` or `Nothing`."""
+
+    version: int
+    key: int
+    proposal: Proposal
+
+
+class Busy(Message, tag=12):
+    detail: str
+    retry_after_s: float
+
+
+# Reading
+
+Detail = Literal["entry", "count", "progress", "reports"]
+
+
+class Look(Message, tag=13):
+    """Answered by `Standing`, `Decide` if the job is closed, or `Nothing`."""
+
+    version: int
+    key: int
+    detail: Detail
+    shard: int | None = None  # with "reports": only this one's
+
+
+class Standing(Message, tag=14):
+    """The job is open here, or unknown if `step` is 0, and nothing is accepted for its next step."""
+
+    step: int
+    entry: Entry | None = None
+    redos: list[Redo] = []
+    count: int = 0
+    age_s: float = 0
+    seen: bytes = b""  # a bitmap of shards
+    note: Note = Note()
+    reports: Reports | None = None  # with "progress": only those with unscored rollouts
+
+
+class Watch(Message, tag=15):
+    """Send `Decide` when these jobs close."""
+
+    keys: list[int]
+
+
+class Fetch(Message, tag=16):
+    """Answered by `Fetched`, or `Nothing`."""
+
+    key: int
+    late: bool
+
+
+class Fetched(Message, tag=17):
+    reports: Reports | None
+
+
+class Find(Message, tag=18):
+    """Answered by `Found`."""
+
+    version: int
+    search: Search
+
+
+class Found(Message, tag=19):
+    jobs: list[Listed]
+    partitions: list[int]  # those that it speaks for
+
+
+# Filling gaps, and recovery
+
+
+class Copy(Message, tag=20):
+    """What one replica knows of an open job. The register is included for the log and for recovery."""
+
+    key: int
+    entry: Entry | None
+    redos: list[Redo]
+    reports: Reports
+    note: Note
+    age_s: float
+    register: Register | None = None
+
+
+class Holding(Message, tag=21):
+    """(key, step, fingerprint) of open jobs, so that gaps get noticed."""
+
+    jobs: list[tuple[int, int, int]]
+
+
+class Doubt(Message, tag=22):
+    """The replicas of these jobs disagree: pull from each other."""
+
+    keys: list[int]
+
+
+class Pull(Message, tag=23):
+    """(key, step, bitmap of the shards held). Each job known is answered by a `Copy` or a `Decide`."""
+
+    jobs: list[tuple[int, int, bytes]]
+
+
+class Recover(Message, tag=24):
+    """Answered by `Donation`, or `Nothing`. With no `after`, it only asks how the disk stands."""
+
+    version: int
+    partitions: list[int]
+    after: int | None = None  # a job key
+
+
+class Donation(Message, tag=25):
+    version: int
+    run_id: int
+    disks: list[Disk]
+    copies: list[Copy] = []
+    closed: list[Decide] = []  # the jobs that its archive does not have yet
+    next: int | None = None
+
+
+# The cluster
+
+
+class Heartbeat(Message, tag=26):
+    sent_at: float = 0
+    heard_at: float = 0  # the `sent_at` of the receiver's latest, which proves that the link works both ways
+    run_id: int = 0  # 0 until the process has claimed its slots
+    abstains: bytes = b""  # a little-endian bit mask of the partitions that it holds but cannot vote in
+    delay_s: float = 0  # how long work waits in its queues
+    waiting_for: str | None = None
+    short_of: str | None = None
+    open_jobs: int = 0
+    first_in_jobs: int = 0  # of those, the ones in which it has the first slot
+
+
+class GetMap(Message, tag=27):
+    pass
+
+
+class Map(Message, tag=28):
+    partition_map: PartitionMap
+
+
+class Extension(Message, tag=29):
+    """Carries the calls of parts outside the protocol, and their answers."""
+
+    name: str
+    body: bytes
+
+
+class Done(Message, tag=30):
+    pass
+
+
+class Nothing(Message, tag=31):
+    """The receiver cannot say, or will not do that now."""
+
+
+# Only logged
+
+
+class Ages(Message, tag=32):
+    """At least how long each job has been open."""
+
+    ages_s: dict[int, float]
+
+
+class Forget(Message, tag=33):
+    """These partitions have moved away."""
+
+    partitions: list[int]
+
+
+class Checkpoint(Message, tag=34):
+    history: History
+
+
+Record = Append | Late | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
+Sent = (
+    Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
+    | Look | Standing | Watch | Fetch | Fetched | Find | Found | Copy | Holding | Doubt | Pull | Recover
+    | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing
+)  # fmt: skip
+
+encode = msgspec.msgpack.Encoder().encode
+decode_record: Any = msgspec.msgpack.Decoder(Record).decode
+decode_envelope: Any = msgspec.msgpack.Decoder(tuple[int, int, Sent]).decode
+

@@ -1,0 +1,99 @@
+"""Facts about a job other than its reports. Like reports, they only ever add up, in any order."""
+
+import sys
+
+import msgspec
+from msgspec.structs import replace
+
+from clippool.model import limits
+from clippool.model.job import Failure
+from clippool.model.ranges import Ranges
+
+MAX_FAILED_SHARDS = 100_000
+MAX_FAILURE_TEXT_CHARS = 2**20  # of distinct texts in one job; past it, each new one keeps only its end
+SHORT_FAILURE_CHARS = 120
+
+
+class RedoRequest(msgspec.Struct, frozen=True):
+    request: str
+    shards: list[tuple[int, int]] = []
+    workers: list[str] = []
+
+
+class Note(msgspec.Struct, frozen=True, omit_defaults=True):
+    map_ended: bool = False
+    expect: int | Ranges | None = None
+    generation: int = 0  # in which the map phase ended, since a redo starts it again
+    cancelled: bool = False
+    redos: list[RedoRequest] = []
+    failures: list[Failure] = []
+    task_code: dict[str, list[str]] = {}
+    convicted_workers: list[str] = []
+    unvouched_workers: list[str] = []
+
+
+def keep_end(text: str, chars: int = limits.MAX_FAILURE_CHARS) -> str:
+    """A traceback names its cause last."""
+    return text if len(text) <= chars else "…" + text[1 - chars :]
+
+
+class Notes:
+    """The sum of a job's notes, apart from the end of its map phase."""
+
+    def __init__(self) -> None:
+        self.cancelled = False
+        self.redos: dict[str, RedoRequest] = {}
+        self.failures: dict[int, Failure] = {}
+        self._texts: set[str] = set()
+        self._text_chars = 0
+        self._task_code: dict[str, set[str]] = {}
+        self._convicted: set[str] = set()
+        self._unvouched: set[str] = set()
+
+    def add(self, note: Note) -> None:
+        self.cancelled |= note.cancelled
+        for redo in note.redos:
+            self.redos.setdefault(redo.request, redo)
+        for failure in note.failures:
+            self._add_failure(failure)
+        for fingerprint, workers in note.task_code.items():
+            self._task_code.setdefault(fingerprint, set()).update(workers)
+        self._convicted.update(note.convicted_workers)
+        self._unvouched.update(note.unvouched_workers)
+
+    def _add_failure(self, failure: Failure) -> None:
+        """The latest attempt's reason stands."""
+        known = self.failures.get(failure.shard)
+        if _order(failure) <= _order(known) if known else len(self.failures) >= MAX_FAILED_SHARDS:
+            return
+        text = sys.intern(failure.error)
+        if text not in self._texts:
+            if self._text_chars < MAX_FAILURE_TEXT_CHARS:
+                self._texts.add(text)
+                self._text_chars += len(text)
+            else:
+                text = keep_end(text, SHORT_FAILURE_CHARS)
+        self.failures[failure.shard] = replace(failure, error=text)
+
+    def total(self, failures: list[Failure]) -> Note:
+        return Note(
+            cancelled=self.cancelled,
+            redos=[self.redos[request] for request in sorted(self.redos)],
+            failures=failures,
+            task_code={code: sorted(workers) for code, workers in sorted(self._task_code.items())},
+            convicted_workers=sorted(self._convicted),
+            unvouched_workers=sorted(self._unvouched),
+        )
+
+
+def _order(failure: Failure) -> tuple[int, str, str]:
+    return failure.attempt, failure.worker, failure.error
+
+
+def add_up(notes: list[Note]) -> Note:
+    """For a reader of several replicas in one generation."""
+    summed = Notes()
+    for note in notes:
+        summed.add(note)
+    total = summed.total([summed.failures[shard] for shard in sorted(summed.failures)])
+    return replace(total, map_ended=any(note.map_ended for note in notes))

@@ -1,0 +1,342 @@
+"""Drives a replica's registers to their decisions.
+
+The first replica that is able starts as soon as a job is due. The others follow after a wait, which a death ends
+at once, so there is no election. Any of them finishes a register that another has left half decided.
+"""
+
+import heapq
+import math
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import numpy as np
+
+from clippool.model.job import Cause
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import key_of
+from clippool.protocol.job import JobReplica, Reason
+from clippool.protocol.messages import (
+    Accept,
+    Accepted,
+    Copy,
+    Decide,
+    Message,
+    Prepare,
+    Promise,
+    Reject,
+)
+from clippool.protocol.notes import RedoRequest
+from clippool.protocol.outcome import Sealed
+from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
+from clippool.protocol.replica import Replica
+from clippool.protocol.tables import NEVER
+from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD
+from clippool.protocol.values import Closed, Redo, Reports
+
+MAX_DRY_GAP_S = 0.2  # replicas that infer the end this close together agree
+
+
+class Health(Protocol):
+    def is_able(self, reducer: str, partition: int) -> bool:
+        """It can be reached, and votes there."""
+
+    def delay_s(self, reducer: str) -> float:
+        """How long work waits in its queues."""
+
+
+@dataclass
+class Round:
+    """One attempt at one register, within one epoch."""
+
+    step: int
+    epoch: int
+    ballot: Ballot
+    started_at: float
+    reason: Reason | None = None
+    promises: dict[str, Promise] = field(default_factory=dict)
+    is_pooling: bool = False
+    proposal: Proposal | None = None
+    accepted: set[str] = field(default_factory=set)
+    rejected: set[str] = field(default_factory=set)
+
+
+@dataclass
+class Turn:
+    """What the proposer keeps for a job between its rounds."""
+
+    wake_at: float = math.inf
+    round: Round | None = None
+    highest: Ballot = NO_BALLOT  # that it has used or heard of, at `step`
+    step: int = 0
+    failures: int = 0
+    not_before: float = -math.inf
+    due_since: float = math.inf
+    wish: Proposal | None = None
+
+
+class Proposer:
+    """The caller pools what it finds in `to_pool`, and brings each result to `on_pooled`."""
+
+    def __init__(self, replica: Replica, health: Health) -> None:
+        self._replica, self._state, self._out, self._health = replica, replica.state, replica.out, health
+        self._turns: dict[int, Turn] = {}
+        self._timers: list[tuple[float, int]] = []
+        self.to_pool: list[tuple[int, Round, Sealed]] = []
+        self.closing: set[int] = set()  # the jobs that have their coverage, or whose map phase has ended
+
+    @property
+    def next_wake_at(self) -> float:
+        return self._timers[0][0] if self._timers else math.inf
+
+    def is_proposing(self, key: int) -> bool:
+        return key in self._turns and self._turns[key].round is not None
+
+    def is_current(self, key: int, attempt: Round) -> bool:
+        job, turn = self._state.jobs.get(key), self._turns.get(key)
+        if not job or not turn or turn.round is not attempt:
+            return False
+        return job.step == attempt.step and self._replica.epochs[job.partition] == attempt.epoch
+
+    def submit(self, key: int, wish: Proposal, now: float) -> None:
+        """For a job that is neither open nor closed here."""
+        job = self._state.job(key, now)
+        turn = self._turn(job)
+        turn.wish = turn.wish or wish
+        if not turn.round and job.register.is_empty and turn.highest == NO_BALLOT:
+            self._start(job, turn, None, now)
+        self._out.changed[key] = job
+
+    def wake(self, now: float) -> None:
+        while self._timers and self._timers[0][0] <= now:
+            at, key = heapq.heappop(self._timers)
+            if (turn := self._turns.get(key)) and turn.wake_at == at:
+                turn.wake_at = math.inf
+                if job := self._state.jobs.get(key):
+                    self._out.changed[key] = job
+                else:
+                    self.forget(key)
+        if len(self._timers) > 4 * len(self._turns) + 1000:
+            self._timers = sorted((turn.wake_at, key) for key, turn in self._turns.items())
+
+    def forget(self, key: int) -> None:
+        self._turns.pop(key, None)
+        self.closing.discard(key)
+
+    def review_all(self) -> None:
+        """Another replica may now be the first that is able."""
+        for key, turn in self._turns.items():
+            if (turn.due_since < math.inf or key in self.closing) and (job := self._state.jobs.get(key)):
+                self._out.changed[key] = job
+
+    def review(self, now: float) -> None:
+        """Act on each job that has changed, or make sure to look at it again in time."""
+        while self._out.changed:
+            key, job = self._out.changed.popitem()
+            if self._state.jobs.get(key) is not job:
+                continue
+            turn = self._turn(job)
+            if turn.round and not self.is_current(key, turn.round):
+                turn.round = None
+            if self._replica.epochs[job.partition] == NEVER:
+                continue
+            if job.entry:
+                job.table.wake_at(job.next_telling_count())
+                if job.table.count >= job.min_shards or job.ending.ended_at is not None:
+                    self.closing.add(key)
+            at, reason = (self._give_up_at(job, turn.round), None) if turn.round else self._start_at(job, turn, now)
+            if at <= now:
+                if turn.round:
+                    self._fail(job, turn, now)
+                else:
+                    self._start(job, turn, reason, now)
+                self._out.changed[key] = job
+            elif at < turn.wake_at:
+                turn.wake_at = at
+                heapq.heappush(self._timers, (at, key))
+
+    def _turn(self, job: JobReplica) -> Turn:
+        turn = self._turns.get(job.key)
+        if not turn or turn.step != job.step:
+            earlier = turn or Turn()
+            turn = self._turns[job.key] = Turn(earlier.wake_at, step=job.step, not_before=earlier.not_before)
+        return turn
+
+    def _patience_s(self, job: JobReplica, reducers: list[str]) -> float:
+        """Busy is not dead: a peer gets the longer, the longer its queues are."""
+        size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
+        return TAKEOVER_S + size_s + 3 * max(map(self._health.delay_s, reducers))
+
+    def _start_at(self, job: JobReplica, turn: Turn, now: float) -> tuple[float, Reason | None]:
+        due_at, reason = job.due() if job.entry else (-math.inf if turn.wish else math.inf, None)
+        if due_at > now and not job.is_sealed:
+            turn.due_since = math.inf
+            return due_at, reason
+        turn.due_since = min(turn.due_since, now)
+        name, reducers = self._replica.name, self._replica.map.placement_of(job.key).reducers
+        ahead = [] if turn.wish else list(reducers[: reducers.index(name)])
+        since = turn.due_since
+        if job.is_sealed and job.register.promised[0] == self._replica.epochs[job.partition]:
+            bidder = reducers[job.register.promised[2]]
+            if bidder != name and bidder not in ahead:
+                ahead.append(bidder)
+            since = max(since, job.register_changed_at)
+        able = [other for other in ahead if self._health.is_able(other, job.partition)]
+        start_at = since + len(able) * self._patience_s(job, able) if able else now
+        return max(start_at, turn.not_before), reason if due_at <= now else None
+
+    def _give_up_at(self, job: JobReplica, attempt: Round) -> float:
+        if attempt.is_pooling:
+            return math.inf
+        placement = self._replica.map.placement_of(job.key)
+        answered = attempt.accepted if attempt.proposal else attempt.promises
+        hoped_for = [
+            name
+            for name in placement.reducers
+            if name not in attempt.rejected and (name in answered or self._health.is_able(name, job.partition))
+        ]
+        if len(hoped_for) < placement.quorum:
+            return attempt.started_at + RETRY_S
+        return attempt.started_at + 2 * self._patience_s(job, hoped_for)
+
+    def _fail(self, job: JobReplica, turn: Turn, now: float) -> None:
+        """Each slot backs off for another time, so that two proposers do not outbid each other for ever."""
+        place = self._replica.map.placement_of(job.key).reducers.index(self._replica.name)
+        turn.round, turn.failures = None, turn.failures + 1
+        turn.not_before = now + min(RETRY_S * 2 ** min(turn.failures - 1, 10), TAKEOVER_S) * (1 + place)
+
+    def _start(self, job: JobReplica, turn: Turn, reason: Reason | None, now: float) -> None:
+        replica, placement = self._replica, self._replica.map.placement_of(job.key)
+        epoch, place = replica.epochs[job.partition], placement.reducers.index(replica.name)
+        # A table with every shard needs no seal. A task's scheduler has notes that a seal would gather.
+        needs_no_seal = not job.entry or (reason == "all_shards" and not job.spec.task)
+        if not place and needs_no_seal and job.register.is_empty and turn.highest == NO_BALLOT:
+            turn.highest = replica.tenure(placement), 0, 0
+            turn.round = attempt = Round(job.step, epoch, turn.highest, now)
+            if turn.wish:
+                self._propose(job, attempt, turn.wish, now)
+            else:
+                self._pool(job, attempt, "all_shards")
+            return
+        highest = max(turn.highest, job.register.promised)
+        turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place
+        turn.round = Round(job.step, epoch, turn.highest, now, reason)
+        digest = job.table.chosen(self._state.names)[1] if job.entry else b""
+        wish = job.register.wish or turn.wish or (None if job.entry else job.register.accepted)
+        prepare = Prepare(replica.map.version, job.key, job.step, turn.highest, digest, wish)
+        self._ask_all(prepare, replica.on_prepare(prepare, now))
+
+    def _ask_all(self, request: Prepare | Accept, own_vote: Message) -> None:
+        self._out.messages += [(name, request) for name in self._replica.siblings(request.key)]
+        self._out.votes.append((self._replica.name, own_vote))
+
+    def _round_of(self, answer: Promise | Accepted | Reject) -> Round | None:
+        turn = self._turns.get(answer.key)
+        attempt = turn.round if turn else None
+        if not attempt or (attempt.step, attempt.ballot) != (answer.step, answer.ballot):
+            return None
+        return attempt if self.is_current(answer.key, attempt) else None
+
+    def on_promise(self, sender: str, promise: Promise, now: float) -> None:
+        attempt = self._round_of(promise)
+        if not attempt or attempt.proposal or attempt.is_pooling:
+            return
+        attempt.promises[sender] = promise
+        if len(attempt.promises) < self._replica.map.placement_of(promise.key).quorum:
+            return
+        job = self._state.jobs[promise.key]
+        latest = max(attempt.promises.values(), key=lambda one: one.accepted_in)
+        if earlier := latest.accepted or (None if job.entry else job.register.wish):
+            self._propose(job, attempt, earlier, now)
+        elif job.entry:
+            self._choose(job, attempt, now)
+
+    def _choose(self, job: JobReplica, attempt: Round, now: float) -> None:
+        """A quorum is sealed, so between them they hold every report that was ever saved."""
+        tables = [job.table.chosen(self._state.names)[0]]
+        for promise in attempt.promises.values():
+            if promise.reports or promise.note != job.note():
+                reports = promise.reports or Reports(metrics=tables[0].metrics)
+                self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, promise.note, 0), now)
+                tables.append(reports)
+        request, dry_in_s = job.pending_redo(), max(one.dry_in_s for one in attempt.promises.values())
+        if request and not job.notes.cancelled:
+            self._propose(job, attempt, Proposal(_redo(job, request, tables)), now)
+        elif cause := _cause(job, attempt.reason, dry_in_s, now):
+            self._pool(job, attempt, cause)
+        else:
+            if attempt.reason == "inferred":
+                self._turns[job.key].not_before = now + min(dry_in_s, TAKEOVER_S)
+            self._propose(job, attempt, Proposal(Redo()), now)
+
+    def _pool(self, job: JobReplica, attempt: Round, cause: Cause) -> None:
+        if job.entry:
+            attempt.is_pooling = True
+            reports, digest = job.table.chosen(self._state.names)
+            sealed = Sealed(job.entry, reports, digest, job.redos[:], job.note(), cause, job.is_covered())
+            self.to_pool.append((job.key, attempt, sealed))
+
+    def on_pooled(self, key: int, attempt: Round, sealed: Sealed, closed: Closed, now: float) -> None:
+        if self.is_current(key, attempt):
+            attempt.is_pooling = False
+            self._propose(self._state.jobs[key], attempt, Proposal(closed, sealed.reports), now)
+
+    def _propose(self, job: JobReplica, attempt: Round, proposal: Proposal, now: float) -> None:
+        attempt.proposal, attempt.started_at, attempt.promises = proposal, now, {}
+        attempt.rejected.clear()
+        accept = self._accept(job, attempt, proposal, with_reports=not job.entry)
+        vote = self._replica.on_accept(accept, now)
+        if isinstance(vote, Reject) and vote.why == "lacks_reports":
+            vote = self._replica.on_accept(self._accept(job, attempt, proposal, with_reports=True), now)
+        self._ask_all(accept, vote)
+        self._out.changed[job.key] = job
+
+    def _accept(self, job: JobReplica, attempt: Round, proposal: Proposal, *, with_reports: bool) -> Accept:
+        reports = proposal.reports if with_reports and proposal.reports.rows else None
+        return Accept(self._replica.map.version, job.key, job.step, attempt.ballot, proposal.value, reports)
+
+    def on_accepted(self, sender: str, accepted: Accepted, now: float) -> None:
+        attempt = self._round_of(accepted)
+        if attempt and attempt.proposal:
+            attempt.accepted.add(sender)
+            if len(attempt.accepted) >= self._replica.map.placement_of(accepted.key).quorum:
+                decide = Decide(accepted.key, attempt.step, attempt.proposal.value)
+                self._out.messages += [(name, decide) for name in self._replica.siblings(decide.key)]
+                self._replica.on_decide(decide, now)
+
+    def on_reject(self, sender: str, reject: Reject, now: float) -> None:
+        if not (attempt := self._round_of(reject)):
+            return
+        job, turn = self._state.jobs[reject.key], self._turns[reject.key]
+        if reject.why == "lacks_reports" and attempt.proposal:
+            self._out.messages.append((sender, self._accept(job, attempt, attempt.proposal, with_reports=True)))
+            return
+        attempt.rejected.add(sender)
+        turn.highest = max(turn.highest, reject.promised)
+        self._out.changed[job.key] = job
+
+
+def _cause(job: JobReplica, reason: Reason | None, dry_in_s: float, now: float) -> Cause | None:
+    """Why the sealed job closes. `reason` held when it was sealed, and the merged reports may have changed it."""
+    due_at, why = job.due()
+    if due_at <= now and why != "redo" and (why != "inferred" or dry_in_s <= MAX_DRY_GAP_S):
+        return why
+    if job.is_covered() and (reason == "map_ended" or (reason == "inferred" and dry_in_s <= MAX_DRY_GAP_S)):
+        return reason
+    return "deadline" if now >= job.opened_at + job.spec.deadline_s else None
+
+
+def _redo(job: JobReplica, request: RedoRequest, tables: list[Reports]) -> Redo:
+    """Workers become shards here, once. A worker's report may have lost its cell at some replicas only."""
+    void = np.zeros(job.spec.shards, bool)
+    for first, last in request.shards:
+        void[first : last + 1] = True
+    workers = np.array([key_of(name) for name in request.workers], np.uint64)
+    for reports in tables:
+        void[reports.array["shard"][np.isin(reports.array["worker"], workers)]] = True
+    whose = {
+        reports.names[key]
+        for reports in tables
+        for key in np.unique(reports.array["worker"][void[reports.array["shard"]]]).tolist()
+    }
+    ranges = [(first, last) for first, last in ShardSet.of_sorted(void.nonzero()[0]).ranges]
+    return Redo(request.request, ranges, sorted(whose))

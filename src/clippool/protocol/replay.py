@@ -1,0 +1,74 @@
+"""Rebuilds a replica's state from its log.
+
+The oldest segments may be gone. A job that they spoke of is in the archive, or has a whole `Copy` further on.
+"""
+
+from collections.abc import Iterable
+
+from clippool.protocol.intake import merge_frames
+from clippool.protocol.job import JobReplica
+from clippool.protocol.messages import (
+    Accept,
+    AddNote,
+    Ages,
+    Append,
+    Checkpoint,
+    Copy,
+    Decide,
+    Forget,
+    Late,
+    Prepare,
+    Record,
+)
+from clippool.protocol.recovery import History
+from clippool.protocol.state import State
+from clippool.protocol.values import Unreadable
+
+
+def replay(state: State, records: Iterable[Record], now: float) -> tuple[History, bool]:
+    """The latest history, and whether every record fitted."""
+    history, fitted = History(), True
+    for record in records:
+        match record:
+            case Append():
+                merge_frames(state, [record], now, replaying=True)
+            case Late():
+                state.keep_late(record)
+            case Ages():
+                for key, age_s in record.ages_s.items():
+                    if (job := state.jobs.get(key)) and job.entry:
+                        job.take_age(age_s, now)
+            case Forget():
+                state.forget(set(record.partitions))
+            case Checkpoint():
+                history = record.history
+            case _:
+                fitted &= _is_closed(state, record.key) or _apply(state, record, now)
+    return history, fitted
+
+
+def _is_closed(state: State, key: int) -> bool:
+    try:
+        return bool(state.closed(key))
+    except Unreadable:  # the archive has it, in a copy that repair will mend
+        return True
+
+
+def _apply(state: State, record: AddNote | Prepare | Accept | Decide | Copy, now: float) -> bool:
+    job = state.jobs.get(record.key)
+    if isinstance(record, Copy):
+        state.merge(record, now)
+    elif isinstance(record, AddNote):
+        if job and job.entry:
+            job.take_note(record.note, now)
+    elif isinstance(record, Decide):
+        if state.can_decide(record):
+            state.decide(record, now)
+    elif record.step == (job.step if job else 0):
+        if isinstance(record, Prepare):
+            state.promise(state.job(record.key, now), record, now)
+        elif proposal := state.proposal_in(job or JobReplica(record.key, now), record):
+            state.accept(state.job(record.key, now), record, proposal, now)
+        else:
+            return False
+    return True

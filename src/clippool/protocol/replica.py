@@ -1,0 +1,240 @@
+"""One reducer as a replica of its partitions: where it may vote, and how it answers for registers and reads.
+
+Methods take a message and the time, change the `State`, and leave their effects in the `Outbox`. What they return
+is the answer, which like every vote may leave only once the log is on disk.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.protocol.job import JobReplica, to_bitmap
+from clippool.protocol.messages import (
+    Accept,
+    Accepted,
+    AddNote,
+    Copy,
+    Decide,
+    Done,
+    Forget,
+    Look,
+    Message,
+    Nothing,
+    Prepare,
+    Promise,
+    Record,
+    Reject,
+    Standing,
+)
+from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, partition_of
+from clippool.protocol.register import NO_BALLOT
+from clippool.protocol.state import State
+from clippool.protocol.tables import NEVER
+from clippool.protocol.values import Closed, Decision, Unreadable
+
+
+@dataclass
+class Outbox:
+    records: list[Record] = field(default_factory=list)  # for the log, in order
+    messages: list[tuple[str, Message]] = field(default_factory=list)  # may leave at once
+    votes: list[tuple[str, Message]] = field(default_factory=list)  # may leave once the log is on disk
+    decided: list[tuple[int, Decision]] = field(default_factory=list)
+    changed: dict[int, JobReplica] = field(default_factory=dict)  # whose time to act may have moved
+    wanted: set[int] = field(default_factory=set)  # jobs of which another replica may know more
+
+
+class Replica:
+    def __init__(self, name: str, state: State) -> None:
+        self.name, self.state, self.out = name, state, Outbox()
+        self.map = PartitionMap(0, [], [], [])
+        self.run_id = 0
+        self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes
+        self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has
+        self._disk_works = True
+
+    # Where it votes
+
+    def votes_on(self, key: int, version: int) -> bool:
+        """Whether this replica is in the epoch that the key's partition had in that version of the map."""
+        return self.epochs[partition_of(key)] <= version <= self.map.version
+
+    def held(self) -> list[tuple[Placement, list[int]]]:
+        """Its slots, once this very process has claimed them."""
+        if not self.run_id or self.map.run_of(self.name).id != self.run_id:
+            return []
+        return [pair for pair in self.map.grouped if self.name in pair[0].reducers]
+
+    def tenure(self, placement: Placement) -> int:
+        return self.map.tenure(placement.slots[placement.reducers.index(self.name)])
+
+    def siblings(self, key: int) -> list[str]:
+        """The job's other replicas, or nobody if this is not one."""
+        reducers = self.map.placement_of(key).reducers
+        return [name for name in reducers if name != self.name] if self.name in reducers else []
+
+    def adopt(self, partition_map: PartitionMap) -> None:
+        self.map = partition_map
+        self._find_epochs()
+
+    def recover(self, partitions: Iterable[int], tenure: int) -> None:
+        self.recovered.update(dict.fromkeys(partitions, tenure))
+        self._find_epochs()
+
+    def set_disk_works(self, works: bool) -> None:
+        if works != self._disk_works:
+            self._disk_works = works
+            self._find_epochs()
+
+    def _find_epochs(self) -> None:
+        before, self.epochs = self.epochs, [NEVER] * PARTITIONS
+        for placement, partitions in self.held() if self._disk_works else ():
+            tenure, epoch = self.tenure(placement), self.map.epoch(placement)
+            for partition in partitions:
+                if self.recovered.get(partition) == tenure:
+                    self.epochs[partition] = epoch
+        if self.epochs != before:
+            for job in self.state.jobs.values():
+                if self.epochs[job.partition] != before[job.partition]:
+                    self.touch(job)
+
+    def touch(self, job: JobReplica) -> None:
+        """Call after any change to a job other than new reports."""
+        if job.entry:
+            job.table.open_from(NEVER if job.is_sealed else self.epochs[job.partition])
+        self.out.changed[job.key] = job
+
+    def forget(self, partitions: set[int]) -> None:
+        self.out.records.append(Forget(sorted(partitions)))
+        self.state.forget(partitions)
+
+    # Registers
+
+    def _decided(self, key: int) -> Decide | None:
+        """The job's result, if it is closed. Raises `Unreadable`."""
+        closed = self.state.closed(key)
+        return Decide(key, 0, closed) if closed else None
+
+    def _vote(self, request: Prepare | Accept, vote: Callable[[], Message]) -> Message:
+        key, step = request.key, request.step
+        job = self.state.jobs.get(key)
+        try:
+            if decided := self._decided(key):
+                return decided
+        except Unreadable:
+            return Reject(key, step, request.ballot, "not_now", NO_BALLOT)
+        if job and job.entry and job.step > step:
+            return Decide(key, step, job.redos[step - 1] if step else job.entry)
+        if is_behind := step > (job.step if job else 0):
+            self.out.wanted.add(key)
+        if is_behind or not self.votes_on(key, request.version):
+            return Reject(key, step, request.ballot, "not_now", NO_BALLOT)
+        if job and job.register.promised > request.ballot:
+            return Reject(key, step, request.ballot, "outbid", job.register.promised)
+        return vote()
+
+    def on_prepare(self, prepare: Prepare, now: float) -> Message:
+        return self._vote(prepare, lambda: self._promise(prepare, now))
+
+    def _promise(self, prepare: Prepare, now: float) -> Promise:
+        job = self.state.job(prepare.key, now)
+        self.state.promise(job, prepare, now)
+        self.out.records.append(prepare)
+        self.touch(job)
+        register, names = job.register, self.state.names
+        promise = Promise(job.key, job.step, prepare.ballot, register.accepted_in, register.accepted)
+        if job.entry:
+            if job.table.chosen(names)[1] != prepare.digest:
+                promise.reports = job.table.copy(names)
+            promise.note = job.note()
+            promise.dry_in_s = max(job.arrivals().dried_up_at() - now, 0) if job.infers_end else 0
+        return promise
+
+    def on_accept(self, accept: Accept, now: float) -> Message:
+        return self._vote(accept, lambda: self._accept(accept, now))
+
+    def _accept(self, accept: Accept, now: float) -> Message:
+        known = self.state.jobs.get(accept.key) or JobReplica(accept.key, now)
+        if not (proposal := self.state.proposal_in(known, accept)):
+            return Reject(accept.key, accept.step, accept.ballot, "lacks_reports", NO_BALLOT)
+        job = self.state.job(accept.key, now)
+        self.state.accept(job, accept, proposal, now)
+        self.out.records.append(accept)
+        self.touch(job)
+        return Accepted(job.key, job.step, accept.ballot)
+
+    def is_news(self, key: int) -> bool:
+        """Whether it keeps this job's partition, and does not know the job as closed."""
+        if self.map.placement_of(key).kept_since(self.name) is None:
+            return False
+        try:
+            return not self.state.closed(key)
+        except Unreadable:
+            return False
+
+    def on_decide(self, decide: Decide, now: float) -> None:
+        key, job = decide.key, self.state.jobs.get(decide.key)
+        is_closing = isinstance(decide.value, Closed)
+        if not self.is_news(key) or (job and job.step > decide.step and not is_closing):
+            return
+        if not self.state.can_decide(decide):
+            self.out.wanted.add(key)
+            return
+        if not is_closing:  # the log keeps the job's votes until the archive has its result
+            self.out.records.append(decide)
+        self.state.decide(decide, now)
+        self.out.decided.append((key, decide.value))
+        if job := self.state.jobs.get(key):
+            self.touch(job)
+
+    def on_copy(self, copy: Copy, now: float) -> None:
+        if self.is_news(copy.key):
+            step = known.step if (known := self.state.jobs.get(copy.key)) else 0
+            job = self.state.merge(copy, now)
+            self.out.records.append(copy)
+            self.touch(job)
+            if job.entry:
+                self.out.decided += [(job.key, value) for value in [job.entry, *job.redos][step:]]
+
+    # Notes and reads
+
+    def _ask(self, key: int, version: int, answer: Callable[[JobReplica | None], Message]) -> Message:
+        try:
+            if decided := self._decided(key):
+                return decided
+        except Unreadable:
+            return Nothing()
+        return answer(self.state.jobs.get(key)) if self.votes_on(key, version) else Nothing()
+
+    def on_note(self, request: AddNote, now: float) -> Message:
+        def take(job: JobReplica | None) -> Message:
+            if not job or not job.entry:
+                self.out.wanted.add(request.key)
+            elif not job.is_sealed:
+                note = replace(request.note, generation=job.table.generation)
+                job.take_note(note, now)
+                self.out.records.append(AddNote(request.version, job.key, note))
+                self.touch(job)
+                return Done()
+            return Nothing()
+
+        return self._ask(request.key, request.version, take)
+
+    def on_look(self, look: Look, now: float) -> Message:
+        def describe(job: JobReplica | None) -> Message:
+            if job and job.register.accepted and (look.detail != "entry" or not job.entry):
+                return Nothing()  # it may be decided already
+            if not job or not job.entry:
+                return Standing(0)
+            table = job.table
+            standing = Standing(job.step, job.entry, job.redos[:], table.count, now - job.opened_at)
+            if look.detail in ("progress", "reports"):
+                standing.seen, standing.note = to_bitmap(table.seen()), job.note()
+                wanted = table.short() if look.detail == "progress" else None
+                if look.shard is not None:
+                    wanted = np.arange(table.shards) == look.shard
+                standing.reports = table.copy(self.state.names, wanted)
+            return standing
+
+        return self._ask(look.key, look.version, describe)

@@ -1,0 +1,208 @@
+"""All that one reducer holds of its jobs. Each change is a record, which replaying the log applies again."""
+
+import math
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterable
+from functools import lru_cache
+
+import numpy as np
+
+from clippool.model import limits
+from clippool.model.spec import Spec, key_of
+from clippool.protocol.job import JobReplica, headline_column
+from clippool.protocol.messages import Accept, Copy, Decide, Late, Prepare
+from clippool.protocol.register import Proposal
+from clippool.protocol.tables import Tables
+from clippool.protocol.values import NO_REPORTS, Closed, Entry, Redo, Reports
+
+MAX_CACHED_BYTES = 16 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
+MIN_NAMES_TO_PRUNE = 100_000
+MAX_WEIGHT, JOB_WEIGHT = 20_000, 200
+
+
+@lru_cache(maxsize=1024)
+def kind_of(metrics: tuple[str, ...], has_task: bool) -> int:
+    """One number for what a job asks of a frame. Its lowest bit is for the task."""
+    return key_of("\0".join(metrics)) >> 3 << 1 | has_task
+
+
+def ranges_of(spec: Spec) -> list[tuple[float, float] | None]:
+    """By column."""
+    return [spec.metrics[name].value_range for name in spec.metric_names] if spec.metrics else [spec.value_range]
+
+
+def weight_of(spec: Spec) -> int:
+    """The work that an open job may bring at short notice, in shards. A huge job's reports take their time."""
+    return JOB_WEIGHT + min(spec.shards, MAX_WEIGHT)
+
+
+class Unarchived:
+    """A closed job that only the log has, so far."""
+
+    __slots__ = ("closed", "reports", "segment")
+
+    def __init__(self, closed: Closed, reports: Reports | None, segment: float) -> None:
+        self.closed, self.reports, self.segment = closed, reports, segment
+
+
+class State:
+    """`lookup` is the archive's, and may raise `Unreadable`."""
+
+    def __init__(self, lookup: Callable[[int], Closed | None]) -> None:
+        self.jobs: dict[int, JobReplica] = {}
+        self.tables: dict[int, Tables] = {}  # by their number of metrics
+        self.names: dict[int, str] = {}  # of workers, by key
+        self.known_names: set[str] = set()
+        self.unarchived: dict[int, Unarchived] = {}
+        self.late: list[tuple[int, Reports]] = []  # also not archived yet
+        self.late_segment: float = math.inf
+        self.segment = 0  # of the log: where a record appended now lands, or before that
+        self.open_shards = 0
+        self.weight_by_owner: Counter[str | None] = Counter()
+        self.weight = 0
+        self._lookup = lookup
+        self._cached: OrderedDict[int, Closed] = OrderedDict()
+        self._cached_bytes = 0
+        self._names_to_prune = MIN_NAMES_TO_PRUNE
+
+    def closed(self, key: int) -> Closed | None:
+        if key in self.jobs:
+            return None
+        if closed := self._cached.get(key):
+            return closed
+        if unarchived := self.unarchived.get(key):
+            return unarchived.closed
+        if closed := self._lookup(key):
+            self._cache(key, closed)
+        return closed
+
+    def _cache(self, key: int, closed: Closed) -> None:
+        self._cached[key] = closed
+        self._cached_bytes += len(closed.body) + len(closed.workers)
+        while self._cached_bytes > MAX_CACHED_BYTES:
+            oldest = self._cached.popitem(last=False)[1]
+            self._cached_bytes -= len(oldest.body) + len(oldest.workers)
+
+    def job(self, key: int, now: float) -> JobReplica:
+        """For a key that is not closed, and is about to get a record."""
+        if not (job := self.jobs.get(key)):
+            job = self.jobs[key] = JobReplica(key, now)
+        job.segment = min(job.segment, self.segment)
+        return job
+
+    def learn_names(self, names: Iterable[str]) -> None:
+        if not self.known_names.issuperset(names):
+            self.known_names.update(names)
+            self.names.update(zip(map(key_of, names), names, strict=True))
+
+    def prune_names(self) -> None:
+        if len(self.names) > self._names_to_prune:
+            used = [job.table.column("worker") for job in self.jobs.values() if job.entry]
+            keys = np.unique(np.concatenate(used)).tolist() if used else []
+            self.names, self.known_names = {key: self.names[key] for key in keys}, set()
+            self._names_to_prune = MIN_NAMES_TO_PRUNE + 2 * len(keys)
+
+    def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
+        if granted := job.register.promise(prepare.ballot):
+            job.register.wish, job.register_changed_at = job.register.wish or prepare.wish, now
+        return granted
+
+    def proposal_in(self, job: JobReplica, accept: Accept) -> Proposal | None:
+        """None if this replica does not have the reports that the value names."""
+        value = accept.value
+        if accept.reports is not None or isinstance(value, Redo) or value.digest == NO_REPORTS:
+            return Proposal(value, accept.reports or Reports())
+        reports = self._reports_for(job, value.digest)
+        return Proposal(value, reports) if reports else None
+
+    def accept(self, job: JobReplica, accept: Accept, proposal: Proposal, now: float) -> None:
+        job.register.accept(accept.ballot, proposal)
+        job.register_changed_at = now
+
+    def _reports_for(self, job: JobReplica, digest: bytes) -> Reports | None:
+        for proposal in job.register.accepted, job.register.wish:
+            if proposal and not isinstance(proposal.value, Redo) and proposal.value.digest == digest:
+                return proposal.reports
+        if job.entry:
+            reports, held_digest = job.table.chosen(self.names)
+            if held_digest == digest:
+                return reports
+        return Reports() if digest == NO_REPORTS else None
+
+    def can_decide(self, decide: Decide) -> bool:
+        """False if this replica lacks what comes before the decision, or with it, and has to pull."""
+        job, value = self.jobs.get(decide.key), decide.value
+        if isinstance(value, Closed):
+            return True
+        if decide.step != (job.step if job else 0):
+            return False
+        if isinstance(value, Redo) or value.digest == NO_REPORTS:
+            return True
+        return bool(job and self._reports_for(job, value.digest))
+
+    def decide(self, decide: Decide, now: float) -> None:
+        job, value = self.job(decide.key, now), decide.value
+        if isinstance(value, Redo):
+            job.redo(value, now)
+        elif isinstance(value, Entry):
+            self._open(job, value, self._reports_for(job, value.digest) or Reports(), now)
+        else:
+            self.unarchived[job.key] = Unarchived(value, self._reports_for(job, value.digest), job.segment)
+            self.drop(job)
+            self._cache(job.key, value)
+
+    def _open(self, job: JobReplica, entry: Entry, reports: Reports, now: float) -> None:
+        spec, metrics = entry.spec, len(entry.spec.metrics or ()) or 1
+        tables = self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
+        ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in ranges_of(spec)]
+        kind = kind_of(spec.metric_names, bool(spec.task))
+        table = tables.open(job.key, spec.shards, kind, ranges, headline_column(spec), now)
+        self.names.update(reports.names)
+        if reports.rows:
+            table.merge(reports, now)
+        job.open(entry, table, now)
+        self._weigh(entry, 1)
+
+    def drop(self, job: JobReplica) -> None:
+        del self.jobs[job.key]
+        if job.entry:
+            job.table.tables.close(job.table)
+            self._weigh(job.entry, -1)
+
+    def _weigh(self, entry: Entry, sign: int) -> None:
+        weight = sign * weight_of(entry.spec)
+        self.open_shards += sign * entry.spec.shards * (len(entry.spec.metrics or ()) // 2 + 1)
+        self.weight += weight
+        self.weight_by_owner[entry.owner] += weight
+
+    def merge(self, copy: Copy, now: float) -> JobReplica:
+        job = self.job(copy.key, now)
+        if copy.entry:
+            is_new = not job.entry
+            if is_new:
+                self._open(job, copy.entry, Reports(), now)
+            for redo in copy.redos[len(job.redos) :]:
+                job.redo(redo, now)
+            self.names.update(copy.reports.names)
+            job.table.merge(copy.reports, now)
+            job.take_age(copy.age_s, now)
+            if is_new:
+                job.resume(now)
+            job.take_note(copy.note, now)
+        if copy.register and not copy.register.is_empty and job.step == bool(copy.entry) + len(copy.redos):
+            job.register.merge(copy.register)
+            job.register_changed_at = now
+        return job
+
+    def keep_late(self, late: Late) -> None:
+        self.late += late.reports
+        self.late_segment = min(self.late_segment, self.segment)
+
+    def forget(self, partitions: set[int]) -> None:
+        for job in [job for job in self.jobs.values() if job.partition in partitions]:
+            self.drop(job)
+        self._cached, self._cached_bytes = OrderedDict(), 0
+
+    def oldest_needed_segment(self) -> float:
+        held = (one.segment for some in (self.jobs, self.unarchived) for one in some.values())
+        return min(self.segment, self.late_segment, *held)

@@ -1,0 +1,10 @@
+"""The protocol's times. All but the last follow from how long a silence it takes for a failure."""
+
+FAILURE_TIMEOUT_S = 0.12
+
+TICK_S = FAILURE_TIMEOUT_S / 4  # and a heartbeat to each reducer that shares a partition
+RETRY_S = FAILURE_TIMEOUT_S / 24
+TAKEOVER_S = 4 * FAILURE_TIMEOUT_S  # from a replica that seems well, and yet does not act
+SLOW_TICK_S = 4 * FAILURE_TIMEOUT_S  # for upkeep, and a heartbeat to every other reducer
+CALL_TIMEOUT_S = 16 * FAILURE_TIMEOUT_S  # after this, a client hears 503
+TRANSFER_S_PER_SHARD = 5e-6
