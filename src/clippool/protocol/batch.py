@@ -50,11 +50,12 @@ class Routes:
 class Part:
     """The rows `start` to `end` of a batch, which go to one replica set."""
 
-    __slots__ = ("acks", "end", "exceptions", "is_done", "quorum", "reducers", "start")
+    __slots__ = ("acks", "clean_acks", "end", "exceptions", "is_done", "quorum", "reducers", "start")
 
     def __init__(self, reducers: tuple[str, ...], start: int, end: int) -> None:
         self.reducers, self.quorum, self.start, self.end = reducers, majority(len(reducers)), start, end
         self.acks: list[str] = []
+        self.clean_acks = 0  # those with no exception
         self.exceptions: dict[int, list[tuple[int, str]]] = {}  # by row: the votes other than SAVED
         self.is_done = False
 
@@ -70,6 +71,8 @@ class Part:
         return next((one for one in exceptions if one[0] != Vote.RETRY and votes.count(one[0]) >= self.quorum), None)
 
     def is_decided(self) -> bool:
+        if self.clean_acks >= self.quorum:
+            self.exceptions.clear()
         return len(self.acks) >= self.quorum and all(map(self.verdict, self.exceptions))
 
 
@@ -88,6 +91,7 @@ def tally(reducer: str, parts: Sequence[Part], ack: Ack) -> None:
     for part in parts:
         part.acks.append(reducer)
         size = part.end - part.start
+        part.clean_acks += at == len(ack.rows) or ack.rows[at] >= offset + size
         while at < len(ack.rows) and ack.rows[at] < offset + size:
             row = part.start + ack.rows[at] - offset
             part.exceptions.setdefault(row, []).append((ack.votes[at], ack.details[at]))

@@ -12,7 +12,7 @@ from clippool.model.report import packed, why_invalid
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.spec import Spec
 from clippool.protocol.job import headline_column
-from clippool.protocol.messages import Ack, Append, Late, Vote
+from clippool.protocol.messages import Ack, Append, Late, Nothing, Vote
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of, ranges_of
 from clippool.protocol.values import Closed, Reports, Unreadable, row_dtype
@@ -65,15 +65,14 @@ def merge_frames(state: State, frames: Sequence[Append], now: float, *, replayin
     return (~fits).nonzero()[0]
 
 
-def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack]:
+def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
     """An answer for each of the frames, which have the same version, metrics and `assigned`."""
     state, out = replica.state, replica.out
     ends = list(accumulate(len(frame.workers) // 8 for frame in frames))
-    if frames[0].version > replica.map.version:
-        left = np.arange(ends[-1])
-    else:
-        left = merge_frames(state, frames, now, replaying=False)
-    acks = [_ALL_SAVED] * len(frames)
+    if not replica.earliest_epoch <= frames[0].version <= replica.map.version:
+        return [Nothing()] * len(frames)
+    left = merge_frames(state, frames, now, replaying=False)
+    acks: list[Ack | Nothing] = [_ALL_SAVED] * len(frames)
     if not len(left):
         out.records += frames
     else:

@@ -19,9 +19,10 @@ def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
     return {f"{node.name}/{index}": (node, index) for node in nodes for index in range(node.reducers)}
 
 
-def replicas_for(nodes: Sequence[Node]) -> int:
-    """A cluster that chose five ledger members expects to outlive two failures."""
-    return 5 if sum(node.ledger for node in nodes) >= 5 else 3
+def replicas_for(nodes: Sequence[Node], current: int = 3) -> int:
+    """A cluster that chose five ledger members expects to outlive two failures. Four is a passing state."""
+    members = sum(node.ledger for node in nodes)
+    return current if members == 4 else 5 if members > 4 else 3
 
 
 def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:

@@ -157,7 +157,7 @@ class Standing(Message, tag=14):
     """The job is open here, or unknown if `step` is 0, and nothing is accepted for its next step."""
 
     step: int
-    entry: Entry | None = None
+    entry: Entry | None = None  # only if that was the detail asked for
     redos: list[Redo] = []
     count: int = 0
     age_s: float = 0
@@ -249,8 +249,7 @@ class Donation(Message, tag=25):
 
 
 class Heartbeat(Message, tag=26):
-    sent_at: float = 0
-    heard_at: float = 0  # the `sent_at` of the receiver's latest, which proves that the link works both ways
+    hears_you: bool = True  # a link may work in one direction only
     run_id: int = 0  # 0 until the process has claimed its slots
     abstains: bytes = b""  # a little-endian bit mask of the partitions that it holds but cannot vote in
     delay_s: float = 0  # how long work waits in its queues

@@ -1,68 +1,128 @@
 """A job's result, as a pure function of its sealed reports."""
 
-from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
-from clippool.ledger.records import Closed, Entry, pack_job
-from clippool.model.job import Cause, Failure, Job, Result, Status
-from clippool.model.rows import Rows
+from clippool.model.codec import to_json
+from clippool.model.job import Cause, Job, JobSummary, Result, Status
+from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
-from clippool.pooling import pool_counted
-from clippool.reducer.table import CONFLICTING
+from clippool.model.spec import Spec
+from clippool.pooling import pool_counted, rollout_coverage
+from clippool.protocol.job import headline_column
+from clippool.protocol.notes import Note
+from clippool.protocol.values import CONFLICTING, Closed, Entry, Redo, Reports
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
+
+
+class Sealed(NamedTuple):
+    entry: Entry
+    reports: Reports
+    digest: bytes
+    redos: list[Redo]
+    note: Note
+    cause: Cause
+    is_covered: bool
 
 
 def iso_time(at_ms: int) -> str:
     return (_EPOCH + timedelta(milliseconds=at_ms)).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
-def conclude(
-    entry: Entry,
-    rows: Rows,
-    names: Mapping[int, str],
-    failures: list[Failure],
-    cause: Cause,
-    digest: bytes,
-    closed_ms: int,
-) -> Closed:
-    spec, status = entry.spec, _status(entry, len(rows), cause)
-    conflicting = ShardSet.of_sorted(rows["shard"][rows["attempt"] >= CONFLICTING])
-    if status == "final":
-        result = pool_counted(
-            rows["shard"],
-            rows["estimate"],
-            rows["precision"],
-            rows["n"],
-            rows["worker"],
-            names.__getitem__,
-            total_shards=spec.shards,
-            rollouts_per_shard=spec.rollouts_per_shard,
-            value_range=spec.value_range,
-            weighting=spec.weighting,
-            conflicting=conflicting,
-        )
-    else:
-        counted = ShardSet.of_sorted(rows["shard"])
-        result = Result(
-            coverage=len(rows) / spec.shards,
-            counted=counted,
-            missing=counted.complement(spec.shards),
-            flags={"conflicting": conflicting},
-        )
-    failures = [failure for failure in failures if failure.shard in result.missing]
-    result = replace(result, failures=failures, closed_by=cause, closed_at=iso_time(closed_ms))
-    job = Job(id=entry.id, status=status, spec=spec, accepted_at=iso_time(entry.accepted_ms), result=result)
-    return Closed(pack_job(job), digest, entry.reducers, closed_ms, entry.nonce, format=entry.format)
+def redone(redos: list[Redo]) -> list[Redone]:
+    asked_for = [redo for redo in redos if redo.request]
+    return [Redone(at + 1, ShardSet(map(list, r.shards)), r.workers) for at, r in enumerate(asked_for)]
 
 
-def _status(entry: Entry, counted: int, cause: Cause) -> Status:
-    if cause == "cancelled":
-        return "cancelled"
-    if counted >= entry.spec.min_shards:
-        return "final"
-    if cause != "deadline":
-        raise RuntimeError(f"job {entry.id} was sealed as {cause} with only {counted} shards")
-    return "incomplete"
+def pool_reports(spec: Spec, reports: Reports) -> Result:
+    rows, values = reports.array, reports.array["values"]
+    if spec.metrics:
+        values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]
+    return pool_counted(
+        rows["shard"],
+        values,
+        rows["worker"],
+        reports.names.__getitem__,
+        total_shards=spec.shards,
+        unscored=rows["unscored"],
+        group=spec.group_index() if spec.groups else None,
+        group_names=tuple(spec.groups or ()),
+        metrics=spec.metric_ranges,
+        rollouts_per_shard=spec.rollouts_per_shard,
+        value_range=spec.value_range,
+        weighting=spec.weighting,
+        assignment=spec.assignment,
+        conflicting=_conflicting(reports),
+    )
+
+
+def _conflicting(reports: Reports) -> ShardSet:
+    rows = reports.array
+    return ShardSet.of_sorted(rows["shard"][rows["attempt"] >= CONFLICTING])
+
+
+def _without_figures(spec: Spec, reports: Reports) -> Result:
+    rows = reports.array
+    counted = ShardSet.of_sorted(rows["shard"])
+    return Result(
+        coverage=len(rows) / spec.shards,
+        rollout_coverage=rollout_coverage(rows["values"][:, headline_column(spec), 2], rows["unscored"], spec.shards),
+        unscored=int(rows["unscored"].sum()),
+        counted=counted,
+        missing=counted.complement(spec.shards),
+        flags={"conflicting": _conflicting(reports)},
+    )
+
+
+def conclude(sealed: Sealed, closed_ms: int) -> Closed:
+    entry, note, reports = sealed.entry, sealed.note, sealed.reports
+    status: Status = "cancelled" if sealed.cause == "cancelled" else "final" if sealed.is_covered else "incomplete"
+    if status == "incomplete" and sealed.cause != "deadline":
+        raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
+    result = replace(
+        (pool_reports if status == "final" else _without_figures)(entry.spec, reports),
+        failures=note.failures,
+        closed_by=sealed.cause,
+        closed_at=iso_time(closed_ms),
+        redone=redone(sealed.redos),
+        task_code=note.task_code if len(note.task_code) > 1 else {},
+        convicted_workers=note.convicted_workers,
+        unvouched_workers=note.unvouched_workers,
+    )
+    job = replace(running(entry), status=status, result=result)
+    workers = np.fromiter(reports.names, np.uint64, len(reports.names)) if entry.spec.task else np.zeros(0)
+    return Closed(
+        to_json(job),
+        to_json(summary_of(job)),
+        sealed.digest,
+        entry.accepted_ms,
+        closed_ms,
+        entry.nonce,
+        np.sort(workers).tobytes(),
+        entry.stored.format,
+    )
+
+
+def running(entry: Entry) -> Job:
+    """With no progress."""
+    accepted_at = iso_time(entry.accepted_ms)
+    return Job(id=entry.id, status="running", spec=entry.spec, accepted_at=accepted_at, owner=entry.owner)
+
+
+def summary_of(job: Job) -> JobSummary:
+    result = job.result
+    return JobSummary(
+        id=job.id,
+        status=job.status,
+        shards=job.spec.shards,
+        accepted_at=job.accepted_at,
+        coverage=result.coverage if result else None,
+        estimate=result.estimate if result else None,
+        labels=job.spec.labels,
+        interval=result.interval if result else None,
+        owner=job.owner,
+    )

@@ -31,7 +31,7 @@ from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD
-from clippool.protocol.values import Closed, Redo, Reports
+from clippool.protocol.values import CONFLICTING, Closed, Redo, Reports
 
 MAX_DRY_GAP_S = 0.2  # replicas that infer the end this close together agree
 
@@ -53,6 +53,7 @@ class Round:
     ballot: Ballot
     started_at: float
     reason: Reason | None = None
+    held: Reports = field(default_factory=Reports)  # at its start; a promise with no reports has the same
     promises: dict[str, Promise] = field(default_factory=dict)
     is_pooling: bool = False
     proposal: Proposal | None = None
@@ -219,8 +220,8 @@ class Proposer:
             return
         highest = max(turn.highest, job.register.promised)
         turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place
-        turn.round = Round(job.step, epoch, turn.highest, now, reason)
-        digest = job.table.chosen(self._state.names)[1] if job.entry else b""
+        held, digest = job.table.chosen(self._state.names) if job.entry else (Reports(), b"")
+        turn.round = Round(job.step, epoch, turn.highest, now, reason, held)
         wish = job.register.wish or turn.wish or (None if job.entry else job.register.accepted)
         prepare = Prepare(replica.map.version, job.key, job.step, turn.highest, digest, wish)
         self._ask_all(prepare, replica.on_prepare(prepare, now))
@@ -252,15 +253,15 @@ class Proposer:
 
     def _choose(self, job: JobReplica, attempt: Round, now: float) -> None:
         """A quorum is sealed, so between them they hold every report that was ever saved."""
-        tables = [job.table.chosen(self._state.names)[0]]
         for promise in attempt.promises.values():
             if promise.reports or promise.note != job.note():
-                reports = promise.reports or Reports(metrics=tables[0].metrics)
+                reports = promise.reports or Reports()
                 self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, promise.note, 0), now)
-                tables.append(reports)
         request, dry_in_s = job.pending_redo(), max(one.dry_in_s for one in attempt.promises.values())
         if request and not job.notes.cancelled:
-            self._propose(job, attempt, Proposal(_redo(job, request, tables)), now)
+            tables = [promise.reports or attempt.held for promise in attempt.promises.values()]
+            merged = job.table.chosen(self._state.names)[0]
+            self._propose(job, attempt, Proposal(_redo(job, request, merged, tables)), now)
         elif cause := _cause(job, attempt.reason, dry_in_s, now):
             self._pool(job, attempt, cause)
         else:
@@ -325,14 +326,24 @@ def _cause(job: JobReplica, reason: Reason | None, dry_in_s: float, now: float) 
     return "deadline" if now >= job.opened_at + job.spec.deadline_s else None
 
 
-def _redo(job: JobReplica, request: RedoRequest, tables: list[Reports]) -> Redo:
-    """Workers become shards here, once. A worker's report may have lost its cell at some replicas only."""
+def _redo(job: JobReplica, request: RedoRequest, merged: Reports, promised: list[Reports]) -> Redo:
+    """Workers become shards here, once.
+
+    A worker's saved report may have lost its cell to another's. Unless that other is on the whole quorum, the
+    worker's could still come to count, so such a shard is redone too.
+    """
+    tables = [merged, *promised]
     void = np.zeros(job.spec.shards, bool)
     for first, last in request.shards:
         void[first : last + 1] = True
     workers = np.array([key_of(name) for name in request.workers], np.uint64)
     for reports in tables:
         void[reports.array["shard"][np.isin(reports.array["worker"], workers)]] = True
+    contested = merged.array[merged.array["attempt"] >= CONFLICTING]
+    for reports in promised if len(workers) and len(contested) else ():
+        worker_of = np.zeros(job.spec.shards, np.uint64)
+        worker_of[reports.array["shard"]] = reports.array["worker"]
+        void[contested["shard"][worker_of[contested["shard"]] != contested["worker"]]] = True
     whose = {
         reports.names[key]
         for reports in tables

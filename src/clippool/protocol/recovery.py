@@ -29,26 +29,37 @@ class Verdict(IntEnum):
     VOTE = 2
 
 
-def donors(partition_map: PartitionMap, placement: Placement, reducer: str) -> list[str]:
-    """The other slots, and the leaver for its own if this process cannot have voted in that before."""
-    own = placement.slot_of(reducer)
-    others = [name for name in placement.reducers if name != reducer]
-    if own and own.leaver and own.since > max(partition_map.run_of(reducer).incarnation, own.renewed):
-        others.append(own.leaver)
-    return others
+def donors(placement: Placement, reducer: str) -> list[str]:
+    """The other slots, and the leaver of its own."""
+    return [name for slot in placement.slots if (name := slot.leaver if slot.reducer == reducer else slot.reducer)]
+
+
+def missing_donors(
+    partition_map: PartitionMap, placement: Placement, reducer: str, copied: Mapping[str, Disk]
+) -> list[str]:
+    """Those that may yet bring history. A newcomer that has not recovered has its slot's history still to get."""
+    newcomers = {slot.reducer for slot in placement.slots if not slot.settled and slot.since > slot.renewed}
+    return [
+        name
+        for name in donors(placement, reducer)
+        if name not in partition_map.given_up
+        and (name not in copied or (name in newcomers and copied[name] == Disk.BLANK))
+    ]
 
 
 def judge(
     partition_map: PartitionMap, placement: Placement, reducer: str, own: Disk, copied: Mapping[str, Disk]
 ) -> Verdict:
     """`copied` is the disks of the `donors` whose copies this replica now has."""
-    others = [name for name in placement.reducers if name != reducer]
-    own = max([own, *(disk for name, disk in copied.items() if name not in others)])
-    disks = [own, *(copied[name] for name in others if name in copied)]
+    slot = placement.slots[placement.reducers.index(reducer)]
+    # The leaver has all of the slot's history only if no earlier process can have voted in it since.
+    if slot.leaver in copied and slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
+        own = max(own, copied[slot.leaver])
+    disks = [own, *(copied[name] for name in placement.reducers if name in copied)]
     whole = sum(disk > Disk.BLANK for disk in disks)
     if disks.count(Disk.SURE) >= placement.quorum or whole > placement.quorum:
         return Verdict.VOTE
-    if any(name not in copied and name not in partition_map.given_up for name in others):
+    if missing_donors(partition_map, placement, reducer, copied):
         return Verdict.WAIT
     if whole == placement.quorum or partition_map.epoch(placement) < partition_map.accept_loss_before:
         return Verdict.VOTE

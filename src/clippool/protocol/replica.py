@@ -51,6 +51,7 @@ class Replica:
         self.map = PartitionMap(0, [], [], [])
         self.run_id = 0
         self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes
+        self.earliest_epoch = NEVER
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has
         self._disk_works = True
 
@@ -94,6 +95,7 @@ class Replica:
             for partition in partitions:
                 if self.recovered.get(partition) == tenure:
                     self.epochs[partition] = epoch
+        self.earliest_epoch = min(self.epochs)
         if self.epochs != before:
             for job in self.state.jobs.values():
                 if self.epochs[job.partition] != before[job.partition]:
@@ -228,7 +230,8 @@ class Replica:
             if not job or not job.entry:
                 return Standing(0)
             table = job.table
-            standing = Standing(job.step, job.entry, job.redos[:], table.count, now - job.opened_at)
+            entry = job.entry if look.detail == "entry" else None
+            standing = Standing(job.step, entry, job.redos[:], table.count, now - job.opened_at)
             if look.detail in ("progress", "reports"):
                 standing.seen, standing.note = to_bitmap(table.seen()), job.note()
                 wanted = table.short() if look.detail == "progress" else None

@@ -158,8 +158,7 @@ class State:
         kind = kind_of(spec.metric_names, bool(spec.task))
         table = tables.open(job.key, spec.shards, kind, ranges, headline_column(spec), now)
         self.names.update(reports.names)
-        if reports.rows:
-            table.merge(reports, now)
+        table.merge(reports, now)
         job.open(entry, table, now)
         self._weigh(entry, 1)
 

@@ -269,6 +269,8 @@ class Table:
 
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
+        if not reports.rows:
+            return
         rows = reports.array
         stamps = np.frombuffer(reports.stamps, np.uint64) if reports.stamps else np.ones(len(rows), np.uint64)
         cells = rows["shard"].astype(np.int64) + self.base

@@ -76,7 +76,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     accepted_ms: int
     closed_ms: int
     nonce: int
-    workers: bytes = b""  # the keys of the counted reports' workers, as ascending uint64
+    workers: bytes = b""  # for a job with a task: the keys of its counted workers, as ascending uint64
     format: int = FORMAT  # of the release that accepted it
 
     @cached_property
@@ -112,7 +112,7 @@ class Search(msgspec.Struct, frozen=True):
 class Listed(msgspec.Struct, frozen=True, array_like=True):
     accepted_ms: int
     key: int
-    summary_json: bytes | None  # None while the job is open
+    summary_json: bytes
 
 
 class Unreadable(Exception):

@@ -1,5 +1,5 @@
-"""A reducer: takes reports, holds replicas of jobs, seals them and proposes their results.
+"""A reducer: the asyncio shell around the state machines of `protocol`.
 
-Nothing here touches a socket or a clock, and only `log` and `archive` touch a disk. All else goes through
-`ports`, so the seeded simulation runs this very code. `process.Reducer` puts the parts together.
+Nothing here touches a socket, a disk or a clock. All of that goes through `ports`, so the seeded simulation runs
+this very code. `process.Reducer` puts the parts together.
 """

@@ -1,28 +1,33 @@
 """Calls between reducers, and who is alive.
 
-An envelope is (number, message). A positive number asks for an answer, which carries its negative.
+An envelope is (number, the sender's map version, message). A positive number asks for an answer, which carries
+its negative.
 """
 
 import asyncio
+import logging
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from functools import partial
 from typing import Any
 
+import msgspec
+from msgspec.structs import replace
+
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.reducer.messages import Extension, Heartbeat, Message, Nothing, decode_envelope, encode
-from clippool.reducer.placement import reducers_of
+from clippool.protocol.layout import reducers_of
+from clippool.protocol.messages import Extension, Heartbeat, Message, Nothing, decode_envelope, encode
+from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
-SILENT_AFTER_S = 0.4
-LONG_SILENCE_S = 2.0
-CALL_TIMEOUT_S = 1.0
-FORGET_CALL_AFTER_S = 10.0
+FORGET_CALL_AFTER_S = 30 * CALL_TIMEOUT_S
 
 Reply = Callable[[Any], None]
 Handler = Callable[[str, Any, Reply], None]
+
+logger = logging.getLogger(__name__)
 
 
 def _ignore(_: Message) -> None:
@@ -30,17 +35,23 @@ def _ignore(_: Message) -> None:
 
 
 class Peers:
+    """Siblings share a partition with this reducer. They beat more often, and so are missed sooner."""
+
     def __init__(self, name: str, ports: Ports, tasks: Tasks) -> None:
         self.name = name
         self.nodes: Sequence[Node] = ()
         self.everyone: list[str] = []
+        self.siblings: set[str] = set()
+        self.version = 0
         self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat()}
-        self.on_death: Callable[[], None] = lambda: None
-        self.on_change: Callable[[], None] = lambda: None  # a reducer came back, or began or ceased to vote
-        self.on_reunion: Callable[[], None] = lambda: None  # the same process is back from a long silence
+        self.on_newer_map: Callable[[str], None] = lambda sender: None
+        self.on_change: Callable[[str], None] = lambda reducer: None  # it came, went, or votes elsewhere
         self._network, self._now, self._tasks = ports.network, ports.clock.now, tasks
         self._heard_at: dict[str, float] = {}
-        self._live = {name}
+        self._live_at: dict[str, float] = {}
+        self._watched_since: dict[str, float] = {}
+        self._heard, self._live = {name}, {name}
+        self._abstains: dict[str, int] = {}
         self._handlers: dict[type, Handler] = {Heartbeat: self._on_heartbeat}
         self._extensions: dict[str, Callable[[bytes], Awaitable[bytes]]] = {}
         self._calls: dict[int, tuple[str, Reply, float]] = {}
@@ -51,8 +62,14 @@ class Peers:
     def set_nodes(self, nodes: Sequence[Node]) -> None:
         self.nodes, self.everyone = nodes, list(reducers_of(nodes))
         for reducer in self.everyone:
-            self._heard_at.setdefault(reducer, self._now())
+            self._live_at.setdefault(reducer, self._now())
         self._network.set_nodes(nodes)
+
+    def set_siblings(self, siblings: set[str]) -> None:
+        self._watched_since |= dict.fromkeys(siblings - self.siblings, self._now())
+        self.siblings = siblings
+
+    # Calls
 
     def handle(self, kind: type, handler: Handler) -> None:
         self._handlers[kind] = handler
@@ -66,11 +83,11 @@ class Peers:
 
         self.handle(kind, lambda *args: self._tasks.spawn(run(*args)))
 
-    def tell(self, reducers: Iterable[str], message: Message) -> None:
-        frame = encode((0, message))
-        for reducer in reducers:
-            if reducer != self.name:
-                self._network.send(reducer, frame)
+    def tell(self, reducer: str, message: Message) -> None:
+        if reducer == self.name:
+            self._handlers[type(message)](reducer, message, _ignore)
+        else:
+            self._network.send(reducer, encode((0, self.version, message)))
 
     def ask(self, reducer: str, message: Message, reply: Reply) -> None:
         """`reply` is called once, with None if no answer will come."""
@@ -78,7 +95,7 @@ class Peers:
             self._handlers[type(message)](reducer, message, reply)
             return
         self._number += 1
-        if self._network.send(reducer, encode((self._number, message))):
+        if self._network.send(reducer, encode((self._number, self.version, message))):
             self._calls[self._number] = reducer, reply, self._now()
         else:
             reply(None)
@@ -89,11 +106,11 @@ class Peers:
         self.ask(reducer, message, partial(resolve, future))
         return await within(timeout_s, future)
 
-    def poll(self, reducers: Sequence[str], message: Message, timeout_s: float = CALL_TIMEOUT_S) -> "Poll":
+    def poll(self, reducers: Iterable[str], message: Message, timeout_s: float = CALL_TIMEOUT_S) -> "Poll":
         """Ask several reducers now. Iterate to get the answers as they come."""
-        poll = Poll(len(reducers), self._now() + timeout_s, self._now)
+        poll = Poll(self, self._now() + timeout_s, self._now)
         for reducer in reducers:
-            self.ask(reducer, message, poll.add)
+            poll.ask(reducer, message)
         return poll
 
     def handle_extension(self, name: str, handler: Callable[[bytes], Awaitable[bytes]]) -> None:
@@ -112,97 +129,125 @@ class Peers:
         return Extension(call.name, await handler(call.body)) if handler else None
 
     def _on_frame(self, sender: str, frame: memoryview) -> None:
-        number, message = decode_envelope(frame)
-        if sender in self._live:  # a busy peer's heartbeats may be far down its queue
-            self._heard_at[sender] = self._now()
-        if number >= 0:
-            reply = partial(self._send_answer, sender, -number) if number else _ignore
-            self._handlers[type(message)](sender, message, reply)
-        elif call := self._calls.pop(-number, None):
-            call[1](message)
+        try:
+            number, version, message = decode_envelope(frame)
+        except msgspec.ValidationError as error:
+            logger.warning("ignored a message from %s, which may run a later release: %s", sender, error)
+            return
+        self._heard_at[sender] = self._now()  # a busy peer's heartbeats may be far down its queue
+        if version > self.version:
+            self.on_newer_map(sender)
+        if number < 0:
+            if call := self._calls.pop(-number, None):
+                call[1](message)
+        elif handler := self._handlers.get(type(message)):
+            handler(sender, message, partial(self._send_answer, sender, -number) if number else _ignore)
+        elif number:  # this process is still starting
+            self._send_answer(sender, -number, Nothing())
 
     def _send_answer(self, reducer: str, number: int, message: Message) -> None:
-        self._network.send(reducer, encode((number, message)))
+        self._network.send(reducer, encode((number, self.version, message)))
+
+    # Who is alive
 
     def is_live(self, reducer: str) -> bool:
+        """It and this process hear each other."""
         return reducer in self._live
 
     def is_started(self, reducer: str) -> bool:
-        return reducer in self._live and self.heartbeats[reducer].incarnation > 0
+        return reducer in self._live and self.heartbeats[reducer].run_id > 0
 
-    def is_voting(self, reducer: str) -> bool:
-        return reducer in self._live and self.heartbeats[reducer].voting
+    def is_able(self, reducer: str, partition: int) -> bool:
+        return self.is_started(reducer) and not self._abstains[reducer] >> partition & 1
 
-    def all_know(self, format: int) -> bool:
-        """Whether every node can handle this format, by its last heartbeat."""
-        return all(
-            name in self.heartbeats and self.heartbeats[name].format >= format for name in self.everyone
-        )
+    def is_lost(self, reducer: str) -> bool:
+        """Silent for long enough to fail a call over it, which a short stall must not do."""
+        return self.silent_for_s(reducer) > SLOW_TICK_S
 
     def silent_for_s(self, reducer: str) -> float:
-        return 0 if reducer in self._live else self._now() - self._heard_at.get(reducer, -math.inf)
+        return 0 if reducer in self._live else self._now() - self._live_at.get(reducer, -math.inf)
 
-    def beat(self, heartbeat: Heartbeat, stalled: bool) -> None:
-        """`stalled`: this process has not been listening, so others' silence means nothing yet."""
-        self._on_heartbeat(self.name, heartbeat, _ignore)
-        self.tell(self.everyone, heartbeat)
+    def delay_s(self, reducer: str) -> float:
+        heartbeat = self.heartbeats.get(reducer)
+        return heartbeat.delay_s if heartbeat else 0
+
+    def beat(self, heartbeat: Heartbeat, lag_s: float, *, to_everyone: bool) -> None:
+        """`lag_s`: for so long this process has not been listening, so others' silence means nothing."""
         now = self._now()
-        for reducer in sorted(self._live):
-            if not stalled and now - self._heard_at[reducer] > SILENT_AFTER_S:
-                self._live.remove(reducer)
-                self.on_death()
-        self._give_up([n for n, (_, _, at) in self._calls.items() if now - at > FORGET_CALL_AFTER_S])
+        self._on_heartbeat(self.name, heartbeat, _ignore)
+        for reducer in sorted(self._heard - {self.name} if to_everyone else self._heard & self.siblings):
+            if lag_s > FAILURE_TIMEOUT_S / 2:
+                self._heard_at[reducer] = min(self._heard_at[reducer] + lag_s, now)
+            is_watched = reducer in self.siblings and now - self._watched_since[reducer] > 2 * SLOW_TICK_S
+            timeout_s = (FAILURE_TIMEOUT_S if is_watched else 3 * SLOW_TICK_S) + 2 * self.delay_s(reducer)
+            if now - self._heard_at[reducer] > timeout_s + lag_s:
+                self._heard.remove(reducer)
+                self._set_live(reducer, False)
+        frames = [encode((0, self.version, replace(heartbeat, hears_you=hears))) for hears in (False, True)]
+        for reducer in self.everyone if to_everyone else sorted(self.siblings):
+            if reducer != self.name:
+                self._network.send(reducer, frames[reducer in self._heard])
+        if to_everyone:
+            self._give_up(lambda reducer, at: now - at > FORGET_CALL_AFTER_S or self._is_long_lost(reducer, at))
+
+    def _is_long_lost(self, reducer: str, asked_at: float) -> bool:
+        return self.is_lost(reducer) and self._now() - asked_at > SLOW_TICK_S
 
     def _on_heartbeat(self, sender: str, heartbeat: Heartbeat, _reply: Reply) -> None:
-        changed = sender not in self._live or self.heartbeats[sender].voting != heartbeat.voting
-        last = self.heartbeats.get(sender)
-        if last and last.incarnation == heartbeat.incarnation and self.silent_for_s(sender) > LONG_SILENCE_S:
-            self.on_reunion()
-        self.heartbeats[sender], self._heard_at[sender] = heartbeat, self._now()
-        self._live.add(sender)
-        if changed:
-            self.on_change()
+        last = self.heartbeats.get(sender) if sender in self._abstains else None
+        self.heartbeats[sender] = heartbeat
+        if sender not in self._heard:  # it need not wait for our next beat to learn that the link works
+            self._heard.add(sender)
+            self.tell(sender, self.heartbeats[self.name])
+        if not last or (last.abstains, last.run_id) != (heartbeat.abstains, heartbeat.run_id):
+            self._abstains[sender] = int.from_bytes(heartbeat.abstains, "little")
+            self.on_change(sender)
+        self._set_live(sender, heartbeat.hears_you)
+
+    def _set_live(self, reducer: str, is_live: bool) -> None:
+        if is_live != (reducer in self._live):
+            (self._live.add if is_live else self._live.remove)(reducer)
+            self._live_at[reducer] = self._now()
+            self.on_change(reducer)
 
     def _on_lost(self, reducer: str) -> None:
-        self._give_up([number for number, call in self._calls.items() if call[0] == reducer])
-        if reducer in self._live:
-            self._live.remove(reducer)
-            self.on_death()
+        self._heard.discard(reducer)
+        self._set_live(reducer, False)
+        self._give_up(lambda asked, _: asked == reducer)
 
-    def _give_up(self, numbers: list[int]) -> None:
-        for number in numbers:
-            self._calls.pop(number)[1](None)
+    def _give_up(self, is_hopeless: Callable[[str, float], bool]) -> None:
+        for number in [number for number, call in self._calls.items() if is_hopeless(call[0], call[2])]:
+            if call := self._calls.pop(number, None):
+                call[1](None)
 
 
 class Poll(AsyncIterator[Any]):
-    """Answers in order of arrival. It ends when all are in, or the time is up."""
+    """Answers in order of arrival, with None for each that will not come. It ends with the last, or in time."""
 
-    def __init__(self, asked: int, until: float, now: Callable[[], float]) -> None:
-        self._left, self._until, self._now = asked, until, now
+    def __init__(self, peers: Peers, until: float, now: Callable[[], float]) -> None:
+        self._peers, self._until, self._now = peers, until, now
+        self.awaited: set[str] = set()
         self._answers: list[Any] = []
         self._arrived: asyncio.Future[None] | None = None
 
-    def add(self, answer: Any) -> None:
+    def ask(self, reducer: str, message: Message) -> None:
+        self.awaited.add(reducer)
+        self._peers.ask(reducer, message, partial(self._add, reducer))
+
+    def _add(self, reducer: str, answer: Any) -> None:
+        self.awaited.discard(reducer)
         self._answers.append(answer)
         if self._arrived:
             resolve(self._arrived)
 
-    async def __anext__(self) -> Any:
-        if self._left and not self._answers:
+    async def wait(self, timeout_s: float) -> bool:
+        """Whether an answer is ready within that time."""
+        if self.awaited and not self._answers:
             self._arrived = asyncio.get_running_loop().create_future()
-            await within(max(self._until - self._now(), 0), self._arrived)
-        if not self._answers:
-            raise StopAsyncIteration
-        self._left -= 1
-        return self._answers.pop(0)
+            await within(max(min(timeout_s, self._until - self._now()), 0), self._arrived)
+        return bool(self._answers)
 
-    async def quorum(self, vote_of: Callable[[Any], int]) -> tuple[Any, Any] | None:
-        """The first two answers that vote in the same epoch."""
-        earlier: dict[int, Any] = {}
-        async for answer in self:
-            if answer is None or isinstance(answer, Nothing) or (vote := vote_of(answer)) < 0:
-                continue
-            if vote in earlier:
-                return earlier[vote], answer
-            earlier[vote] = answer
-        return None
+    async def __anext__(self) -> Any:
+        if not await self.wait(math.inf):
+            raise StopAsyncIteration
+        return self._answers.pop(0)

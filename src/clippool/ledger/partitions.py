@@ -1,0 +1,54 @@
+"""The partition map in the ledger: one checksummed value, changed by compare-and-swap."""
+
+import zlib
+from collections.abc import Callable
+
+import msgspec
+
+from clippool.ledger.store import Store, Stored, Txn
+from clippool.model.errors import Unavailable
+from clippool.protocol.partitions import PartitionMap
+
+MAP_KEY = b"partitions"
+FORMAT = b"\x01"
+
+
+def pack_map(partition_map: PartitionMap) -> bytes:
+    return FORMAT + zlib.compress(msgspec.msgpack.encode(partition_map), 1)  # zlib's format has a checksum
+
+
+def unpack_map(stored: Stored | None) -> PartitionMap | None:
+    if not stored:
+        return None
+    if stored.value[:1] != FORMAT:
+        raise Unavailable("the ledger's partition map is damaged, or from a later release")
+    try:
+        return msgspec.msgpack.decode(zlib.decompress(stored.value[1:]), type=PartitionMap)
+    except (zlib.error, msgspec.DecodeError):
+        raise Unavailable("the ledger's partition map is damaged") from None
+
+
+async def read_stored_map(store: Store, *, fresh: bool) -> Stored | None:
+    """Unless `fresh`, it may be slightly stale."""
+    return next(iter(await (store.read([MAP_KEY]) if fresh else store.scan(MAP_KEY, MAP_KEY + b"\0"))), None)
+
+
+async def read_map(store: Store, *, fresh: bool = True) -> PartitionMap | None:
+    return unpack_map(await read_stored_map(store, fresh=fresh))
+
+
+async def swap_map(store: Store, old: Stored | None, new: PartitionMap) -> Stored | None:
+    """Write `new` if the ledger still has `old`. Gives what it has afterwards."""
+    return (await store.commit(Txn({MAP_KEY: old.revision if old else 0}, {MAP_KEY: pack_map(new)})))[0]
+
+
+async def change_map(store: Store, change: Callable[[PartitionMap], PartitionMap | None]) -> PartitionMap:
+    """Apply `change` to the latest map, unless it gives None. It may be applied twice, if an answer is lost."""
+    stored = await read_stored_map(store, fresh=True)
+    while current := unpack_map(stored):
+        if not (changed := change(current)):
+            return current
+        stored = await swap_map(store, stored, changed)
+        if unpack_map(stored) == changed:
+            return changed
+    raise Unavailable("no reducer has started yet, so the cluster has no partition map")

@@ -1,0 +1,173 @@
+"""Runs the replica's state machines: feeds them messages and the time, and carries out their effects.
+
+Effects go once for each turn of the event loop. Records go to the log first, and votes wait until it is on disk.
+"""
+
+import asyncio
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from clippool.protocol.gaps import Gaps
+from clippool.protocol.intake import take_frames
+from clippool.protocol.messages import (
+    Accept,
+    Accepted,
+    AddNote,
+    Append,
+    Copy,
+    Decide,
+    Doubt,
+    Holding,
+    Look,
+    Message,
+    Nothing,
+    Prepare,
+    Promise,
+    Pull,
+    Reject,
+    encode,
+)
+from clippool.protocol.outcome import Sealed
+from clippool.protocol.proposer import Proposer, Round
+from clippool.protocol.replica import Replica
+from clippool.protocol.values import Closed, Decision
+from clippool.reducer.peers import Peers, Reply
+from clippool.reducer.pooler import Pooler
+from clippool.reducer.ports import Ports
+from clippool.reducer.tasks import Tasks, resolve
+
+MAX_LOG_BACKLOG_BYTES = 64 * 2**20  # past this, a replica takes no reports, and the others carry on
+MIN_TIMER_S = 0.001
+
+
+class Driver:
+    def __init__(self, replica: Replica, peers: Peers, ports: Ports, tasks: Tasks) -> None:
+        self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
+        self.pooler = Pooler(self.proposer.is_current, self._on_pooled, ports, tasks)
+        self.on_decided: list[Callable[[int, Decision], None]] = []
+        self.on_result: Callable[[int, Closed], None] = lambda key, closed: None  # of any partition
+        self._peers, self._log, self._now = peers, ports.log, ports.clock.now
+        self._loop = asyncio.get_running_loop()
+        self._frames: dict[tuple[int, tuple[str, ...], bool], list[tuple[Append, Reply]]] = defaultdict(list)
+        self._answers: list[tuple[Reply, Message]] = []
+        self._is_flush_due = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+
+    def listen(self) -> None:
+        replica, proposer, gaps, out = self.replica, self.proposer, self.gaps, self.replica.out
+
+        def answer(method: Callable[[Any, float], Message]) -> Callable[[str, Any, Reply, float], None]:
+            return lambda _, message, reply, now: self._answers.append((reply, method(message, now)))
+
+        def vote(method: Callable[[Any, float], Message]) -> Callable[[str, Any, Reply, float], None]:
+            return lambda sender, message, _, now: out.votes.append((sender, method(message, now)))
+
+        def hear(method: Callable[[str, Any, float], None]) -> Callable[[str, Any, Reply, float], None]:
+            return lambda sender, message, _, now: method(sender, message, now)
+
+        steps: dict[type, Callable[[str, Any, Reply, float], None]] = {
+            AddNote: answer(replica.on_note),
+            Look: answer(replica.on_look),
+            Prepare: vote(replica.on_prepare),
+            Accept: vote(replica.on_accept),
+            Promise: hear(proposer.on_promise),
+            Accepted: hear(proposer.on_accepted),
+            Reject: hear(proposer.on_reject),
+            Decide: hear(self._on_decide),
+            Holding: hear(gaps.on_holding),
+            Pull: hear(gaps.on_pull),
+            Copy: hear(lambda _, copy, now: replica.on_copy(copy, now)),
+            Doubt: hear(lambda _, doubt, __: out.wanted.update(doubt.keys)),
+        }
+        for kind, step in steps.items():
+            self._peers.handle(kind, partial(self._step, step))
+        self._peers.handle(Append, self._on_append)
+
+    def _step(self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply) -> None:
+        self._take_frames()  # they came first
+        step(sender, message, reply, self._now())
+        self.flush_soon()
+
+    def _on_decide(self, _sender: str, decide: Decide, now: float) -> None:
+        if isinstance(decide.value, Closed):
+            self.on_result(decide.key, decide.value)
+        self.replica.on_decide(decide, now)
+
+    def _on_pooled(self, key: int, attempt: Round, sealed: Sealed, closed: Closed) -> None:
+        self.proposer.on_pooled(key, attempt, sealed, closed, self._now())
+        self.flush_soon()
+
+    def _on_append(self, _sender: str, frame: Append, reply: Reply) -> None:
+        if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES:
+            reply(Nothing())
+        else:
+            self._frames[frame.version, frame.metrics, frame.assigned].append((frame, reply))
+            self.flush_soon()
+
+    def _take_frames(self) -> None:
+        while self._frames:
+            alike = self._frames.popitem()[1]
+            acks = take_frames(self.replica, [frame for frame, _ in alike], self._now())
+            self._answers += zip([reply for _, reply in alike], acks, strict=True)
+
+    def flush_soon(self) -> None:
+        if not self._is_flush_due:
+            self._is_flush_due = True
+            self._loop.call_soon(self.flush)
+
+    def flush(self) -> None:
+        self._is_flush_due = False
+        out, proposer, now = self.replica.out, self.proposer, self._now()
+        self._take_frames()
+        proposer.review(now)
+        if out.wanted:
+            self.gaps.pull_wanted(now)
+        for record in out.records:
+            self._log.append(encode(record))
+        out.records.clear()
+        self.replica.state.segment = self._log.segment
+        messages, decided, answers = out.messages[:], out.decided[:], self._answers
+        answers += [(partial(self._peers.tell, name), vote) for name, vote in out.votes]
+        self._answers = []
+        for spent in out.messages, out.decided, out.votes:
+            spent.clear()
+        for key, value in decided:
+            if isinstance(value, Closed):
+                proposer.forget(key)
+                self.gaps.forget(key)
+            for listener in self.on_decided:
+                listener(key, value)
+        for name, message in messages:
+            self._peers.tell(name, message)
+        if answers:
+            self._log.when_durable(partial(_send, answers))
+        while proposer.to_pool:
+            self.pooler.add(*proposer.to_pool.pop(0))
+        if proposer.next_wake_at < self._timer_at:
+            self._set_timer(proposer.next_wake_at, now)
+
+    def _set_timer(self, at: float, now: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer_at, self._timer = at, self._loop.call_later(max(at - now, MIN_TIMER_S), self._wake)
+
+    def _wake(self) -> None:
+        self._timer_at, self._timer = math.inf, None
+        self.proposer.wake(self._now())
+        self.flush()
+
+    async def durable(self) -> None:
+        """Wait until every change so far is on disk."""
+        self.flush()
+        future: asyncio.Future[None] = self._loop.create_future()
+        self._log.when_durable(partial(resolve, future))
+        await future
+
+
+def _send(answers: list[tuple[Reply, Message]]) -> None:
+    for reply, message in answers:
+        reply(message)

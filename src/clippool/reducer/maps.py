@@ -1,0 +1,87 @@
+"""This process's view of the membership and the partition map. Jobs go on without the ledger while both stand."""
+
+import math
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from clippool.ledger.membership import read_membership
+from clippool.ledger.partitions import read_stored_map, swap_map, unpack_map
+from clippool.ledger.store import Stored
+from clippool.model.cluster import Membership, Node
+from clippool.protocol.layout import plan, replicas_for
+from clippool.protocol.messages import GetMap, Map
+from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.timing import FAILURE_TIMEOUT_S, RETRY_S
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Ports
+
+
+class Maps:
+    def __init__(self, nodes: Sequence[Node], peers: Peers, ports: Ports) -> None:
+        self.current = PartitionMap(0, [], [], [])
+        self.membership = Membership(nodes=list(nodes))
+        self.ledger_heard_at = -math.inf
+        self.on_map: list[Callable[[PartitionMap], None]] = []
+        self.on_membership: Callable[[list[Node]], None] = lambda nodes: None
+        self._peers, self._store, self._now = peers, ports.store, ports.clock.now
+        self._membership_revision = self._map_revision = 0
+        self._asked_at = -math.inf
+        peers.set_nodes(nodes)
+        peers.on_newer_map = self._ask_for_map
+        peers.handle(GetMap, lambda sender, _, __: peers.tell(sender, Map(self.current)))
+        peers.handle(Map, lambda _, message, __: self.adopt(message.partition_map))
+
+    def _ask_for_map(self, sender: str) -> None:
+        if self._now() - self._asked_at > (RETRY_S if sender in self._peers.siblings else FAILURE_TIMEOUT_S / 4):
+            self._asked_at = self._now()
+            self._peers.tell(sender, GetMap())
+
+    def adopt(self, partition_map: PartitionMap) -> None:
+        if partition_map.version > self.current.version:
+            self.current, self._peers.version = partition_map, partition_map.version
+            self._asked_at = -math.inf
+            for listener in self.on_map:
+                listener(partition_map)
+
+    async def hear_ledger(self) -> None:
+        stored = await read_membership(self._store, fresh=False)
+        if stored and stored[1] != self._membership_revision:
+            self.membership, self._membership_revision = stored
+            self._peers.set_nodes(self.membership.nodes)
+            self.on_membership(self.membership.nodes)
+        stored_map = await read_stored_map(self._store, fresh=False)
+        if stored_map and stored_map.revision != self._map_revision:
+            self._take(stored_map)
+        self.ledger_heard_at = self._now()
+
+    def _take(self, stored: Stored | None) -> PartitionMap | None:
+        if (partition_map := unpack_map(stored)) and stored:
+            self._map_revision = stored.revision
+            self.adopt(partition_map)
+        return partition_map
+
+    async def latest(self) -> tuple[PartitionMap, Stored | None]:
+        """The ledger's map, once it has one that is no older than any that this process has seen."""
+        known = self.current
+        stored = await read_stored_map(self._store, fresh=True)
+        while not (found := self._take(stored)) or found.version < known.version:
+            nodes = self.membership.nodes
+            if known.version:  # the ledger has lost it, and an operator has let it go on
+                seed = replace(known, version=known.version + 1)
+            else:
+                seed = PartitionMap.first(plan(nodes, replicas_for(nodes)))
+            stored = await swap_map(self._store, stored, seed)
+        return found, stored
+
+    async def swap(self, stored: Stored | None, changed: PartitionMap) -> None:
+        """It fails quietly if another change came first. `current` then shows what stands."""
+        self._take(await swap_map(self._store, stored, changed))
+
+    async def change(self, change: Callable[[PartitionMap], PartitionMap | None]) -> None:
+        """Apply `change` to the latest map until it gives None."""
+        while True:
+            latest, stored = await self.latest()
+            if not (changed := change(latest)):
+                return
+            await self.swap(stored, changed)
