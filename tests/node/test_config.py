@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from cryptography import x509
 
-from clippool.model.errors import ClippoolError, Conflict, Invalid
-from clippool.node import config, etcd_program
+from clippool.model.errors import Conflict, Invalid
+from clippool.node import config
 from clippool.node.folder import DataFolder
 from tests.node.harness import cli
 
@@ -87,14 +87,3 @@ def test_another_clusters_data_is_refused(tmp_path):
     (tmp_path / "cluster.json").unlink()
     with pytest.raises(Conflict, match="another cluster"):
         DataFolder(config.create(tmp_path, LOOPBACK), "n1")
-
-
-def test_without_etcd_the_error_says_how_to_install_it(tmp_path, monkeypatch):
-    async def offline(*_):
-        raise OSError("no network")
-
-    monkeypatch.setenv("PATH", str(tmp_path))
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
-    monkeypatch.setattr(etcd_program, "_fetch", offline)
-    with pytest.raises(ClippoolError, match=r"no network.*apt install"):
-        etcd_program.find()

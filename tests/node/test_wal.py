@@ -32,10 +32,18 @@ def test_a_clean_log_reads_as_etcd_said_even_before_a_new_segment(read, later):
     assert log == wal.Log(POSITION, MEMBER_ID)
 
 
-@pytest.mark.parametrize("read_bytes", [1, 7, 200])
-def test_frames_may_span_reads(read, monkeypatch, read_bytes):
-    monkeypatch.setattr(wal, "READ_BYTES", read_bytes)
-    assert read(WRITTEN + bytes(100)) == wal.Log(POSITION, MEMBER_ID)
+def test_a_record_of_an_unknown_type_is_never_cut_off_as_a_torn_tail(read):
+    at = WRITTEN.rindex(b"\x08\x02\x10", 0, WRITTEN.rindex(b"\x08\x03\x10"))
+    log = read(WRITTEN[: at + 1] + b"\x06" + WRITTEN[at + 2 :])
+    assert (log.unknown_type, log.damaged, log.bad_tail) == (6, True, None)
+
+
+def test_no_flipped_bit_makes_the_log_seem_longer_or_stops_the_reader(read):
+    draw = random.Random(0)
+    for at in range(0, len(WRITTEN), 3):
+        flipped = WRITTEN[:at] + bytes([WRITTEN[at] ^ 1 << draw.randrange(8)]) + WRITTEN[at + 1 :]
+        log = read(flipped)
+        assert log.damaged or log.position <= POSITION, at
 
 
 def test_a_log_cut_anywhere_is_torn_and_never_damaged(read):

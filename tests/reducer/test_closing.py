@@ -128,3 +128,16 @@ def test_after_a_restart_the_patience_follows_the_age_of_the_job(age_s, least_s,
     arrivals = Arrivals(2000, 0.0)
     arrivals.resume(0.0, 1970, age_s)
     assert least_s < arrivals.dried_up_at() < most_s
+
+
+def test_a_fleet_that_stops_at_full_speed_gets_one_extension():
+    first, second = steady(0, 2, 100, 12), steady(6, 6.5, 25, 12)
+    assert 2 + MIN_PATIENCE_S + EXTENSION_S <= replay(2000, 1000, first)[0] < 5 + EXTENSION_S
+    ends_at, counted = replay(2000, 1000, first + second)
+    assert counted == 1500
+    assert ends_at < 5 + EXTENSION_S
+
+
+def test_neither_a_few_stragglers_nor_a_map_that_tails_off_extends_the_wait():
+    assert replay(2000, 1960, steady(0, 2, 99, 20))[0] == 2 + MIN_PATIENCE_S
+    assert replay(2000, 1600, steady(0, 2, 90, 20) + steady(2, 4, 40))[0] < 4 + 2.5

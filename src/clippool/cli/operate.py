@@ -24,7 +24,7 @@ Reducers = Annotated[
 
 
 def register(app: typer.Typer) -> None:
-    for verb in (init, node, up):
+    for verb in (init, node, up, etcd):
         app.command()(verb)
     app.add_typer(verbs, name="cluster")
 
@@ -60,6 +60,13 @@ def node(folder: Folder, name: Annotated[str, typer.Option(help="Which of the co
 
     logs.configure(node=name)
     supervisor.run(config.load(folder), name)
+
+
+def etcd() -> None:
+    """Print the path of an etcd that is fit for production, after fetching one if need be."""
+    from clippool.node import etcd_program
+
+    print(etcd_program.find(for_production=True)[0].path)
 
 
 def up(

@@ -1,12 +1,12 @@
 """Finding etcd, and its command line."""
 
-import asyncio
-import fcntl
 import logging
+import mmap
 import os
 import re
 import shutil
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,36 +14,86 @@ from clippool.ledger.admin import peer_url
 from clippool.ledger.batch import MAX_REQUEST_BYTES, MAX_TXN_OPS
 from clippool.model.cluster import Node, host_and_port
 from clippool.model.errors import ClippoolError
+from clippool.node import etcd_install, etcd_versions
 from clippool.node.config import Config
+from clippool.node.etcd_versions import Version
 
 log = logging.getLogger(__name__)
 
-OLDEST_VERSION = (3, 4, 14)
-FETCH_TIMEOUT_S = 300
 HEARTBEATS_PER_ELECTION = 10
-HOW_TO_INSTALL = (
-    "Install etcd 3.4.14 or later on PATH: `apt install etcd-server`, `conda install -c conda-forge etcd`, "
-    "or a release from https://etcd.io"
-)
+VERSION_TIMEOUT_S = 20
+HOW_TO_INSTALL = "Put one on PATH: a release from https://etcd.io, or `apt install etcd-server`"
+_LEDGER_VERSION = re.compile(rb"clusterVersion(3)\.(\d+)\.0")  # a key and its value, in etcd's database
 
 
 class Etcd(NamedTuple):
     path: str
-    version: tuple[int, ...]
+    version: Version
 
 
-def find() -> Etcd:
-    """From PATH, or else from our cache, which is filled from conda-forge."""
-    path = shutil.which("etcd") or str(_cached())
+def usable() -> list[Etcd]:
+    """The one on PATH, and then those in our cache, the newest first."""
+    on_path = _examine(shutil.which("etcd"))
+    cached = filter(None, map(_examine, etcd_install.installed()))
+    found = [*filter(None, [on_path]), *sorted(cached, key=lambda etcd: etcd.version, reverse=True)]
+    return sorted(found, key=lambda etcd: not etcd_versions.is_for_production(etcd.version))
+
+
+def find(for_production: bool = False) -> list[Etcd]:
+    """As `usable`, but fetches one if there is none."""
+    sources = [etcd_install.from_apt] + ([] if for_production else [etcd_install.from_conda_forge])
+    trouble = "none that fits could be fetched"
+    while True:
+        found = usable()
+        if found and (not for_production or etcd_versions.is_for_production(found[0].version)):
+            return found
+        if not sources:
+            kind = "etcd that is fit for production" if for_production else "usable etcd"
+            raise ClippoolError(f"there is no {kind}, and {trouble}. {HOW_TO_INSTALL}")
+        try:
+            sources.pop(0)()
+        except ClippoolError as error:
+            trouble = str(error)
+
+
+def _examine(path: str | Path | None) -> Etcd | None:
+    if path is None:
+        return None
     try:
-        said = subprocess.run([path, "--version"], capture_output=True, text=True, env=environment()).stdout
-    except OSError as error:
-        raise ClippoolError(f"cannot run {path}: {error.strerror}. {HOW_TO_INSTALL}") from None
-    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)
+        said = subprocess.run(
+            [path, "--version"], capture_output=True, env=environment(), timeout=VERSION_TIMEOUT_S
+        ).stdout
+    except (OSError, subprocess.TimeoutExpired):
+        said = b""
+    match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", said)
     version = tuple(map(int, match.groups())) if match else ()
-    if version < OLDEST_VERSION:
-        raise ClippoolError(f"{path} is too old, or is not etcd. {HOW_TO_INSTALL}")
-    return Etcd(path, version)
+    if why := etcd_versions.why_refused(version) if version else "it does not run, or is not etcd":
+        log.warning("not using %s %s: %s", path, etcd_versions.text(version), why)
+        return None
+    return Etcd(str(path), version)
+
+
+def ledger_version(folder: Path) -> Version | None:
+    """The minor version that the ledger had reached, by a member's files. Freed pages may have older ones."""
+    with (
+        suppress(OSError, ValueError),
+        open(folder / "member" / "snap" / "db", "rb") as file,
+        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as pages,
+    ):
+        found = [(int(major), int(minor)) for major, minor in _LEDGER_VERSION.findall(pages)]
+        return max(
+            (one for one in found if one >= etcd_versions.OLDEST[:2]), default=None
+        )  # a new one has 3.0
+    return None
+
+
+def choose(programs: list[Etcd], ledger: Version | None, last_run: Version | None) -> Etcd | str:
+    """The first that fits the ledger, or why none does."""
+    for etcd in programs:
+        if not etcd_versions.why_unfit(etcd.version, ledger, last_run):
+            return etcd
+    why = etcd_versions.why_unfit(programs[0].version, ledger, last_run)
+    return f"{why}: put a fitting etcd on PATH, and restart this node"
 
 
 def environment() -> dict[str, str]:
@@ -87,36 +137,3 @@ def command(
         flags |= {f"{side}cert-file": tls.cert, f"{side}key-file": tls.key, f"{side}trusted-ca-file": tls.ca}
         flags[f"{side}client-cert-auth"] = "true"
     return [etcd.path, *(f"--{name}={value}" for name, value in flags.items())]
-
-
-def _cached() -> Path:
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "clippool"
-    prefix = cache / "etcd"
-    finished = prefix / "finished"
-    if not finished.exists():
-        try:
-            cache.mkdir(parents=True, exist_ok=True)
-            with open(cache / "lock", "w") as lock:
-                fcntl.flock(lock, fcntl.LOCK_EX)
-                if not finished.exists():
-                    log.warning("etcd is not on PATH: fetching it from conda-forge into %s", prefix)
-                    shutil.rmtree(prefix, ignore_errors=True)
-                    asyncio.run(asyncio.wait_for(_fetch(prefix, cache), FETCH_TIMEOUT_S))
-                    finished.touch()
-        except Exception as error:  # rattler's errors share no base class
-            raise ClippoolError(
-                f"etcd is not on PATH, and fetching it failed ({error}). {HOW_TO_INSTALL}"
-            ) from None
-    return prefix / "bin" / "etcd"
-
-
-async def _fetch(prefix: Path, cache: Path) -> None:
-    import rattler
-
-    records = await rattler.solve(
-        ["conda-forge"],
-        [f"etcd >={'.'.join(map(str, OLDEST_VERSION))},<4"],
-        gateway=rattler.Gateway(cache_dir=cache / "index"),
-        virtual_packages=rattler.VirtualPackage.detect(),
-    )
-    await rattler.install(records, prefix, cache_dir=cache / "packages", show_progress=False)

@@ -30,6 +30,7 @@ class Known(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str
     nodes: list[Node]
     roster: Roster
+    etcd: tuple[int, ...] | None = None  # the version that last served from this folder
 
 
 class DataFolder:

@@ -15,9 +15,11 @@ from clippool.ledger import admin
 from clippool.ledger.members import Member
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.node import etcd_program, guard, upkeep, wal
+from clippool.node import etcd_program, etcd_versions, guard, upkeep, wal
 from clippool.node.children import Backoff, relay, running
 from clippool.node.config import Config
+from clippool.node.etcd_program import Etcd
+from clippool.node.etcd_versions import Version
 from clippool.node.folder import DataFolder
 from clippool.node.guard import Report, Roster, Start, Wait
 from clippool.node.link import Link
@@ -41,14 +43,16 @@ class Launch(NamedTuple):
 
 
 class Keeper:
-    def __init__(self, config: Config, node: Node, folder: DataFolder, etcd: etcd_program.Etcd) -> None:
-        self._config, self._node, self._folder, self._etcd = config, node, folder, etcd
+    def __init__(self, config: Config, node: Node, folder: DataFolder, programs: list[Etcd]) -> None:
+        self._config, self._node, self._folder, self._programs = config, node, folder, programs
+        self._etcd = programs[0]
         self._tls = config.tls(node.name)
         self._link = Link(self._tls)
         self._claimed = False
         self._serving: Member | None = None
         self._committed_index = 0
         self._failed_runs = 0
+        self._is_unfit = False  # no etcd here can open its data
         self._waived: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
         self._log: tuple[object, wal.Log] = (None, wal.Log())
@@ -68,7 +72,7 @@ class Keeper:
             claimed=self._claimed,
             position=own.position,
             damaged=own.damaged,
-            failing=self._failed_runs >= FAILING_AFTER_RUNS,
+            failing=self._failed_runs >= FAILING_AFTER_RUNS or self._is_unfit or bool(own.unknown_type),
             reads_pages=True,
         )
 
@@ -110,18 +114,42 @@ class Keeper:
         if isinstance(start, Start):
             self._claimed = True
             start = start if start is Start.JOIN else await self._decide()
+        if unknown := start is not Start.JOIN and (await self._read_log()).unknown_type:
+            return Wait(
+                f"the ledger's log has a record of type {unknown}, from a later etcd or from damage: "
+                "start the other members, or run the release of clippool that last ran here"
+            )
         if isinstance(start, Wait):
             return start
+        if start is not Start.JOIN and (unfit := await self._choose_etcd(None)):
+            return unfit
         launch = await self._join() if start is Start.JOIN else Launch(self._folder.known.roster.voters)
-        if launch is None:
-            return None
+        if not isinstance(launch, Launch):
+            return launch
         own = await self._read_log()
         if own.position == wal.NOTHING:
             self._folder.set_ledger_aside("its log has no readable entry")
         else:
             self._cut_bad_tail(own)
-        log.info("starting the ledger member", extra={"how": start.value, "position": own.position})
+        log.info(
+            "starting the ledger member",
+            extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
+        )
         return launch._replace(state="new") if start is Start.FOUND else launch
+
+    async def _choose_etcd(self, others: Version | None) -> Wait | None:
+        """`others` is the oldest minor version among the members that run without this one."""
+        own = await asyncio.to_thread(etcd_program.ledger_version, self._folder.ledger)
+        if own and others and own > others:  # the ledger is never ahead of a member, so that digit has rotted
+            self._folder.set_ledger_aside("they give a version that the ledger has not reached")
+            own = None
+        last_run = self._folder.known.etcd if own else etcd_versions.FRESH
+        chosen = etcd_program.choose(self._programs, own or others, last_run)
+        self._is_unfit = isinstance(chosen, str)
+        if isinstance(chosen, str):
+            return Wait(chosen)
+        self._etcd = chosen
+        return None
 
     async def _decide(self) -> Start | Wait:
         me, known = self._node.name, self._folder.known
@@ -135,13 +163,19 @@ class Keeper:
         gone, until = self._waived
         return guard.decide(me, reports, gone if time.monotonic() < until else None)
 
-    async def _join(self) -> Launch | None:
+    async def _join(self) -> Launch | Wait | None:
         others = [node for node in self._folder.known.roster.voters if node.name != self._node.name]
         async with admin.connect(others, self._tls) as ledger:
             membership, revision = await ledger.membership(self._folder.known.nodes)
             if revision:
                 self._folder.remember(nodes=membership.nodes)
-            index = (await ledger.leader()).status.raftAppliedIndex
+            leader = await ledger.leader()
+            running_at = [
+                tuple(map(int, s.version.split(".")[:2])) for s in (leader.status, *leader.followers)
+            ]
+            if unfit := await self._choose_etcd(min(running_at)):
+                return unfit
+            index = leader.status.raftAppliedIndex
             seats = await ledger.seats()
             self._folder.adopt(Roster(index, [seat.node for seat in seats if not seat.learner]))
             seat, own = admin.seat_of(self._node, seats), await self._read_log()
@@ -166,6 +200,8 @@ class Keeper:
     async def _run_etcd(self, launch: Launch) -> bool:
         """True if we can vouch for the log: etcd was killed under our eyes, and its disk stayed as it was."""
         self._folder.set_waiting("this node's ledger member is catching up")
+        if self._config.settings.tls and not etcd_versions.is_for_production(self._etcd.version):
+            log.warning("%s is below etcd's minimum for production: run `clippool etcd`", self._etcd.path)
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
@@ -200,6 +236,7 @@ class Keeper:
                     await self._tend(member, status)
                     if not caught_up and not status.isLearner:
                         caught_up = True
+                        self._folder.remember(etcd=self._etcd.version)
                         self._folder.set_waiting(None)
                         log.info("the ledger member is serving")
             await asyncio.sleep(WATCH_EVERY_S if caught_up else FIRST_POLL_S)

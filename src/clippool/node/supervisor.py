@@ -43,13 +43,13 @@ def check_ports(node: Node) -> None:
             raise Conflict(f"{node.name} cannot listen on {node.address(port)}: {cause}") from None
 
 
-async def _supervise(config: Config, node: Node, folder: DataFolder, etcd: etcd_program.Etcd) -> None:
+async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list[etcd_program.Etcd]) -> None:
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
-    log.info("starting", extra={"url": config.url(node), "reducers": node.reducers, "etcd": etcd.path})
+    log.info("starting", extra={"url": config.url(node), "reducers": node.reducers})
     folder.set_waiting("this node is starting")
-    keeper = Keeper(config, node, folder, etcd)
+    keeper = Keeper(config, node, folder, etcds)
     reducers = [ReducerProcess(config, node, folder, index) for index in range(node.reducers)]
 
     server = await link.serve(node, config.tls(node.name), partial(_answer, reducers, keeper))

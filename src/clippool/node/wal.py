@@ -8,18 +8,17 @@ import errno
 import os
 import re
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import google_crc32c
 from google.protobuf.empty_pb2 import Empty
+from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
-
-from clippool.node import _frames
 
 METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
 SECTOR_BYTES = 512
-READ_BYTES = 2**18
 FILE_TIME_STEP_S = 1
 NOTHING = (0, 0)
 
@@ -32,6 +31,7 @@ class Log(NamedTuple):
     member_id: int = 0
     damaged: bool = False  # entries that may have been acknowledged are unreadable
     bad_tail: tuple[Path, int] | None = None  # the segment and offset from which nothing is readable
+    unknown_type: int = 0  # of a whole record that this module cannot place. It is no torn tail to cut
 
 
 def read(folder: Path) -> Log:
@@ -45,10 +45,11 @@ def read(folder: Path) -> Log:
                 older.member_id,
                 log.damaged or older.damaged,
                 older.bad_tail or log.bad_tail,
+                log.unknown_type or older.unknown_type,
             )
             if has_entries:
                 break
-    except OSError:
+    except (OSError, DecodeError, TypeError):  # the CRC leaves out a record's type
         return Log(damaged=True)
     return log
 
@@ -76,11 +77,11 @@ def cut_bad_tail(log: Log) -> None:
 
 
 def _read_segment(path: Path) -> tuple[Log, bool]:
-    entry, member_id = b"", 0
+    entry, member_id, unknown_type, end = b"", 0, 0, 0
     snapshot = received = NOTHING
     with open(path, "rb") as file:
-        records, end = _records(file)
-        for kind, data in records:
+        for kind, data, size in _records(file):
+            end += size
             if kind == ENTRY:
                 entry = data
             elif kind == METADATA:
@@ -90,26 +91,35 @@ def _read_segment(path: Path) -> tuple[Log, bool]:
                 received = (fields.get(2, 0), fields.get(1, 0))
             elif kind == STATE and received > snapshot and _fields(data).get(3, 0) >= received[1]:
                 snapshot = received  # etcd ignores a snapshot until its commit index has reached it
+            elif kind > SNAPSHOT:
+                unknown_type = kind
         rest = _written_after(file, end)
     fields = _fields(entry)
-    log = Log(max(snapshot, (fields.get(2, 0), fields.get(3, 0))), member_id)
-    return log._replace(damaged=_is_damaged(rest, end), bad_tail=(path, end)) if rest else log, bool(entry)
+    position = max(snapshot, (fields.get(2, 0), fields.get(3, 0)))
+    damaged = bool(unknown_type or (rest and _is_damaged(rest, end)))
+    return Log(position, member_id, damaged, (path, end) if rest else None, unknown_type), bool(entry)
 
 
-def _records(file: BinaryIO) -> tuple[list[tuple[int, bytes]], int]:
-    """The type and data of the records before the first frame that fails its checks, and where that starts.
-
-    All are checked, but an entry or a state is left out if a later one stands for it.
-    """
-    records: list[tuple[int, bytes]] = []
-    unread, end, crc, failed = bytearray(), 0, -1, False  # a segment's first record gives the CRC so far
-    while not failed and (chunk := file.read(READ_BYTES)):
-        unread += chunk
-        found, used, crc, failed = _frames.walk(unread, crc, google_crc32c.extend)
-        records += found
-        end += used
-        del unread[:used]
-    return records, end
+def _records(file: BinaryIO) -> Iterator[tuple[int, bytes, int]]:
+    """The type, data and frame size of each record before the first frame that fails its checks."""
+    crc, left = None, os.fstat(file.fileno()).st_size  # a segment's first record gives the CRC so far
+    while len(header := file.read(8)) == 8:
+        size = int.from_bytes(header[:7], "little")
+        padded = size + (header[7] & 7)
+        left -= 8 + padded
+        if padded % 8 or left < 0:
+            return
+        try:
+            fields = _fields(file.read(padded)[:size])
+        except DecodeError:
+            return
+        kind, claimed, data = fields.pop(1, 0), fields.pop(2, None), fields.pop(3, b"")
+        if fields or not (kind and type(kind) is type(claimed) is int and isinstance(data, bytes)):
+            return
+        crc = claimed if crc is None and kind == CRC else google_crc32c.extend(crc or 0, data)
+        if crc != claimed or crc >> 32:
+            return
+        yield kind, data, 8 + padded
 
 
 def _written_after(file: BinaryIO, offset: int) -> bytes:

@@ -18,7 +18,7 @@ from clippool.model.spec import FORMAT, Spec, check_job_id, key_of
 from clippool.model.submission import Submission
 from clippool.model.takeover import are_taken_over, spec_taking_over
 from clippool.reducer.admission import Admission
-from clippool.reducer.closing import check_expected
+from clippool.reducer.closing import check_expected, waiting_for
 from clippool.reducer.directory import Directory
 from clippool.reducer.keeper import Keeper
 from clippool.reducer.messages import Append, Peek, Peeked, Reports, Seal
@@ -85,7 +85,7 @@ class Desk:
             spec = replace(spec, seed=self._random.getrandbits(53))
         if spec.metrics:
             raise Invalid("metrics: this cluster holds one unnamed metric for each job")
-        if not self._peers.all_know(spec.format):
+        if spec.new_features and not self._peers.all_know(spec.format):
             raise Unavailable(f"{spec.new_features[0]} needs every node to be upgraded", 10)
         with self._admission.admit(key, spec.shards) as slots:
             entry = Entry(job_id, spec, self._clock.wall_ns() // 10**6, nonce, slots, format=FORMAT)
@@ -142,6 +142,7 @@ class Desk:
             return None
         seen = from_bitmap(pair[0].have, entry.spec.shards) | from_bitmap(pair[1].have, entry.spec.shards)
         failures = {f.shard: f for peeked in pair for f in peeked.note.failures if not seen[f.shard]}
+        lost = pair[0].unscored | pair[1].unscored
         return _running(
             entry,
             ShardSet.of_sorted(seen.nonzero()[0]),
@@ -149,6 +150,7 @@ class Desk:
             tuple(failures[shard] for shard in sorted(failures)),
             tuple(sorted({worker for peeked in pair for worker in peeked.slow_workers})),
             self.count_workers(entry.spec.task) if entry.spec.task else None,
+            lost,
         )
 
     async def end_map(self, job_id: str, expect: int | Ranges | None = None) -> None:
@@ -213,7 +215,10 @@ def _running(
     failures: tuple[Failure, ...] = (),
     slow_workers: tuple[str, ...] = (),
     workers: int | None = None,
+    unscored: dict[int, float] | None = None,
 ) -> Job:
+    lost = unscored or {}
+    rollout_coverage = (len(counted) - sum(lost.values())) / entry.spec.shards
     progress = Progress(
         coverage=len(counted) / entry.spec.shards,
         counted=counted,
@@ -222,6 +227,9 @@ def _running(
         failures=list(failures),
         slow_workers=list(slow_workers),
         workers=workers,
+        rollout_coverage=rollout_coverage,
+        short=ShardSet.of(lost),
+        waiting_for=waiting_for(entry.spec, len(counted), rollout_coverage, map_ended, workers),
     )
     accepted_at = iso_time(entry.accepted_ms)
     return Job(id=entry.id, status="running", spec=entry.spec, accepted_at=accepted_at, progress=progress)

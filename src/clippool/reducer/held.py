@@ -9,6 +9,7 @@ from clippool.model.job import Cause, Failure
 from clippool.model.spec import Spec
 from clippool.reducer.closing import Arrivals, Ending
 from clippool.reducer.messages import ABSTAIN, Copy, Note, Reports
+from clippool.reducer.narrow import is_short
 from clippool.reducer.table import Table
 
 LEASE_S = 0.2  # far below any pause that the closing rule heeds
@@ -83,6 +84,7 @@ class HeldJob(Contents):
         self.waiting_for: str | None = None
         self.sealed: Cause | None = None
         self.table.changed_at = now
+        self._short = -1, True
         self.watch_arrivals(entry.spec.shards, now)
 
     def watch_arrivals(self, shards: int, now: float) -> None:
@@ -137,12 +139,18 @@ class HeldJob(Contents):
         if not self.sealed:
             self.sealed, self.table.changed_at = cause, now
 
+    def is_short(self) -> bool:
+        """Whether too few rollouts have a score for a final result."""
+        if self._short[0] != self.table.merges:
+            self._short = self.table.merges, is_short(self.table.rows(), self.spec)
+        return self._short[1]
+
     def due(self) -> tuple[float, Cause]:
         """When the job should close if nothing more arrives, and why."""
         if self.sealed:
             return self.changed_at, self.sealed
         deadline: tuple[float, Cause] = self.opened_at + self.spec.deadline_s, "deadline"
-        if self.table.count < self.min_shards or not self.inherited:
+        if self.table.count < self.min_shards or not self.inherited or self.is_short():
             return deadline
         self.arrivals.has_failures = not all(map(self.table.has, self.failures))
         return min(

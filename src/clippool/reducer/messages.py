@@ -104,6 +104,7 @@ class Peeked(Message):
     have: bytes
     note: Note
     slow_workers: list[str]
+    unscored: dict[int, float] = {}  # by shard, the share of its rollouts that gave no score
 
 
 class Holding(Message):

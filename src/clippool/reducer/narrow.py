@@ -10,7 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.report import Refusal
-from clippool.model.rows import REPORT, report_dtype
+from clippool.model.rows import REPORT, Rows, report_dtype
+from clippool.model.spec import Spec
 
 _LIMIT = 2**25  # of n and of unscored, in a report that has both
 _BAND = 3 * 2**51
@@ -21,6 +22,17 @@ def unfold(n: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
     folded = _in_band(n)
     unscored, scored = np.divmod(np.where(folded, n - _BAND, 0).astype(np.int64), _LIMIT)
     return np.where(folded, scored, n), unscored
+
+
+def unscored_shares(rows: Rows) -> dict[int, float]:
+    """By shard, for those that have unscored rollouts."""
+    short = rows[_in_band(rows["n"])]
+    n, unscored = unfold(short["n"])
+    return dict(zip(short["shard"].tolist(), (unscored / (n + unscored)).tolist(), strict=True))
+
+
+def is_short(rows: Rows, spec: Spec) -> bool:
+    return (len(rows) - sum(unscored_shares(rows).values())) / spec.shards < spec.min_coverage
 
 
 def _in_band(n: NDArray[Any]) -> NDArray[np.bool_]:

@@ -10,6 +10,7 @@ from clippool.model.job import Cause, Failure, Job, Result, Status
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.pooling import pool_counted
+from clippool.reducer.narrow import is_short, unfold, unscored_shares
 from clippool.reducer.table import CONFLICTING
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
@@ -28,14 +29,15 @@ def conclude(
     digest: bytes,
     closed_ms: int,
 ) -> Closed:
-    spec, status = entry.spec, _status(entry, len(rows), cause)
+    spec, status = entry.spec, _status(entry, rows, cause)
+    n, unscored = unfold(rows["n"])
     conflicting = ShardSet.of_sorted(rows["shard"][rows["attempt"] >= CONFLICTING])
     if status == "final":
         result = pool_counted(
             rows["shard"],
             rows["estimate"],
             rows["precision"],
-            rows["n"],
+            n,
             rows["worker"],
             names.__getitem__,
             total_shards=spec.shards,
@@ -48,6 +50,8 @@ def conclude(
         counted = ShardSet.of_sorted(rows["shard"])
         result = Result(
             coverage=len(rows) / spec.shards,
+            rollout_coverage=(len(rows) - sum(unscored_shares(rows).values())) / spec.shards,
+            unscored=int(unscored.sum()),
             counted=counted,
             missing=counted.complement(spec.shards),
             flags={"conflicting": conflicting},
@@ -58,11 +62,11 @@ def conclude(
     return Closed(pack_job(job), digest, entry.reducers, closed_ms, entry.nonce, format=entry.format)
 
 
-def _status(entry: Entry, counted: int, cause: Cause) -> Status:
+def _status(entry: Entry, rows: Rows, cause: Cause) -> Status:
     if cause == "cancelled":
         return "cancelled"
-    if counted >= entry.spec.min_shards:
-        return "final"
+    if (counted := len(rows)) >= entry.spec.min_shards:
+        return "incomplete" if is_short(rows, entry.spec) else "final"
     if cause != "deadline":
         raise RuntimeError(f"job {entry.id} was sealed as {cause} with only {counted} shards")
     return "incomplete"

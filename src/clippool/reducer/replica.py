@@ -27,6 +27,7 @@ from clippool.reducer.messages import (
     Votes,
     encode,
 )
+from clippool.reducer.narrow import unscored_shares
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Ports
 from clippool.reducer.replay import Replayed
@@ -130,7 +131,7 @@ class Replica:
             self.review(job)
 
     def review(self, job: HeldJob) -> None:
-        if job.voter and job.table.count == job.spec.shards:
+        if job.voter and job.table.count == job.spec.shards and not job.is_short():
             job.seal("all_shards", self._now())
         self.on_review(job)
 
@@ -219,4 +220,14 @@ class Replica:
 
     def _on_peek(self, _sender: str, peek: Peek, reply: Reply) -> None:
         job = self.in_epoch(peek.key, peek.entry)
-        reply(Peeked(job.vote, job.table.bitmap(), job.note(), self.slow_workers(job)) if job else Nothing())
+        reply(
+            Peeked(
+                job.vote,
+                job.table.bitmap(),
+                job.note(),
+                self.slow_workers(job),
+                unscored_shares(job.table.rows()),
+            )
+            if job
+            else Nothing()
+        )

@@ -1,0 +1,108 @@
+"""Which etcd a node runs. Stand-ins give other versions, and hand everything else to the real one."""
+
+import os
+
+import pytest
+
+from clippool.model.errors import ClippoolError
+from clippool.node import etcd_install, etcd_program
+from clippool.node.etcd_program import Etcd
+from tests.node.harness import eventually, waiting
+
+
+@pytest.fixture
+def put_on_path(tmp_path, monkeypatch):
+    real = etcd_program.find()[0].path
+
+    def put(version):
+        program = tmp_path / "bin" / "etcd"
+        program.parent.mkdir(exist_ok=True)
+        program.write_text(
+            f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {version}" && exit\nexec {real} "$@"\n'
+        )
+        program.chmod(0o755)
+        monkeypatch.setenv("PATH", f"{program.parent}:{os.environ['PATH']}")
+        return str(program)
+
+    return put
+
+
+@pytest.fixture
+def offline(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError("no network")
+
+    monkeypatch.setattr(etcd_install, "cache", lambda: tmp_path / "cache")
+    monkeypatch.setattr(etcd_install, "_unpack_package", fail)
+    monkeypatch.setattr(etcd_install, "_install_conda_package", fail)
+
+
+@pytest.mark.parametrize("version", ["3.3.27", "3.5.0", "3.5.2", "3.5.5", "4.0.0", "unknown"])
+def test_an_unusable_etcd_on_path_is_passed_over_for_a_fetched_one(
+    version, put_on_path, offline, monkeypatch
+):
+    def fetch(prefix):
+        (prefix / "bin").mkdir(parents=True)
+        (prefix / "bin" / "etcd").write_text('#!/bin/sh\necho "etcd Version: 3.4.16"')
+        (prefix / "bin" / "etcd").chmod(0o755)
+
+    put_on_path(version)
+    with pytest.raises(ClippoolError, match=r"no network.*apt install"):
+        etcd_program.find()
+    monkeypatch.setattr(etcd_install, "_install_conda_package", fetch)
+    assert [etcd.version for etcd in etcd_program.find()] == [(3, 4, 16)]
+    with pytest.raises(ClippoolError, match="fit for production"):
+        etcd_program.find(for_production=True)
+
+
+@pytest.mark.parametrize("version", ["3.4.23", "3.5.6", "3.6.0"])
+def test_a_sound_etcd_on_path_comes_first(version, put_on_path):
+    assert put_on_path(version) == etcd_program.find()[0].path
+
+
+@pytest.mark.parametrize(
+    ("ledger", "last_run", "chosen"),
+    [
+        (None, None, (3, 6, 17)),
+        ((3, 4), (3, 4, 16), (3, 5, 36)),
+        ((3, 5), (3, 5, 16), (3, 5, 36)),
+        ((3, 5), None, (3, 5, 36)),
+        ((3, 5), (3, 5, 36), (3, 6, 17)),
+        ((3, 6), (3, 6, 17), (3, 6, 17)),
+    ],
+)
+def test_the_newest_that_is_a_safe_step_from_the_data_runs(ledger, last_run, chosen):
+    programs = [Etcd("etcd", version) for version in [(3, 6, 17), (3, 5, 36), (3, 4, 16)]]
+    assert etcd_program.choose(programs, ledger, last_run).version == chosen
+
+
+def claim_a_later_version(cluster, name):
+    folder = cluster.data_dir(name) / "ledger"
+    _, minor = etcd_program.ledger_version(folder)
+    db = folder / "member/snap/db"
+    db.write_bytes(db.read_bytes().replace(b"clusterVersion3.%d" % minor, b"clusterVersion3.9"))
+
+
+def stop_once_the_version_is_stored(cluster):
+    folders = [cluster.data_dir(name) / "ledger" for name in cluster.names]
+    eventually(lambda: all(map(etcd_program.ledger_version, folders)))
+    cluster.stop(*cluster.names)
+
+
+def test_a_downgrade_is_named_and_never_tried(own):
+    stop_once_the_version_is_stored(own)
+    for name in own.names:
+        claim_a_later_version(own, name)
+    own.start(*own.names)
+    for name in own.names:
+        eventually(lambda name=name: "cannot be downgraded" in waiting(own, name))
+        assert own.log_path(name).read_text().count("starting the ledger member") == 1
+        assert (own.data_dir(name) / "ledger/member/snap/db").exists()
+
+
+def test_one_member_whose_version_has_rotted_is_copied_from_the_others(own, writer):
+    stop_once_the_version_is_stored(own)
+    claim_a_later_version(own, "n1")
+    own.start(*own.names)
+    own.wait_healthy()
+    writer.check()
