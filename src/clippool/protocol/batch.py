@@ -1,16 +1,27 @@
-"""A batch of clients' reports on its way to their replicas, and the tally of those replicas' votes."""
+"""A batch of clients' reports on its way to their replicas, and the tally of those replicas' votes.
 
+Rows go again after a replica has said "not now", or a link has broken. Silence alone is given long, since a
+busy peer that got everything twice would be the busier.
+"""
+
+from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Sequence
-from functools import cached_property
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.report import RefusalCode
-from clippool.model.rows import Rows
-from clippool.protocol.messages import Ack, Vote
+from clippool.model import limits
+from clippool.model.report import Refusal, RefusalCode, why_invalid
+from clippool.model.rows import Rows, are_valid, report_dtype
+from clippool.model.spec import key_of
+from clippool.protocol.health import Health
+from clippool.protocol.messages import Ack, Append, Doubt, Vote
 from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap, majority
+from clippool.protocol.timing import CALL_TIMEOUT_S, TAKEOVER_S
+
+Places = NDArray[np.int64]  # of rows in their batch
 
 REFUSALS: dict[int, RefusalCode] = {
     Vote.UNKNOWN: "unknown_job",
@@ -20,6 +31,7 @@ REFUSALS: dict[int, RefusalCode] = {
     Vote.INVALID: "invalid",
     Vote.NOT_ASSIGNED: "not_assigned",
 }
+DOUBT_FROM_TRY = 3
 
 
 class Routes:
@@ -31,69 +43,183 @@ class Routes:
         sets = [tuple(sorted(placement.reducers)) for placement in partition_map.placements]
         by_placement = [numbers.setdefault(reducers, len(numbers)) for reducers in sets]
         self.sets = list(numbers)
-        self.set_of_partition = np.array(by_placement, np.uint16)[partition_map.index]
+        self._set_of_partition = np.array(by_placement, np.uint16)[partition_map.index]
+        self._edges = np.arange(len(self.sets) + 1, dtype=np.uint16)
 
-    @cached_property
-    def edges(self) -> NDArray[np.uint16]:
-        return np.arange(len(self.sets) + 1, dtype=np.uint16)
-
-    def split(self, rows: Rows) -> tuple[NDArray[np.int64] | None, list["Part"]]:
-        """The order that brings each set's rows together, unless they are already, and the sets' parts."""
-        if len(self.sets) == 1:
-            return None, [Part(self.sets[0], 0, len(rows))]
-        numbers = self.set_of_partition.take((rows["job"] >> PARTITION_SHIFT).view(np.int64))
+    def split(self, keys: NDArray[np.uint64]) -> tuple[Places, list[int]]:
+        """The order that brings each set's rows together, and where each set's begin in it."""
+        numbers = self._set_of_partition.take((keys >> PARTITION_SHIFT).view(np.int64))
         order = numbers.argsort(kind="stable")
-        cuts = numbers.take(order).searchsorted(self.edges).tolist()
-        return order, [Part(*one) for one in zip(self.sets, cuts, cuts[1:], strict=False) if one[1] < one[2]]
+        return order, numbers.take(order).searchsorted(self._edges).tolist()
 
 
 class Part:
-    """The rows `start` to `end` of a batch, which go to one replica set."""
+    """The rows of one try that go to one replica set."""
 
-    __slots__ = ("acks", "clean_acks", "end", "exceptions", "is_done", "quorum", "reducers", "start")
+    __slots__ = ("acks", "awaited", "clean_acks", "exceptions", "places", "quorum", "reducers", "sent_at")
 
-    def __init__(self, reducers: tuple[str, ...], start: int, end: int) -> None:
-        self.reducers, self.quorum, self.start, self.end = reducers, majority(len(reducers)), start, end
-        self.acks: list[str] = []
-        self.clean_acks = 0  # those with no exception
+    def __init__(self, reducers: tuple[str, ...], places: Places, now: float) -> None:
+        self.reducers, self.quorum, self.places, self.sent_at = reducers, majority(len(reducers)), places, now
+        self.awaited = list(reducers)
+        self.acks = self.clean_acks = 0
         self.exceptions: dict[int, list[tuple[int, str]]] = {}  # by row: the votes other than SAVED
-        self.is_done = False
 
     def verdict(self, row: int) -> tuple[int, str] | None:
         """None until a quorum agrees, or one replica knows for sure."""
         exceptions = self.exceptions[row]
-        if len(self.acks) - len(exceptions) >= self.quorum:
+        if self.acks - len(exceptions) >= self.quorum:
             return Vote.SAVED, ""
-        vote, detail = max(exceptions)
-        if vote > Vote.RETRY:
-            return vote, detail
-        votes = [vote for vote, _ in exceptions]
-        return next((one for one in exceptions if one[0] != Vote.RETRY and votes.count(one[0]) >= self.quorum), None)
+        if (strongest := max(exceptions))[0] > Vote.RETRY:
+            return strongest
+        votes = [vote for vote, _ in exceptions if vote != Vote.RETRY]
+        return next((one for one in exceptions if votes.count(one[0]) >= self.quorum), None)
 
-    def is_decided(self) -> bool:
-        if self.clean_acks >= self.quorum:
-            self.exceptions.clear()
-        return len(self.acks) >= self.quorum and all(map(self.verdict, self.exceptions))
-
-
-def frames_of(parts: Sequence[Part]) -> dict[str, list[Part]]:
-    """Each reducer gets one frame, with its parts in turn."""
-    frames: dict[str, list[Part]] = defaultdict(list)
-    for part in parts:
-        for reducer in part.reducers:
-            frames[reducer].append(part)
-    return frames
+    def is_stuck(self, health: Health) -> bool:
+        """Whether a replica has said no, and the answers still expected will not settle every row."""
+        expected = sum(map(health.is_live, self.awaited))
+        has_no = bool(self.exceptions) or self.acks + len(self.awaited) < len(self.reducers)
+        return has_no and (not expected or self.acks + expected < self.quorum)
 
 
-def tally(reducer: str, parts: Sequence[Part], ack: Ack) -> None:
-    """Count one reducer's answer to its frame."""
-    at, offset = 0, 0
-    for part in parts:
-        part.acks.append(reducer)
-        size = part.end - part.start
-        part.clean_acks += at == len(ack.rows) or ack.rows[at] >= offset + size
-        while at < len(ack.rows) and ack.rows[at] < offset + size:
-            row = part.start + ack.rows[at] - offset
-            part.exceptions.setdefault(row, []).append((ack.votes[at], ack.details[at]))
-            at += 1
-        offset += size
+class Batch:
+    """Requests with the same metrics, all assigned or all not. A request is known by its number here."""
+
+    def __init__(
+        self, metrics: tuple[str, ...], assigned: bool, chunks: list[bytes], names: list[str], stamp: int, now: float
+    ) -> None:
+        self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
+        self.started_at, self.tries = now, 0
+        dtype = report_dtype(len(metrics) or 1)
+        self._bytes = b"".join(chunks)
+        self.rows = np.frombuffer(self._bytes, dtype)
+        counts = [len(chunk) // dtype.itemsize for chunk in chunks]
+        self._ends, self._numbers = list(accumulate(counts)), np.arange(len(counts)).repeat(counts)
+        keys = [key_of(name) if name else 0 for name in names]
+        self._workers = np.array(keys, np.uint64).take(self._numbers)
+        self._refused: dict[int, list[Refusal]] = {}
+        self._unanswered: Sequence[int] = range(len(chunks))
+        self._parts: dict[Part, None] = {}  # those that wait for votes
+        valid = _are_well_formed(self.rows, metrics)
+        self.unsent: list[Places] = [valid.nonzero()[0]]
+        if len(self.unsent[0]) < len(valid):
+            for place in (~valid).nonzero()[0].tolist():
+                self._refuse(place, "invalid", _why_malformed(self.rows[place], metrics))
+
+    def _refuse(self, place: int, code: RefusalCode, detail: str) -> None:
+        number = bisect_right(self._ends, place)
+        index = place - (self._ends[number - 1] if number else 0)
+        self._refused.setdefault(number, []).append(Refusal(index, code, detail))
+
+    def frames(self, routes: Routes, now: float) -> Iterator[tuple[str, list[Part], Append]]:
+        """Route the unsent rows. Each reducer gets one frame, with its parts in turn."""
+        places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
+        self.unsent, self.tries = [], self.tries + 1
+        cuts, rows, workers = [0, len(places)], self._bytes, self._workers
+        if len(routes.sets) > 1:
+            order, cuts = routes.split(self.rows["job"].take(places))
+            places = places.take(order)
+        if len(routes.sets) > 1 or len(places) < len(self.rows):
+            rows, workers = self.rows.take(places).tobytes(), workers.take(places)
+        keys, size = workers.tobytes(), self.rows.itemsize
+        # Every frame may name all of the batch's workers, unless that would outweigh its rows.
+        is_thin = len(self._names) * len(routes.sets) > 4 * len(places)
+        named = list(map(self._names.__getitem__, self._numbers.take(places).tolist())) if is_thin else []
+        shares: dict[str, list[tuple[Part, bytes, bytes, list[str]]]] = defaultdict(list)
+        for reducers, start, end in zip(routes.sets, cuts, cuts[1:], strict=False):
+            if start < end:
+                self._parts[part := Part(reducers, places[start:end], now)] = None
+                share = part, rows[start * size : end * size], keys[start * 8 : end * 8], named[start:end]
+                for reducer in reducers:
+                    shares[reducer].append(share)
+        for reducer, some in shares.items():
+            parts, row_runs, key_runs, name_runs = zip(*some, strict=True)
+            names = [name for run in name_runs for name in run] if is_thin else self._names
+            head = routes.version, self._stamp, self._metrics, self._assigned
+            yield reducer, list(parts), Append(*head, b"".join(row_runs), b"".join(key_runs), names)
+
+    def on_answer(self, reducer: str, parts: list[Part], answer: object, health: Health) -> bool:
+        """Count one reducer's answer to its frame. True if some rows are now stuck."""
+        at, offset, is_stuck = 0, 0, False
+        for part in parts:
+            end = offset + len(part.places)
+            part.awaited.remove(reducer)
+            if isinstance(answer, Ack):
+                first, at = at, bisect_right(answer.rows, end - 1, at)
+                part.acks += 1
+                part.clean_acks += first == at
+                for one in range(first, at) if part in self._parts else ():
+                    vote = answer.votes[one], answer.details[one]
+                    part.exceptions.setdefault(answer.rows[one] - offset, []).append(vote)
+            offset = end
+            if part.clean_acks >= part.quorum:
+                self._parts.pop(part, None)
+            elif part in self._parts:
+                if part.acks >= part.quorum and all(map(part.verdict, part.exceptions)):
+                    self._conclude(part)
+                elif part.exceptions or not isinstance(answer, Ack):
+                    is_stuck |= part.is_stuck(health)
+        return is_stuck
+
+    def _conclude(self, part: Part) -> Places:
+        """Gives the rows that have no verdict."""
+        del self._parts[part]
+        if part.acks < part.quorum:
+            return part.places
+        unsettled = []
+        for row in part.exceptions:
+            if not (verdict := part.verdict(row)):
+                unsettled.append(row)
+            elif code := REFUSALS.get(verdict[0]):
+                self._refuse(part.places.item(row), code, verdict[1])
+        return part.places[unsettled]
+
+    def review(self, health: Health, now: float) -> list[tuple[str, Doubt]]:
+        """Make the rows that are stuck `unsent` again, or give them up."""
+        doubts = []
+        for part in list(self._parts):
+            delay_s = max(map(health.delay_s, part.reducers))
+            is_hopeless = sum(not health.is_lost(name) for name in part.reducers) < part.quorum
+            if is_hopeless or part.is_stuck(health) or now - part.sent_at > 2 * TAKEOVER_S + 4 * delay_s:
+                places = self._conclude(part)
+                if is_hopeless or now - self.started_at > CALL_TIMEOUT_S + 8 * delay_s:
+                    detail = f"fewer than {part.quorum} of its job's replicas can take it now"
+                    for place in places.tolist():
+                        self._refuse(place, "unavailable", detail)
+                elif len(places):
+                    self.unsent.append(places)
+                    if part.exceptions and self.tries >= DOUBT_FROM_TRY:
+                        doubt = Doubt(np.unique(self.rows["job"].take(places)).tolist())
+                        doubts += [(reducer, doubt) for reducer in part.reducers]
+        return doubts
+
+    @property
+    def is_settled(self) -> bool:
+        return not self._parts and not self.unsent
+
+    def answers(self) -> list[tuple[int, list[Refusal]]]:
+        """The requests whose rows are all settled, once each, with their refusals."""
+        ready, self._unanswered = self._unanswered, []
+        if not self.is_settled:
+            places = np.concatenate([*self.unsent, *(part.places for part in self._parts)])
+            waiting = set(self._numbers.take(places).tolist())
+            ready, self._unanswered = [number for number in ready if number not in waiting], sorted(waiting)
+        for refused in self._refused.values():
+            refused.sort(key=lambda refusal: refusal.index)
+        return [(number, self._refused.pop(number, None) or []) for number in ready]
+
+
+def _are_well_formed(rows: Rows, metrics: tuple[str, ...]) -> NDArray[np.bool_]:
+    """What can be told without the job. A named metric may have no score."""
+    estimate, precision, n = rows["values"].T
+    valid = are_valid(estimate, precision, n, -np.inf, np.inf)
+    if metrics:
+        valid |= (n == 0) & (np.abs(estimate) < limits.MAX_ESTIMATE) & (precision > 0)
+    well_formed: NDArray[np.bool_] = valid.all(axis=0) if len(valid) > 1 else valid[0]
+    return well_formed & (rows["attempt"] <= limits.MAX_ATTEMPT)
+
+
+def _why_malformed(row: np.void, metrics: tuple[str, ...]) -> str:
+    for name, (estimate, precision, n) in zip(metrics or [None], row["values"].tolist(), strict=True):
+        if problem := why_invalid(estimate, precision, 1 if name and not n else n):
+            return f"metric {name!r}: {problem}" if name else problem
+    return f"attempt must be from 0 to {limits.MAX_ATTEMPT}, not {row['attempt']}"

@@ -256,7 +256,6 @@ class Heartbeat(Message, tag=26):
     waiting_for: str | None = None
     short_of: str | None = None
     open_jobs: int = 0
-    first_in_jobs: int = 0  # of those, the ones in which it has the first slot
 
 
 class GetMap(Message, tag=27):

@@ -104,6 +104,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         entry.nonce,
         np.sort(workers).tobytes(),
         entry.stored.format,
+        [redo.request for redo in sealed.redos if redo.request],
     )
 
 

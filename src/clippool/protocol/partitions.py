@@ -10,7 +10,7 @@ from functools import cached_property
 import msgspec
 from msgspec.structs import replace
 
-from clippool.model.spec import FORMAT
+from clippool.model.spec import FORMAT, Spec
 
 PARTITIONS = 1024
 PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
@@ -113,9 +113,13 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         slots = (slot for placement in self.placements for slot in placement.slots)
         return any(node in (node_of(slot.reducer), node_of(slot.leaver)) for slot in slots)
 
-    def all_know(self, format: int) -> bool:
-        """Whether every reducer in use last ran a release that knows this format."""
-        return all(self.run_of(reducer).format >= format for reducer in self.planned_for)
+    @cached_property
+    def known_format(self) -> int:
+        return min((self.run_of(reducer).format for reducer in self.planned_for), default=FORMAT)
+
+    def all_know(self, spec: Spec) -> bool:
+        """Whether every reducer in use last ran a release that can run this job."""
+        return self.known_format >= FORMAT or self.known_format >= spec.format
 
     def claim(self, reducer: str, run_id: int) -> "PartitionMap":
         version = self.version + 1

@@ -7,13 +7,13 @@ at once, so there is no election. Any of them finishes a register that another h
 import heapq
 import math
 from dataclasses import dataclass, field
-from typing import Protocol
 
 import numpy as np
 
 from clippool.model.job import Cause
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
+from clippool.protocol.health import Health
 from clippool.protocol.job import JobReplica, Reason
 from clippool.protocol.messages import (
     Accept,
@@ -34,14 +34,6 @@ from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import CONFLICTING, Closed, Redo, Reports
 
 MAX_DRY_GAP_S = 0.2  # replicas that infer the end this close together agree
-
-
-class Health(Protocol):
-    def is_able(self, reducer: str, partition: int) -> bool:
-        """It can be reached, and votes there."""
-
-    def delay_s(self, reducer: str) -> float:
-        """How long work waits in its queues."""
 
 
 @dataclass
@@ -89,8 +81,10 @@ class Proposer:
     def next_wake_at(self) -> float:
         return self._timers[0][0] if self._timers else math.inf
 
-    def is_proposing(self, key: int) -> bool:
-        return key in self._turns and self._turns[key].round is not None
+    def unproposed(self) -> list[int]:
+        """The jobs near their end that no round has sealed. One replica may be waiting for what another has."""
+        jobs = self._state.jobs
+        return [key for key in self.closing if key in jobs and not jobs[key].is_sealed and not self._turns[key].round]
 
     def is_current(self, key: int, attempt: Round) -> bool:
         job, turn = self._state.jobs.get(key), self._turns.get(key)

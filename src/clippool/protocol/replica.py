@@ -51,7 +51,7 @@ class Replica:
         self.map = PartitionMap(0, [], [], [])
         self.run_id = 0
         self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes
-        self.earliest_epoch = NEVER
+        self.earliest_epoch, self.held_partitions = NEVER, 0
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has
         self._disk_works = True
 
@@ -61,11 +61,13 @@ class Replica:
         """Whether this replica is in the epoch that the key's partition had in that version of the map."""
         return self.epochs[partition_of(key)] <= version <= self.map.version
 
+    @property
+    def has_claimed(self) -> bool:
+        return bool(self.run_id) and self.map.run_of(self.name).id == self.run_id
+
     def held(self) -> list[tuple[Placement, list[int]]]:
         """Its slots, once this very process has claimed them."""
-        if not self.run_id or self.map.run_of(self.name).id != self.run_id:
-            return []
-        return [pair for pair in self.map.grouped if self.name in pair[0].reducers]
+        return [pair for pair in self.map.grouped if self.name in pair[0].reducers] if self.has_claimed else []
 
     def tenure(self, placement: Placement) -> int:
         return self.map.tenure(placement.slots[placement.reducers.index(self.name)])
@@ -96,6 +98,7 @@ class Replica:
                 if self.recovered.get(partition) == tenure:
                     self.epochs[partition] = epoch
         self.earliest_epoch = min(self.epochs)
+        self.held_partitions = sum(len(partitions) for _, partitions in self.held())
         if self.epochs != before:
             for job in self.state.jobs.values():
                 if self.epochs[job.partition] != before[job.partition]:

@@ -51,7 +51,7 @@ class State:
     def __init__(self, lookup: Callable[[int], Closed | None]) -> None:
         self.jobs: dict[int, JobReplica] = {}
         self.tables: dict[int, Tables] = {}  # by their number of metrics
-        self.names: dict[int, str] = {}  # of workers, by key
+        self.names: dict[int, str] = {0: ""}  # of workers, by key
         self.known_names: set[str] = set()
         self.unarchived: dict[int, Unarchived] = {}
         self.late: list[tuple[int, Reports]] = []  # also not archived yet
@@ -98,7 +98,7 @@ class State:
     def prune_names(self) -> None:
         if len(self.names) > self._names_to_prune:
             used = [job.table.column("worker") for job in self.jobs.values() if job.entry]
-            keys = np.unique(np.concatenate(used)).tolist() if used else []
+            keys = np.unique(np.concatenate([np.zeros(1, np.uint64), *used])).tolist()
             self.names, self.known_names = {key: self.names[key] for key in keys}, set()
             self._names_to_prune = MIN_NAMES_TO_PRUNE + 2 * len(keys)
 
@@ -196,6 +196,11 @@ class State:
     def keep_late(self, late: Late) -> None:
         self.late += late.reports
         self.late_segment = min(self.late_segment, self.segment)
+
+    def forget_late(self, count: int, segment: float) -> None:
+        """The first so many are archived. The rest were logged in that segment or later."""
+        del self.late[:count]
+        self.late_segment = segment if self.late else math.inf
 
     def forget(self, partitions: set[int]) -> None:
         for job in [job for job in self.jobs.values() if job.partition in partitions]:

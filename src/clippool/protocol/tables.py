@@ -7,7 +7,7 @@ seen the same reports hold the same bytes.
 
 import bisect
 import mmap
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -314,3 +314,17 @@ def reports_of(rows: Rows, names: Mapping[int, str], stamps: bytes = b"") -> Rep
     distinct = workers[:1].tolist() + workers[1:][workers[1:] != workers[:-1]].tolist()
     present = dict(zip(distinct, map(names.__getitem__, distinct), strict=True))
     return Reports(rows.tobytes(), present, rows.dtype["values"].shape[0], stamps)
+
+
+def merged(sets: Sequence[Reports]) -> Reports | None:
+    """As a table would merge them. Between reports with no stamps, the earlier set's stands."""
+    sets = [reports for reports in sets if reports.rows]
+    if len(sets) < 2:
+        return sets[0] if sets else None
+    shards = max(int(reports.array["shard"][-1]) for reports in sets) + 1
+    table = Tables(sets[0].metrics).open(0, shards, 0, [(0, 0)] * sets[0].metrics, 0, 0)
+    names: dict[int, str] = {}
+    for reports in sets:
+        table.merge(reports, 0)
+        names |= reports.names
+    return table.copy(names)

@@ -78,6 +78,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     nonce: int
     workers: bytes = b""  # for a job with a task: the keys of its counted workers, as ascending uint64
     format: int = FORMAT  # of the release that accepted it
+    redo_requests: list[str] = []  # of each of the result's `redone`, so that a repeat gets the same answer
 
     @cached_property
     def job(self) -> Job:

@@ -240,9 +240,12 @@ class Poll(AsyncIterator[Any]):
         if self._arrived:
             resolve(self._arrived)
 
+    def has_time(self) -> bool:
+        return self._now() < self._until
+
     async def wait(self, timeout_s: float) -> bool:
         """Whether an answer is ready within that time."""
-        if self.awaited and not self._answers:
+        if self.awaited and not self._answers and timeout_s > 0:
             self._arrived = asyncio.get_running_loop().create_future()
             await within(max(min(timeout_s, self._until - self._now()), 0), self._arrived)
         return bool(self._answers)

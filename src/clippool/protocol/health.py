@@ -1,0 +1,16 @@
+"""What the state machines ask about other reducers. The answers bear on time, and never on safety."""
+
+from typing import Protocol
+
+
+class Health(Protocol):
+    def is_live(self, reducer: str) -> bool: ...
+
+    def is_able(self, reducer: str, partition: int) -> bool:
+        """It is live, and votes there."""
+
+    def is_lost(self, reducer: str) -> bool:
+        """It has not been live for a good while."""
+
+    def delay_s(self, reducer: str) -> float:
+        """How long work waits in its queues."""

@@ -1,0 +1,118 @@
+"""Reports as a team reads them: one by one, as provisional figures, and as the story of one shard."""
+
+import math
+from collections.abc import Iterator
+
+from clippool.model.job import Failure, Job, Result
+from clippool.model.report import CountedReport, Measure
+from clippool.model.result import GroupResult, MetricResult, Redone
+from clippool.model.spec import Spec
+from clippool.model.views import Explanation, Peek, Provisional, ProvisionalMetric
+from clippool.protocol.job import headline_column
+from clippool.protocol.values import CONFLICTING, Reports
+
+
+def counted_reports(spec: Spec, reports: Reports, start: int, end: int) -> Iterator[CountedReport]:
+    """Those at the places `start` to `end`."""
+    rows, names, headline = reports.array[start:end], spec.metric_names, headline_column(spec)
+    fields = "worker", "shard", "attempt", "generation", "unscored", "sample", "values"
+    for worker, shard, attempt, generation, unscored, sample, values in zip(*(rows[f].tolist() for f in fields), strict=True):
+        x, p, n = values[headline]
+        metrics = {name: _measure(*one) for name, one in zip(names, values, strict=False) if one[2]} if names else None
+        yield CountedReport(
+            shard, attempt % CONFLICTING, x, None if p == math.inf else p, int(n), reports.names[worker],
+            unscored, generation, metrics, sample,
+        )  # fmt: skip
+
+
+def _measure(estimate: float, precision: float, n: float) -> Measure:
+    return Measure(estimate, None if precision == math.inf else precision, int(n))
+
+
+def _figures(pooled: Result | MetricResult | GroupResult) -> dict[str, object]:
+    return {
+        "coverage": pooled.coverage,
+        "rollout_coverage": pooled.rollout_coverage or 0.0,
+        "provisional_estimate": pooled.estimate,
+        "provisional_interval": pooled.interval,
+    }
+
+
+def _by_group(pooled: Result | MetricResult) -> dict[str, Provisional]:
+    return {name: Provisional(**_figures(group)) for name, group in pooled.by_group.items()}  # type: ignore[arg-type]
+
+
+def peek(job_id: str, spec: Spec, pooled: Result, age_s: float) -> Peek:
+    return Peek(
+        id=job_id,
+        suspect_workers=pooled.suspect_workers,
+        by_group=_by_group(pooled),
+        metrics={
+            name: ProvisionalMetric(by_group=_by_group(metric), **_figures(metric))  # type: ignore[arg-type]
+            for name, metric in pooled.metrics.items()
+        },
+        time_left_s=age_s * (1 / pooled.coverage - 1) if pooled.coverage else None,
+        deadline_in_s=max(spec.deadline_s - age_s, 0),
+        **_figures(pooled),  # type: ignore[arg-type]
+    )
+
+
+def _report_of(spec: Spec, reports: Reports, shard: int) -> CountedReport | None:
+    at = int(reports.array["shard"].searchsorted(shard))
+    return next((one for one in counted_reports(spec, reports, at, at + 1) if one.shard == shard), None)
+
+
+def _by(report: CountedReport | None) -> str:
+    return f" by {report.worker}" if report and report.worker else ""
+
+
+def _why_absent(shard: int, failures: list[Failure], redone: list[Redone]) -> tuple[bool, str]:
+    """Whether its earlier report is void, and the sentences that say what is known."""
+    void = next((one for one in reversed(redone) if shard in one.shards), None)
+    text = f" Redo {void.generation} made its earlier reports void." if void else ""
+    for failure in failures:
+        where = f" on {failure.worker}" if failure.worker else ""
+        cause = (failure.error.strip().splitlines() or [""])[-1]
+        text += f" Attempt {failure.attempt} failed{where}: {cause}"
+    return bool(void), text or " No failure was recorded for it."
+
+
+def _group_of(spec: Spec, shard: int) -> str | None:
+    return list(spec.groups)[spec.group_index()[shard]] if spec.groups else None
+
+
+def explain_open(
+    job_id: str, spec: Spec, shard: int, reports: Reports, failures: list[Failure], redone: list[Redone]
+) -> Explanation:
+    group = _group_of(spec, shard)
+    if report := _report_of(spec, reports, shard):
+        text = f"Shard {shard} has a report{_by(report)}. It is weighed when the job closes."
+        return Explanation(job=job_id, shard=shard, state="counted", group=group, report=report, text=text)
+    failures = [failure for failure in failures if failure.shard == shard]
+    is_void, why = _why_absent(shard, failures, redone)
+    text = f"Shard {shard} has no report yet.{why}"
+    state = "void" if is_void else "missing"
+    return Explanation(job=job_id, shard=shard, state=state, group=group, failures=failures, text=text)  # type: ignore[arg-type]
+
+
+def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
+    """`reports` is the counted ones if the shard is among them, and else the late ones."""
+    if not (result := job.result):
+        raise ValueError(f"job {job.id} is not closed")
+    report, group = _report_of(job.spec, reports, shard), _group_of(job.spec, shard)
+    if shard in result.counted:
+        flags = [flag for flag, shards in result.flags.items() if shard in shards]
+        for name, metric in list(result.metrics.items())[1:]:
+            flags += [f"{name}: {flag}" for flag, shards in metric.flags.items() if shard in shards]
+        text = f"Shard {shard} was counted, from a report{_by(report)}"
+        text += f", and flagged as {' and '.join(flags)}." if flags else ", with no flag."
+        if report and report.worker in result.suspect_workers:
+            text += f" Its worker's reports are unlike the other workers', so {report.worker} is a suspect."
+        return Explanation(job=job.id, shard=shard, state="counted", group=group, report=report, flags=flags, text=text)
+    failures = [failure for failure in result.failures if failure.shard == shard]
+    is_void, why = _why_absent(shard, failures, result.redone)
+    text = f"Shard {shard} had no report when the job closed ({result.closed_by}).{why}"
+    if report:
+        text += f" A report{_by(report)} came later, and a job with from_job would take it over."
+    state = "late" if report else "void" if is_void else "missing"
+    return Explanation(job=job.id, shard=shard, state=state, group=group, report=report, failures=failures, text=text)  # type: ignore[arg-type]

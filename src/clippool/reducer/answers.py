@@ -1,0 +1,121 @@
+"""What a replica does for other reducers' callers, beside voting: new jobs, watches, stored reports, listings."""
+
+import heapq
+from collections.abc import Callable
+from contextlib import suppress
+
+from clippool.model.codec import to_json
+from clippool.protocol.admission import Admission
+from clippool.protocol.messages import Busy, Decide, Fetch, Fetched, Find, Found, Nothing, Submit, Watch
+from clippool.protocol.outcome import running, summary_of
+from clippool.protocol.partitions import PARTITIONS, partition_of
+from clippool.protocol.search import matches_closed, matches_open
+from clippool.protocol.tables import merged
+from clippool.protocol.values import Closed, Decision, Entry, Listed, Unreadable
+from clippool.reducer.driver import Driver
+from clippool.reducer.peers import Peers, Reply
+from clippool.reducer.ports import Ports
+
+
+class Answers:
+    def __init__(self, driver: Driver, admission: Admission, peers: Peers, ports: Ports) -> None:
+        self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
+        self._admission, self._peers, self._archive, self._now = admission, peers, ports.archive, ports.clock.now
+        self.on_result: Callable[[int, Closed], None] = lambda key, closed: None
+        # Each has two generations, since callers ask again for as long as they care.
+        self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}
+        self._watchers: tuple[dict[int, set[str]], ...] = {}, {}
+        driver.on_decided.append(self._on_decided)
+
+    def listen(self) -> None:
+        self._peers.handle(Submit, self._on_submit)
+        self._peers.handle(Watch, self._on_watch)
+        self._peers.answer(Fetch, self._on_fetch)
+        self._peers.answer(Find, self._on_find)
+
+    def forget_old_callers(self) -> None:
+        self._submitters, self._watchers = ({}, self._submitters[0]), ({}, self._watchers[0])
+
+    def _on_submit(self, _sender: str, submit: Submit, reply: Reply) -> None:
+        key, job = submit.key, self._state.jobs.get(submit.key)
+        try:
+            standing = self._state.closed(key) or (job.entry if job else None)
+        except Unreadable:
+            reply(Nothing())
+            return
+        if standing:
+            reply(Decide(key, 0, standing))
+        elif not self._replica.votes_on(key, submit.version):
+            reply(Nothing())
+        elif not job and (busy := self._refusal(key, submit.proposal.value)):
+            reply(busy)
+        else:
+            self._submitters[0].setdefault(key, []).append(reply)
+            self._driver.proposer.submit(key, submit.proposal, self._now())
+            self._driver.flush_soon()
+
+    def _refusal(self, key: int, value: Decision) -> Busy | None:
+        if not isinstance(value, Entry):
+            return None
+        placement, heartbeats = self._replica.map.placement_of(key), self._peers.heartbeats
+        shortages = [why for name in placement.reducers if self._peers.is_live(name) and (why := heartbeats[name].short_of)]
+        is_short = len(placement.reducers) - len(shortages) < placement.quorum
+        share = self._replica.held_partitions / PARTITIONS
+        return self._admission.refusal(value.spec, value.owner, share, shortages[0] if is_short else None)
+
+    def _on_watch(self, sender: str, watch: Watch, _reply: Reply) -> None:
+        for key in watch.keys:
+            with suppress(Unreadable):
+                if closed := self._state.closed(key):
+                    self._peers.tell(sender, Decide(key, 0, closed))
+                elif sender not in self._replica.map.placement_of(key).reducers:  # a replica hears anyway
+                    self._watchers[0].setdefault(key, set()).add(sender)
+
+    def _on_decided(self, key: int, value: Decision) -> None:
+        if isinstance(value, Closed):
+            self.on_result(key, value)
+            for watcher in sorted({name for watchers in self._watchers for name in watchers.pop(key, ())}):
+                self._peers.tell(watcher, Decide(key, 0, value))
+        if isinstance(value, Entry | Closed):
+            for submitters in self._submitters:
+                for reply in submitters.pop(key, ()):
+                    reply(Decide(key, 0, value))
+
+    async def _on_fetch(self, _sender: str, fetch: Fetch) -> Fetched | None:
+        key = fetch.key
+        with suppress(OSError, Unreadable):
+            if not fetch.late:
+                unarchived = self._state.unarchived.get(key)
+                return Fetched((unarchived and unarchived.reports) or await self._archive.counted(key))
+            if self._replica.votes_on(key, self._replica.map.version):
+                late = [reports for late_key, reports in self._state.late if late_key == key]
+                stored = await self._archive.late(key)
+                return Fetched(merged([stored, *late] if stored else late))
+        return None
+
+    async def _on_find(self, _sender: str, find: Find) -> Found | None:
+        search, epochs = find.search, self._replica.epochs
+        if find.version > self._replica.map.version:
+            return None
+        partitions = [partition for partition, epoch in enumerate(epochs) if epoch <= find.version]
+        listed = [
+            Listed(one.closed.accepted_ms, key, one.closed.summary_json)
+            for key, one in self._state.unarchived.items()
+            if matches_closed(search, key, one.closed)
+        ]
+        entries = {}
+        for key, job in self._state.jobs.items():
+            # What this replica has only accepted may be decided, so the reader has to look.
+            accepted = job.register.accepted.value if job.register.accepted else None
+            if epochs[partition_of(key)] <= find.version:
+                if isinstance(accepted, Closed) and matches_closed(search, key, accepted) and job.entry:
+                    entries[key] = job.entry
+                elif isinstance(entry := job.entry or accepted, Entry) and matches_open(search, key, entry):
+                    entries[key] = entry
+        for key in heapq.nlargest(search.limit, entries, key=lambda key: (entries[key].accepted_ms, key)):
+            listed.append(Listed(entries[key].accepted_ms, key, to_json(summary_of(running(entries[key])))))
+        try:
+            listed += await self._archive.search(search)
+        except (OSError, Unreadable):
+            return None
+        return Found(heapq.nlargest(search.limit, listed, key=lambda job: (job.accepted_ms, job.key)), partitions)

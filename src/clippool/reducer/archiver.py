@@ -1,0 +1,98 @@
+"""Moves closed jobs from the log to the archive, and lets the log's old segments go."""
+
+import asyncio
+import logging
+from collections.abc import Iterator
+
+from clippool.model.errors import Unavailable
+from clippool.protocol.messages import Ages, Checkpoint
+from clippool.protocol.recovery import History
+from clippool.reducer.driver import Driver
+from clippool.reducer.ports import Ports
+
+MAX_PUT_BYTES = 16 * 2**20
+MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer is short of disk speed
+SPARE_SEGMENTS = 8  # the log may have this many, and three times what its open jobs need
+SEGMENT_SHARDS = 2**18  # about what one holds
+COPIED_SHARDS_AT_ONCE = 100_000
+
+logger = logging.getLogger(__name__)
+
+
+class Archiver:
+    def __init__(self, driver: Driver, history: History, ports: Ports) -> None:
+        self._driver, self._state, self._history = driver, driver.replica.state, history
+        self._log, self._archive, self._now = ports.log, ports.archive, ports.clock.now
+        self._turn = asyncio.Lock()
+        self.problem: str | None = None
+        self.first_sound_segment = 0  # those before it are damaged, and must go soon
+
+    def is_backed_up(self) -> bool:
+        waiting = self._state.unarchived.values()
+        return sum(len(one.reports.rows) for one in waiting if one.reports) > MAX_UNARCHIVED_BYTES
+
+    def _portions(self) -> Iterator[list[int]]:
+        portion, size = [], 0
+        for key, one in list(self._state.unarchived.items()):
+            portion.append(key)
+            size += len(one.closed.body) + len(one.reports.rows if one.reports else b"")
+            if size > MAX_PUT_BYTES:
+                yield portion
+                portion, size = [], 0
+        if portion:
+            yield portion
+
+    async def archive(self) -> None:
+        """On return, the archive has every job that was closed here when the call began."""
+        state = self._state
+        async with self._turn:
+            try:
+                late, late_segment = state.late[:], self._log.segment  # their jobs go first
+                for keys in self._portions():
+                    await self._archive.put([(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys])
+                    for key in keys:
+                        del state.unarchived[key]
+                if late:
+                    await self._archive.put_late(late)
+                    state.forget_late(len(late), late_segment)
+            except OSError as error:
+                if not self.problem:
+                    logger.error("the archive cannot be written: %s", error)
+                self.problem = str(error)
+                raise Unavailable(f"the archive cannot be written: {error}") from None
+            self.problem = None
+
+    async def checkpoint(self) -> None:
+        replica = self._driver.replica
+        self._history.archive_sequence = self._archive.sequence
+        self._history.partition_map = replica.map if replica.map.version else self._history.partition_map
+        replica.out.records.append(Checkpoint(self._history))
+        await self._driver.durable()
+
+    async def log_ages(self) -> None:
+        now = self._now()
+        if ages_s := {key: now - job.opened_at for key, job in self._state.jobs.items() if job.entry}:
+            self._driver.replica.out.records.append(Ages(ages_s))
+            self._driver.flush_soon()
+
+    async def reclaim(self) -> None:
+        """A job that stays open is written again, so that it does not hold the segments of a thousand others."""
+        state, log = self._state, self._log
+        state.prune_names()
+        if log.problem:
+            return
+        held = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
+        keep_from = max(log.segment - SPARE_SEGMENTS - 3 * held // SEGMENT_SHARDS, self.first_sound_segment)
+        shards = 0
+        for key in [key for key, job in state.jobs.items() if job.segment < keep_from]:
+            if job := state.jobs.get(key):
+                self._driver.flush()
+                job.segment = log.segment
+                self._driver.replica.out.records.append(job.copy(state.names, self._now(), whole=True))
+                if (shards := shards + (job.table.count if job.entry else 0) + 100) > COPIED_SHARDS_AT_ONCE:
+                    shards = 0
+                    await self._driver.durable()
+        self._driver.flush()
+        if (needed := state.oldest_needed_segment()) > log.oldest_segment:
+            await self.checkpoint()
+            log.drop_before(int(needed))

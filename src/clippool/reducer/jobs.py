@@ -1,0 +1,255 @@
+"""What a team can do with a job, from any reducer. A closed job comes as `Closed`, the same bytes everywhere."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Sequence
+from contextlib import suppress
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model import limits
+from clippool.model.cluster import Tuning
+from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
+from clippool.model.job import Failure
+from clippool.model.ranges import Ranges, shard_set
+from clippool.model.result import Redone
+from clippool.model.spec import Spec, StoredSpec, check_job_id, key_of
+from clippool.model.submission import Submission
+from clippool.model.takeover import are_taken_over, spec_taking_over
+from clippool.protocol.closing import check_expected
+from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fetched, Look, Standing, Submit
+from clippool.protocol.notes import Note, RedoRequest, keep_end
+from clippool.protocol.outcome import redone
+from clippool.protocol.partitions import partition_of
+from clippool.protocol.register import Proposal
+from clippool.protocol.state import State, ranges_of
+from clippool.protocol.tables import merged, reports_of
+from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S, TRANSFER_S_PER_SHARD
+from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports, Unreadable
+from clippool.reducer.maps import Maps
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Ports
+from clippool.reducer.quorum import Quorum
+
+MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
+
+
+def spec_of(job: Entry | Closed) -> Spec:
+    return job.job.spec if isinstance(job, Closed) else job.spec
+
+
+def id_of(job: Entry | Closed) -> str:
+    return job.summary.id if isinstance(job, Closed) else job.id
+
+
+def owner_of(job: Entry | Closed) -> str | None:
+    return job.summary.owner if isinstance(job, Closed) else job.owner
+
+
+class Jobs:
+    def __init__(self, state: State, quorum: Quorum, maps: Maps, peers: Peers, ports: Ports, tuning: Tuning) -> None:
+        self._state, self._quorum, self._maps, self._peers, self._tuning = state, quorum, maps, peers, tuning
+        self._clock, self._random = ports.clock, ports.random
+        self._entries: OrderedDict[int, Entry] = OrderedDict()  # of other partitions: an entry never changes
+        self._entry_bytes = 0
+
+    # Finding
+
+    async def find(self, job_id: str) -> Entry | Closed:
+        """An `Entry` says that the job was accepted, and not that it is still open."""
+        key = key_of(check_job_id(job_id))
+        if not (found := self._known(key) or await self._look_up(key)) or id_of(found) != job_id:
+            raise NotFound(f"no job has the id {job_id}")
+        return found
+
+    def _known(self, key: int) -> Entry | Closed | None:
+        if job := self._state.jobs.get(key):
+            return job.entry
+        with suppress(Unreadable):
+            if self._peers.name in self._quorum.placement(key).reducers and (closed := self._state.closed(key)):
+                return closed
+        return self._entries.get(key)
+
+    def _remember(self, key: int, found: Entry | Closed | None) -> None:
+        if isinstance(found, Entry) and key not in self._entries and key not in self._state.jobs:
+            self._entries[key] = found
+            self._entry_bytes += ENTRY_OVERHEAD_BYTES + 8 * len(found.stored.packed)
+            while self._entry_bytes > MAX_CACHED_ENTRY_BYTES:
+                oldest = self._entries.popitem(last=False)[1]
+                self._entry_bytes -= ENTRY_OVERHEAD_BYTES + 8 * len(oldest.stored.packed)
+
+    async def _look_up(self, key: int) -> Entry | Closed | None:
+        answer = await self._quorum.ask(key, lambda version: Look(version, key, "entry"), lambda one: not one.step)
+        found = answer if isinstance(answer, Closed) else answer[0].entry
+        self._remember(key, found)
+        return found
+
+    async def look(self, key: int, detail: Detail, shard: int | None = None) -> Closed | list[Standing]:
+        """The result, or the word of a quorum that is at one step."""
+        return await self._quorum.ask(key, lambda version: Look(version, key, detail, shard), lambda one: one.step)
+
+    async def wait(self, job_id: str, wait_s: float) -> Closed | None:
+        found = await self.find(job_id)
+        return found if isinstance(found, Closed) else await self._quorum.wait_closed(key_of(job_id), wait_s)
+
+    # Submitting
+
+    async def submit(self, job_id: str, asked: Submission, owner: str | None = None) -> tuple[bool, Entry | Closed]:
+        """Whether this call created the job, and the job as `find` gives it."""
+        key, nonce = key_of(check_job_id(job_id)), self._random.getrandbits(63)
+        if not (found := self._known(key)):
+            try:
+                found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))
+            except (Overloaded, Expired, Invalid):
+                if not (found := await self._look_up(key)):  # an existing id is never refused
+                    raise
+            self._remember(key, found)
+        if found.nonce != nonce:
+            if id_of(found) != job_id:
+                raise Conflict(f"job id {job_id} has the same 64-bit hash as job {id_of(found)}; choose another id")
+            asked.check_same(job_id, spec_of(found), found.format if isinstance(found, Closed) else found.stored.format)
+        return found.nonce == nonce, found
+
+    async def restore(self, closed: Closed, reports: Reports | None) -> Entry | Closed:
+        """Add a closed job from a backup, unless its id is taken. Gives what stands."""
+        return await self._decide_first(key_of(closed.summary.id), Proposal(closed, reports or Reports()))
+
+    async def _proposal(self, job_id: str, asked: Submission, owner: str | None, nonce: int) -> Proposal:
+        spec, reports = await self._take_over(asked) if asked.spec.from_job else (asked.spec, Reports())
+        if spec.seed is None:
+            spec = replace(spec, seed=self._random.getrandbits(53))
+        if not self._maps.current.all_know(spec):
+            raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
+        digest = reports.digest() if reports.rows else NO_REPORTS
+        return Proposal(Entry(job_id, StoredSpec.of(spec), self._clock.wall_ns() // 10**6, nonce, owner, digest), reports)
+
+    async def _take_over(self, asked: Submission) -> tuple[Spec, Reports]:
+        old_id = asked.spec.from_job or ""
+        old = await self.look(key_of(old_id), "count")
+        if not isinstance(old, Closed):
+            raise Invalid(f"from_job: job {old_id} {'is still running; cancel it first' if old[0].step else 'does not exist'}")
+        counted, late = await self.counted(old), await self.late(old)
+        names = counted.names | late.names
+        spec = spec_taking_over(asked, old.job.spec, names.values())
+        taken = [rows.compress(are_taken_over(spec, rows["shard"], rows["worker"])) for rows in (counted.array, late.array) if len(rows)]
+        if not taken:
+            return spec, Reports()
+        rows = np.concatenate(taken)
+        rows = rows.take(np.unique(rows["shard"], return_index=True)[1])
+        rows["generation"] = 0
+        for column, value_range in enumerate(ranges_of(spec)):
+            estimate, _, n = rows["values"][:, column].T
+            if value_range:
+                rows = rows.compress(((estimate >= value_range[0]) & (estimate <= value_range[1])) | (n == 0))
+        return spec, reports_of(rows, names)
+
+    async def _decide_first(self, key: int, proposal: Proposal) -> Entry | Closed:
+        """Ask the first replica that is able, and the next as well whenever one is silent for long."""
+        started_at, size_s = self._clock.now(), len(proposal.reports.array) * TRANSFER_S_PER_SHARD
+        may_be_accepted = False
+        while True:
+            placement, version = self._quorum.placement(key), self._maps.current.version
+            give_up_at = started_at + self._quorum.patience_s(placement) + 2 * size_s
+            if self._clock.now() >= give_up_at or self._quorum.is_hopeless(placement):
+                raise self._quorum.unavailable(key)
+            poll = self._peers.poll((), Submit(version, key, proposal), give_up_at - self._clock.now())
+            left = sorted(placement.reducers, key=lambda name: not self._peers.is_able(name, partition_of(key)))
+            while left or (poll.awaited and self._clock.now() < give_up_at and not self._quorum.is_hopeless(placement)):
+                wait_s = FAILURE_TIMEOUT_S
+                if left:
+                    wait_s += size_s + 3 * max(map(self._peers.delay_s, placement.reducers))
+                    poll.ask(left.pop(0), Submit(version, key, proposal))
+                while await poll.wait(wait_s):
+                    answer = await anext(poll)
+                    if isinstance(answer, Decide) and isinstance(answer.value, Entry | Closed):
+                        return answer.value
+                    may_be_accepted |= answer is None
+                    if isinstance(answer, Busy):  # 429 says that the job left no trace
+                        kind = Unavailable if may_be_accepted or poll.awaited else Overloaded
+                        raise kind(answer.detail, answer.retry_after_s)
+                    wait_s = 0
+            may_be_accepted |= bool(poll.awaited)
+            await asyncio.sleep(RETRY_S)
+
+    # Notes
+
+    async def note(self, key: int, note: Note) -> Closed | None:
+        """Returns once a quorum has it, or the job is closed."""
+        answer = await self._quorum.ask(key, lambda version: AddNote(version, key, note))
+        return answer if isinstance(answer, Closed) else None
+
+    async def end_map(self, job_id: str, expect: int | Ranges | None = None) -> None:
+        found = await self.find(job_id)
+        check_expected(expect, spec_of(found).shards)
+        if isinstance(found, Entry):
+            await self.note(key_of(job_id), Note(map_ended=True, expect=expect))
+
+    async def record_failure(self, job_id: str, failure: Failure) -> None:
+        shards = spec_of(await self.find(job_id)).shards
+        if not 0 <= failure.shard < shards:
+            raise Invalid(f"shard {failure.shard} is out of range: the job's shards are 0 to {shards - 1}")
+        if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
+            raise Invalid(f"attempt must be from 0 to {limits.MAX_ATTEMPT}, not {failure.attempt}")
+        failure = replace(failure, error=keep_end(failure.error), worker=failure.worker[: limits.MAX_WORKER_CHARS])
+        await self.note(key_of(job_id), Note(failures=[failure]))
+
+    async def cancel(self, job_id: str) -> Closed:
+        key, shards = key_of(job_id), spec_of(await self.find(job_id)).shards
+        closed = await self.note(key, Note(cancelled=True))
+        if closed := closed or await self._quorum.wait_closed(key, CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD):
+            return closed
+        raise self._quorum.unavailable(key)
+
+    async def redo(self, job_id: str, shards: Ranges, workers: Sequence[str], request: str = "") -> Redone:
+        key, total = key_of(job_id), spec_of(await self.find(job_id)).shards
+        if not shards and not workers:
+            raise Invalid("redo needs shards or workers")
+        ranges = [(first, last) for first, last in shard_set(shards, total, "shards").ranges]
+        asked = RedoRequest(request or f"{self._random.getrandbits(64):x}", ranges, list(workers))
+        answer: Closed | list[Standing] | None = await self.note(key, Note(redos=[asked]))
+        give_up_at = self._clock.now() + CALL_TIMEOUT_S + total * TRANSFER_S_PER_SHARD
+        while not isinstance(answer, Closed):
+            redos = answer[0].redos if answer else []
+            for at, redo in enumerate(redos):
+                if redo.request == asked.request:
+                    return redone(redos[: at + 1])[-1]
+            if self._clock.now() > give_up_at:
+                raise self._quorum.unavailable(key)
+            await asyncio.sleep(RETRY_S)
+            answer = await self.look(key, "count")
+        if asked.request in answer.redo_requests and (result := answer.job.result):
+            return result.redone[answer.redo_requests.index(asked.request)]
+        raise Conflict(f"job {job_id} is closed; submit another with from_job, and without_workers or without_shards")
+
+    # A closed job's reports
+
+    async def counted(self, closed: Closed) -> Reports:
+        job_id, key = closed.summary.id, key_of(closed.summary.id)
+        if closed.digest == NO_REPORTS:
+            return Reports()
+        if self._clock.wall_ns() / 1e9 - closed.closed_ms / 1000 > self._tuning.keep_reports_s:
+            raise Expired(f"the counted reports of job {job_id} are past the cluster's keep_reports_s")
+        placement = self._quorum.placement(key)
+        holders = [*placement.reducers, *(slot.leaver for slot in placement.slots if slot.leaver)]
+        holders.sort(key=lambda name: (not self._peers.is_live(name), name != self._peers.name))
+        for pause_s in 0, FAILURE_TIMEOUT_S:  # a replica that accepted the result may be about to learn of it
+            await asyncio.sleep(pause_s)
+            for holder in holders:
+                if not self._peers.is_lost(holder) and (fetched := await self._fetch(holder, closed, late=False)) and fetched.reports:
+                    return fetched.reports
+        raise Unavailable(f"no reducer that answers has the reports of job {job_id}")
+
+    async def late(self, closed: Closed) -> Reports:
+        """Each was kept by a quorum before it was refused."""
+        placement = self._quorum.placement(key := key_of(closed.summary.id))
+        asked = [self._fetch(name, closed, late=True) for name in placement.reducers if self._peers.is_live(name)]
+        answers = [answer for answer in await asyncio.gather(*asked) if answer]
+        if len(answers) < placement.quorum:
+            raise self._quorum.unavailable(key)
+        return merged([answer.reports for answer in answers if answer.reports]) or Reports()
+
+    async def _fetch(self, holder: str, closed: Closed, *, late: bool) -> Fetched | None:
+        timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD
+        answer = await self._peers.call(holder, Fetch(key_of(closed.summary.id), late), timeout_s)
+        return answer if isinstance(answer, Fetched) else None

@@ -1,0 +1,190 @@
+"""Keeps every partition on the reducers that it should have, with all of its closed jobs and their reports."""
+
+import logging
+import math
+
+from clippool.model.cluster import Node, Tuning
+from clippool.model.errors import Unavailable
+from clippool.protocol.layout import next_step, plan, reducers_of, replicas_for, settle
+from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, node_of
+from clippool.protocol.recovery import History
+from clippool.protocol.tables import NEVER
+from clippool.protocol.timing import SLOW_TICK_S
+from clippool.reducer.archiver import Archiver
+from clippool.reducer.driver import Driver
+from clippool.reducer.maps import Maps
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Ports
+from clippool.storage.repair import Repair
+
+REPAIR_EVERY_S = 20 * SLOW_TICK_S  # a job may open and close while one of its replicas hears nothing
+
+logger = logging.getLogger(__name__)
+
+
+class Mover:
+    def __init__(
+        self,
+        driver: Driver,
+        history: History,
+        archiver: Archiver,
+        repair: Repair,
+        maps: Maps,
+        peers: Peers,
+        ports: Ports,
+        tuning: Tuning,
+    ) -> None:
+        self._driver, self._replica, self._name, self._history = driver, driver.replica, peers.name, history
+        self._archiver, self._repair, self._maps, self._peers = archiver, repair, maps, peers
+        self._archive, self._clock, self._tuning = ports.archive, ports.clock, tuning
+        self._may_have = set(range(PARTITIONS))  # the partitions of which the archive may have jobs
+        self._repaired_at = -math.inf
+        self._repairs_wanted, self._repairs_done = 1, 0
+
+    # Closed jobs
+
+    def want_repair(self) -> None:
+        """It is not well again until a repair that began after this has found all that it lacks."""
+        self._repairs_wanted += 1
+
+    @property
+    def lacks_copies(self) -> bool:
+        return self._repairs_done < self._repairs_wanted
+
+    def expired_before_ms(self) -> int:
+        return self._clock.wall_ns() // 10**6 - int(self._tuning.keep_reports_s * 1000)
+
+    def _holders_of(self, partition: int) -> list[str]:
+        partition_map = self._replica.map
+        placement = partition_map.placement(partition)
+        if self._name not in (*placement.reducers, *placement.target):
+            return []
+        names = [name for slot in placement.slots for name in (slot.reducer, slot.leaver)]
+        return [name for name in names if name not in ("", self._name, *partition_map.given_up)]
+
+    async def repair(self) -> None:
+        if not self.lacks_copies and self._clock.now() - self._repaired_at < REPAIR_EVERY_S:
+            return
+        wanted, self._repaired_at = self._repairs_wanted, self._clock.now()
+        held = self._replica.held()
+        self._may_have.update(partition for _, some in held for partition in some)
+        if any(self._replica.epochs[partition] == NEVER for _, some in held for partition in some):
+            return  # recovery is copying them
+        shared: dict[str, list[int]] = {}
+        for placement, partitions in held:
+            for name in placement.reducers:
+                if name != self._name and self._peers.is_started(name):
+                    shared.setdefault(name, []).extend(partitions)
+        for name, partitions in shared.items():
+            await self._repair.copy_jobs(name, sorted(partitions))
+        await self._archiver.archive()
+        if not await self._repair.copy_reports(self._holders_of, self.expired_before_ms()):
+            self._repairs_done = wanted
+
+    # Moves
+
+    def _is_missed(self, reducer: str, partition: int) -> bool:
+        return not self._peers.is_able(reducer, partition) and reducer not in self._replica.map.given_up
+
+    def _step(self, partition_map: PartitionMap, placement: Placement, partition: int) -> Placement | None:
+        version = partition_map.version + 1
+        return next_step(placement, self._name, version, lambda name: self._is_missed(name, partition))
+
+    async def move(self) -> None:
+        if not self._replica.has_claimed:
+            return
+        if self._name in self._replica.map.given_up:
+            await self._maps.change(lambda latest: latest.take_back(self._name) if self._name in latest.given_up else None)
+        await self._replan()
+        await self._drop_moved()
+        if self._settled(self._replica.map):
+            await self._maps.change(self._settled)
+        copied: set[int] = set()
+        for placement, partitions in self._replica.map.grouped:
+            if self._step(self._replica.map, placement, partitions[0]):
+                if self._name not in placement.reducers:
+                    await self._copy_ahead(placement, partitions)
+                copied.update(partitions)
+        if copied:
+            await self._maps.change(lambda latest: self._stepped(latest, copied))
+
+    async def _copy_ahead(self, placement: Placement, partitions: list[int]) -> None:
+        """So that the slot is without a vote only while the open jobs are copied."""
+        self._may_have.update(partitions)
+        for donor in filter(self._peers.is_started, placement.reducers):
+            await self._repair.copy_jobs(donor, partitions)
+            await self._repair.copy_reports(self._holders_of, self.expired_before_ms())
+            return
+
+    def _stepped(self, latest: PartitionMap, copied: set[int]) -> PartitionMap | None:
+        if latest.run_of(self._name).id != self._replica.run_id:
+            raise Unavailable("another process has claimed this reducer's name")
+        steps = {p: step for p in sorted(copied) if (step := self._step(latest, latest.placement(p), p))}
+        if steps:
+            logger.info("taking a step in %d partitions", len(steps))
+        return latest.place(steps) if steps else None
+
+    def _settled(self, latest: PartitionMap) -> PartitionMap | None:
+        """Its new slots, once it votes in them and has their counted reports."""
+        replica, changes = self._replica, {}
+        for placement, partitions in latest.grouped if not self.lacks_copies else ():
+            if (slot := placement.slot_of(self._name)) and not slot.settled:
+                settled, tenure = settle(placement, self._name), latest.tenure(slot)
+                changes |= {p: settled for p in partitions if replica.recovered.get(p) == tenure}
+        return latest.place(changes) if changes else None
+
+    async def _drop_moved(self) -> None:
+        grouped = [pair for pair in self._replica.map.grouped if pair[0].kept_since(self._name) is None]
+        left = {partition for _, partitions in grouped for partition in partitions}
+        if not left.isdisjoint(self._history.whole) or any(job.partition in left for job in self._replica.state.jobs.values()):
+            self._history.whole = {p: known for p, known in self._history.whole.items() if p not in left}
+            self._replica.forget(left)
+            await self._archiver.checkpoint()
+        unwanted = [
+            partition
+            for placement, partitions in grouped
+            if self._name not in placement.target and all(slot.settled for slot in placement.slots)
+            for partition in partitions
+            if partition in self._may_have
+        ]
+        if unwanted:
+            await self._archiver.archive()
+            try:
+                await self._archive.drop(unwanted)
+            except OSError as error:
+                raise Unavailable(str(error)) from None
+            self._may_have.difference_update(unwanted)
+
+    # The layout
+
+    def _wanted_nodes(self, partition_map: PartitionMap) -> tuple[list[Node], int]:
+        """A node that drains, or has long been silent, is left out as long as there are enough others."""
+        nodes, peers = self._maps.membership.nodes, self._peers
+        planned = set(map(node_of, partition_map.planned_for))
+        replicas = min(replicas_for(nodes, len(partition_map.placements[0].target)), len(nodes))
+
+        def trouble(node: Node) -> int:
+            if node.draining:
+                return 3 + (node.name not in planned)
+            names = list(reducers_of([node]))
+            if node.name not in planned:
+                return 0 if all(map(peers.is_started, names)) else 2
+            return int(max(map(peers.silent_for_s, names)) >= self._tuning.replace_after_s)
+
+        ranked = sorted(nodes, key=trouble)
+        wanted = ranked[: max(replicas, sum(not trouble(node) for node in nodes))]
+        return [node for node in nodes if node in wanted], replicas
+
+    def _planned(self, latest: PartitionMap) -> PartitionMap | None:
+        nodes, replicas = self._wanted_nodes(latest)
+        if sorted(reducers_of(nodes)) == latest.planned_for and replicas == len(latest.placements[0].target):
+            return None
+        logger.info("spreading the partitions over %s", ", ".join(node.name for node in nodes))
+        return latest.aim_at(plan(nodes, replicas, [latest.placement(p).target for p in range(PARTITIONS)]))
+
+    async def _replan(self) -> None:
+        """The first reducer that is alive does this. Should two think so, each plan is still safe."""
+        alive = [name for name in self._peers.everyone if not self._peers.is_lost(name)]
+        if alive[:1] == [self._name] and self._planned(self._replica.map):
+            await self._maps.hear_ledger()
+            await self._maps.change(self._planned)

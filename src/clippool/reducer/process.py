@@ -1,0 +1,311 @@
+"""One reducer: its parts, its start, its periodic work, and its account of itself."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+
+from clippool.model.cluster import ClusterView, Node, ReducerHealth, Tuning
+from clippool.model.errors import Unavailable
+from clippool.protocol.admission import Admission
+from clippool.protocol.messages import Copy, Heartbeat, decode_record
+from clippool.protocol.notes import Note
+from clippool.protocol.partitions import PARTITIONS, PartitionMap, node_of
+from clippool.protocol.replay import replay
+from clippool.protocol.replica import Replica
+from clippool.protocol.state import State
+from clippool.protocol.tables import NEVER
+from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, SLOW_TICK_S, TICK_S
+from clippool.protocol.values import Entry, Reports
+from clippool.model.spec import key_of
+from clippool.reducer.answers import Answers
+from clippool.reducer.archiver import Archiver
+from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
+from clippool.reducer.ingest import Ingest
+from clippool.reducer.jobs import Jobs
+from clippool.reducer.maps import Maps
+from clippool.reducer.mover import Mover
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Ports
+from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
+from clippool.reducer.reading import Reading
+from clippool.reducer.rejoin import Rejoin
+from clippool.reducer.tasks import Tasks
+from clippool.storage.repair import Repair
+
+TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
+LEDGER_SILENT_AFTER_S = 6 * SLOW_TICK_S
+UPKEEP_S = 10 * SLOW_TICK_S
+REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
+DELAY_FADES_IN_S = SLOW_TICK_S
+
+logger = logging.getLogger(__name__)
+
+
+class Reducer:
+    """Make it inside a running event loop, then await `run`, which ends only with an error.
+
+    `prepare` is awaited once the peers and the first map are up, and before this process claims its slots.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        nodes: Sequence[Node],
+        tuning: Tuning,
+        voucher: str,
+        ports: Ports,
+        prepare: Callable[["Reducer"], Awaitable[None]] | None = None,
+    ) -> None:
+        self.name, self.tuning, self.ports, self._prepare, self._now = name, tuning, ports, prepare, ports.clock.now
+        self.state = state = State(ports.archive.lookup)
+        state.segment = ports.log.oldest_segment
+        records, is_log_whole = ports.log.replay()
+        history, fitted = replay(state, map(decode_record, records), self._now())
+        self._history = history
+        self.tasks = tasks = Tasks()
+        self.peers = peers = Peers(name, ports, tasks)
+        self.maps = maps = Maps(nodes, peers, ports)
+        self.replica = Replica(name, state)
+        self.driver = driver = Driver(self.replica, peers, ports, tasks)
+        self.admission = Admission(state, tuning)
+        self.archiver = archiver = Archiver(driver, history, ports)
+        self.ingest = Ingest(peers, ports.clock)
+        self._quorum = Quorum(peers, maps, ports.clock)
+        self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
+        self.reading = Reading(self.jobs, maps, peers, ports.offload)
+        self._answers = Answers(driver, self.admission, peers, ports)
+        self._repair = Repair(ports.archive, self._ask_for_repair)
+        self._rejoin = Rejoin(driver, history, voucher, archiver, self._repair, maps, peers, ports, tasks)
+        self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
+        self.delay_s = 0.0  # how long work has lately waited for this process
+        self._ticks, self._ticked_at = 0, self._now()
+        self._abstains, self._abstains_for = b"", self.replica.epochs
+        self._heartbeat, self._disk_is_low = Heartbeat(waiting_for="its own start"), False
+        self._lost: set[str] = set()
+        self._has_peer_changed = False
+        self._said_waiting: str | None = None
+        if not is_log_whole or not fitted:
+            archiver.first_sound_segment = ports.log.segment
+        if archiver.first_sound_segment or not ports.archive.intact or ports.archive.sequence < history.archive_sequence:
+            history.whole = {}
+        driver.on_result = self._answers.on_result = self._quorum.on_result
+        maps.on_map.append(self._on_map)
+        peers.on_change = self._on_peer_change
+        peers.handle_extension("repair", self._answer_repair)
+        self._rejoin.on_recovered = self._on_recovered
+
+    async def run(self) -> None:
+        self.tasks.every(TICK_S, self._tick)
+        self.tasks.spawn(self._start())
+        try:
+            await self.tasks.failed
+        finally:
+            self.tasks.cancel()
+
+    async def _start(self) -> None:
+        tasks, archiver = self.tasks, self.archiver
+        if self._history.partition_map:
+            self.maps.adopt(self._history.partition_map)
+        while True:
+            with suppress(Unavailable):
+                await self.maps.hear_ledger()
+                await self.maps.latest()
+                break
+            await asyncio.sleep(10 * RETRY_S)
+        tasks.every(SLOW_TICK_S, self.maps.hear_ledger)
+        if self._prepare:
+            await self._prepare(self)
+        await self._rejoin.claim()
+        if not self.ports.archive.intact:  # the log now says that this disk has to be filled again
+            await self.ports.archive.mark_intact()
+        self.driver.listen()
+        self._answers.listen()
+        self._beat(0, to_everyone=True)
+        tasks.every(TICK_S, self._rejoin.recover_all)
+        tasks.every(SLOW_TICK_S / 4, archiver.archive)
+        tasks.every(SLOW_TICK_S, archiver.reclaim)
+        tasks.every(SLOW_TICK_S / 2, self._mover.repair)
+        tasks.every(SLOW_TICK_S / 2, self._mover.move)
+        tasks.every(WATCH_AGAIN_S, self._compare)
+        tasks.every(UPKEEP_S, self._upkeep)
+
+    async def import_open_job(self, entry: Entry, reports: Reports, note: Note, age_s: float) -> None:
+        """For `prepare`: add a job that an earlier release accepted. It is durable once the slots are claimed."""
+        self.replica.on_copy(Copy(key_of(entry.id), entry, [], reports, note, age_s), self._now())
+        if self.ports.log.backlog_bytes > MAX_LOG_BACKLOG_BYTES / 4:
+            await self.driver.durable()
+        self.driver.flush()
+
+    def _on_map(self, partition_map: PartitionMap) -> None:
+        self.replica.adopt(partition_map)
+        self.ingest.set_map(partition_map)
+        shared = [p for p in partition_map.placements if self.name in (*p.reducers, *p.target) or p.kept_since(self.name) is not None]
+        names = {name for placement in shared for slot in placement.slots for name in (slot.reducer, slot.leaver)}
+        self.peers.set_siblings(names - {"", self.name})
+        self._has_peer_changed = True
+        self.driver.flush_soon()
+        if self.replica.run_id and not self.replica.has_claimed:
+            self.tasks.once("superseded", self._step_down)
+
+    async def _step_down(self) -> None:
+        await asyncio.sleep(UPKEEP_S)
+        raise RuntimeError("the partition map names another process for this reducer")
+
+    def _on_peer_change(self, reducer: str) -> None:
+        if reducer in self.peers.siblings:
+            self._has_peer_changed = True
+            self.driver.proposer.review_all()
+            self.driver.flush_soon()
+
+    def _on_recovered(self) -> None:
+        self._mover.want_repair()
+        self._beat(0, to_everyone=True)
+
+    async def _ask_for_repair(self, reducer: str, body: bytes) -> bytes:
+        if self.peers.is_lost(reducer):
+            raise Unavailable(f"reducer {reducer} is silent")
+        return await self.peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S)
+
+    async def _answer_repair(self, body: bytes) -> bytes:
+        if not self.replica.has_claimed:
+            raise Unavailable("this reducer is starting")
+        with suppress(Unavailable):  # a full disk can still give what it has
+            await self.archiver.archive()
+        return await self._repair.answer(body)
+
+    # Periodic work
+
+    async def _tick(self) -> None:
+        now = self._now()
+        elapsed_s, self._ticked_at = now - self._ticked_at, now
+        lag_s, self._ticks = max(elapsed_s - TICK_S, 0), self._ticks + 1
+        waited_s = min(lag_s, SLOW_TICK_S) + self.driver.pooler.delay_s  # one long pause is no queue
+        self.delay_s += (waited_s - self.delay_s) * min(elapsed_s / DELAY_FADES_IN_S, 0.3)
+        self.admission.observe(self.delay_s, min(elapsed_s, SLOW_TICK_S))
+        self.replica.set_disk_works(not self.ports.log.problem)
+        is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
+        self._beat(lag_s, to_everyone=is_slow)
+        self.ingest.tick()
+        lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
+        if self._lost - lost and self.replica.has_claimed:  # it may have missed whole jobs meanwhile
+            self._mover.want_repair()
+        is_disturbed = lag_s > SLOW_TICK_S / 2 or bool(lost - self._lost) or bool(lost and self.cut_off_from())
+        self._lost = lost
+        if is_disturbed or self._ticks % (TICKS_PER_SLOW_TICK // 2) == 0:
+            self._time_arrivals(now, is_disturbed)
+        if self._has_peer_changed and self.maps.current.version:
+            self._has_peer_changed = False
+            self._quorum.watch_again()
+        self.driver.gaps.tell(self.driver.proposer.unproposed(), now, again=is_slow)
+        self.driver.flush()
+
+    def _time_arrivals(self, now: float, is_disturbed: bool) -> None:
+        """If the service was at fault, reports may be stuck on their way."""
+        for job in self.state.jobs.values():
+            if job.entry and (job.infers_end or is_disturbed):
+                arrivals = job.arrivals()
+                if is_disturbed:
+                    arrivals.disturb(now)
+
+    async def _compare(self) -> None:
+        self._quorum.watch_again()
+        self.driver.gaps.tell(self.state.jobs, self._now(), again=False)
+
+    async def _upkeep(self) -> None:
+        self._answers.forget_old_callers()
+        self.driver.gaps.tell(self.state.jobs, self._now(), again=True)
+        await self.archiver.log_ages()
+        self._disk_is_low = self.ports.log.free_bytes() < self.tuning.min_free_disk_bytes
+        with suppress(OSError):
+            await self.ports.archive.expire(self._mover.expired_before_ms())
+
+    # Its account of itself
+
+    def _beat(self, lag_s: float, *, to_everyone: bool) -> None:
+        replica, last = self.replica, self._heartbeat
+        if replica.epochs is not self._abstains_for:
+            mask = sum(1 << p for _, some in replica.held() for p in some if replica.epochs[p] == NEVER)
+            self._abstains, self._abstains_for = mask.to_bytes(PARTITIONS // 8, "little").rstrip(b"\0"), replica.epochs
+        is_fresh = to_everyone or bool(last.waiting_for)
+        waiting_for = self.waiting_for() if is_fresh else None
+        if to_everyone and waiting_for != self._said_waiting:
+            logger.info("%s", f"waiting for {waiting_for}" if waiting_for else "caught up")
+            self._said_waiting = waiting_for
+        self._heartbeat = Heartbeat(
+            run_id=replica.run_id if replica.has_claimed else 0,
+            abstains=self._abstains,
+            delay_s=self.delay_s,
+            waiting_for=waiting_for,
+            short_of=self._short_of() if to_everyone else last.short_of,
+            open_jobs=len(self.state.jobs),
+        )
+        self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)
+
+    def _short_of(self) -> str | None:
+        if self._disk_is_low or self.ports.log.problem or self.archiver.problem:
+            return "disk space"
+        if self.ports.log.backlog_bytes > MAX_LOG_BACKLOG_BYTES / 2 or self.archiver.is_backed_up():
+            return "disk speed"
+        return None
+
+    def cut_off_from(self) -> str | None:
+        """Why this process cannot even pass requests on."""
+        partition_map = self.maps.current
+        if not partition_map.version:
+            return "a quorum of the ledger"
+        placements = [placement for placement, _ in self.replica.held()] or partition_map.placements
+        if not any(sum(map(self.peers.is_live, one.reducers)) >= one.quorum for one in placements):
+            return "the reducers of another node"
+        return None
+
+    def waiting_for(self) -> str | None:
+        """Why this process is not fully able, if it is not."""
+        if reason := self.ports.log.problem:
+            return reason
+        if self._now() - self.maps.ledger_heard_at > LEDGER_SILENT_AFTER_S:
+            return "a quorum of the ledger"
+        if not self.replica.has_claimed:
+            return "its own end: a later process has taken its name" if self.replica.run_id else "its own start"
+        if reason := self._rejoin.waiting_for() or self.cut_off_from():
+            return reason
+        if self.ports.log.oldest_segment < self.archiver.first_sound_segment:
+            return "its damaged log to be rewritten"
+        if self._mover.lacks_copies:
+            return "copies of the reports of closed jobs"
+        return self._waiting_to_leave(self.name)
+
+    def _waiting_to_leave(self, reducer: str) -> str | None:
+        node = node_of(reducer)
+        if any(one.name == node and one.draining for one in self.maps.membership.nodes) and self.maps.current.holds(node):
+            return "the other nodes to take over its partitions"
+        return None
+
+    def view(self) -> ClusterView:
+        reducers, by_node = [], Counter[str]()
+        for name in self.peers.everyone:
+            heartbeat, live = self.peers.heartbeats.get(name, Heartbeat()), self.peers.is_live(name)
+            health = ReducerHealth(
+                name=name,
+                node=node_of(name),
+                live=live,
+                waiting_for=heartbeat.waiting_for if live else self._waiting_to_leave(name),
+                open_jobs=heartbeat.open_jobs if live else 0,
+                short_of=heartbeat.short_of if live else None,
+            )
+            reducers.append(health)
+            by_node[health.node] += health.open_jobs
+        return ClusterView(
+            nodes=self.maps.membership.nodes,
+            reducers=reducers,
+            open_jobs=self.open_jobs(),
+            open_jobs_by_node={node.name: by_node[node.name] for node in self.maps.membership.nodes},
+            ledger_bytes=0,
+        )
+
+    def open_jobs(self) -> int:
+        """In the whole cluster, from the live reducers' counts and the share of the slots that they have."""
+        slots = sum(len(some) * sum(map(self.peers.is_live, one.reducers)) for one, some in self.maps.current.grouped)
+        held = sum(self.peers.heartbeats[name].open_jobs for name in self.peers.everyone if self.peers.is_live(name))
+        return round(held * PARTITIONS / slots) if slots else 0

@@ -1,0 +1,161 @@
+"""What a team can read of its jobs: progress, provisional figures, one shard's story, and listings."""
+
+import asyncio
+import heapq
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model.errors import Conflict, Expired, Invalid, Unavailable
+from clippool.model.job import Job, JobPage, JobSummary, Progress
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec, key_of
+from clippool.model.views import Explanation, Peek
+from clippool.pooling import rollout_coverage
+from clippool.protocol import stories
+from clippool.protocol.closing import waiting_for
+from clippool.protocol.job import from_bitmap, headline_column
+from clippool.protocol.messages import Find, Found, Standing
+from clippool.protocol.notes import add_up
+from clippool.protocol.outcome import pool_reports, redone, running
+from clippool.protocol.tables import merged
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
+from clippool.protocol.values import Closed, Entry, Listed, Reports, Search
+from clippool.reducer.jobs import Jobs, spec_of
+from clippool.reducer.maps import Maps
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Offload
+
+Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and the slow ones
+
+
+async def _no_fleet(job_id: str, spec: Spec) -> Fleet:
+    return None, []
+
+
+def reports_in(standings: list[Standing]) -> Reports:
+    return merged([one.reports for one in standings if one.reports]) or Reports()
+
+
+class Reading:
+    def __init__(self, jobs: Jobs, maps: Maps, peers: Peers, offload: Offload) -> None:
+        self._jobs, self._maps, self._peers, self._offload = jobs, maps, peers, offload
+        self.fleet: Callable[[str, Spec], Awaitable[Fleet]] = _no_fleet
+
+    async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
+        found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
+        if isinstance(found, Closed):
+            return found
+        fleet = await self.fleet(job_id, found.spec) if found.spec.task else (None, [])
+        answer = await self._jobs.look(key_of(job_id), "progress")
+        return answer if isinstance(answer, Closed) else with_progress(found, answer, fleet)
+
+    async def counted(self, job_id: str) -> tuple[Spec, Reports]:
+        found = await self._jobs.find(job_id)
+        closed = found if isinstance(found, Closed) else await self._jobs.look(key_of(job_id), "count")
+        if not isinstance(closed, Closed):
+            raise Conflict(f"job {job_id} is still running; its counted reports are fixed when it closes")
+        return closed.job.spec, await self._jobs.counted(closed)
+
+    async def peek(self, job_id: str) -> Peek:
+        spec, answer = spec_of(await self._jobs.find(job_id)), await self._jobs.look(key_of(job_id), "reports")
+        if isinstance(answer, Closed):
+            raise Conflict(f"job {job_id} is closed: read its result")
+        reports = reports_in(answer)
+        pooled = await self._offload(lambda: pool_reports(spec, reports))
+        return stories.peek(job_id, spec, pooled, max(one.age_s for one in answer))
+
+    async def explain(self, job_id: str, shard: int) -> Explanation:
+        spec = spec_of(await self._jobs.find(job_id))
+        if not 0 <= shard < spec.shards:
+            raise Invalid(f"shard {shard} is out of range: the job's shards are 0 to {spec.shards - 1}")
+        answer = await self._jobs.look(key_of(job_id), "reports", shard)
+        if isinstance(answer, Closed):
+            fetch = self._jobs.counted if shard in answer.counted else self._jobs.late
+            reports = Reports()
+            with suppress(Expired):
+                reports = await fetch(answer)
+            return stories.explain_closed(answer.job, shard, reports)
+        failures = add_up([one.note for one in answer]).failures
+        return stories.explain_open(job_id, spec, shard, reports_in(answer), failures, redone(answer[0].redos))
+
+    async def page(self, search: Search) -> JobPage:
+        """Every partition is heard from by a quorum, or the page says that it is partial."""
+        partition_map = self._maps.current
+        if not partition_map.version:
+            raise Unavailable("this node is waiting for the partition map")
+        holders = sorted({name for placement in partition_map.placements for name in placement.reducers})
+        poll = self._peers.poll(holders, Find(partition_map.version, replace(search, limit=search.limit + 1)))
+        found: dict[int, Listed] = {}
+        heard = Counter[int]()
+
+        def is_whole() -> bool:
+            return all(heard[p] >= placement.quorum for placement, some in partition_map.grouped for p in some)
+
+        def is_worth_waiting() -> bool:
+            return poll.has_time() and not is_whole() and not all(map(self._peers.is_lost, poll.awaited))
+
+        while await poll.wait(0) or is_worth_waiting():
+            if await poll.wait(FAILURE_TIMEOUT_S) and isinstance(answer := await anext(poll), Found):
+                heard.update(answer.partitions)
+                for listed in answer.jobs:
+                    if listed.key not in found or _summary(found[listed.key]).status == "running":
+                        found[listed.key] = listed
+        if not heard:
+            raise Unavailable("no replica can list its jobs now")
+        newest = heapq.nlargest(search.limit + 1, found.values(), key=lambda job: (job.accepted_ms, job.key))
+        shown = newest[: search.limit]
+        current = await asyncio.gather(*map(self._current, shown))
+        jobs = [job for job, _ in current if job and search.status in (None, job.status)]
+        cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
+        return JobPage(jobs, cursor, partial=not is_whole() or not all(is_sure for _, is_sure in current))
+
+    async def _current(self, listed: Listed) -> tuple[JobSummary | None, bool]:
+        """One replica's word that a job is running is not enough."""
+        summary = _summary(listed)
+        if summary.status != "running":
+            return summary, True
+        try:
+            answer = await self._jobs.look(listed.key, "count")
+        except Unavailable:
+            return None, False
+        if isinstance(answer, Closed):
+            return answer.summary, True
+        coverage = max(one.count for one in answer) / summary.shards
+        return replace(summary, coverage=coverage) if answer[0].step else None, True
+
+
+def _summary(listed: Listed) -> JobSummary:
+    return msgspec.json.decode(listed.summary_json, type=JobSummary)
+
+
+def with_progress(entry: Entry, standings: list[Standing], fleet: Fleet = (None, [])) -> Job:
+    """By a quorum, which between them hold every saved report; or by nobody, for a job that is just accepted."""
+    spec, counted, short = entry.spec, ShardSet(), ShardSet()
+    note, unscored_share = add_up([one.note for one in standings]), 0.0
+    if standings:
+        seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in standings])
+        counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(standings).array
+        if len(rows):
+            short, n = ShardSet.of_sorted(rows["shard"]), rows["values"][:, headline_column(spec), 2]
+            unscored_share = len(rows) / spec.shards - rollout_coverage(n, rows["unscored"], spec.shards)
+    count = len(counted)
+    scored_share = count / spec.shards - unscored_share
+    progress = Progress(
+        coverage=count / spec.shards,
+        counted=counted,
+        missing=counted.complement(spec.shards),
+        map_ended=note.map_ended,
+        failures=[failure for failure in note.failures if failure.shard not in counted],
+        slow_workers=fleet[1],
+        workers=fleet[0],
+        rollout_coverage=scored_share,
+        short=short,
+        generation=len(redone(standings[0].redos)) if standings else 0,
+        waiting_for=waiting_for(spec, count, scored_share, note.map_ended, fleet[0]),
+    )
+    return replace(running(entry), progress=progress)

@@ -1,0 +1,212 @@
+"""Claims this reducer's slots, and recovers each of them before it votes. `protocol.recovery` has the rule."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+
+from clippool.model.errors import Unavailable
+from clippool.protocol.messages import Decide, Donation, Recover
+from clippool.protocol.partitions import Placement, node_of, partition_of
+from clippool.protocol.recovery import Disk, History, Verdict, donors, judge, missing_donors
+from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
+from clippool.protocol.values import Unreadable
+from clippool.reducer.archiver import Archiver
+from clippool.reducer.driver import Driver
+from clippool.reducer.maps import Maps
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Ports
+from clippool.reducer.tasks import Tasks
+from clippool.storage.repair import Repair
+
+MAX_DONATION_BYTES = 2 * 2**20  # and one job more
+DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
+
+logger = logging.getLogger(__name__)
+
+
+class Rejoin:
+    def __init__(
+        self,
+        driver: Driver,
+        history: History,
+        voucher: str,
+        archiver: Archiver,
+        repair: Repair,
+        maps: Maps,
+        peers: Peers,
+        ports: Ports,
+        tasks: Tasks,
+    ) -> None:
+        self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
+        self._history, self._voucher, self._archiver, self._repair = history, voucher, archiver, repair
+        self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
+        self._reasons: dict[Placement, str] = {}
+        self.on_recovered: Callable[[], None] = lambda: None
+        peers.answer(Recover, self._on_recover)
+
+    async def claim(self) -> None:
+        """Start a new epoch in each of this reducer's partitions."""
+        name, history = self._replica.name, self._history
+        run_id = self._ports.random.getrandbits(62) + 1
+        history.start(run_id)
+        while True:
+            with suppress(Unavailable):
+                latest, stored = await self._maps.latest()
+                if (last := latest.run_of(name)).id == run_id:
+                    break
+                history.check(last)
+                for placement, partitions in latest.grouped if not last.incarnation else ():
+                    if placement.kept_since(name) == 0:  # it has never voted, so it has forgotten nothing
+                        history.whole |= dict.fromkeys(partitions, (0, self._voucher))
+                await self._archiver.checkpoint()
+                await self._maps.swap(stored, latest.claim(name, run_id))
+                if self._maps.current.run_of(name).id == run_id:
+                    break
+            await asyncio.sleep(RETRY_S * (1 + self._ports.random.random() * len(self._peers.everyone)))
+        self._replica.run_id = run_id
+        self._replica.adopt(self._maps.current)
+
+    def _disk(self, partition: int) -> Disk:
+        since = self._replica.map.placement(partition).kept_since(self._replica.name)
+        return self._history.disk(partition, since, self._voucher)
+
+    async def _on_recover(self, _sender: str, recover: Recover) -> Donation | None:
+        """By having the asker's map, this replica has left the old epoch."""
+        replica, state, now = self._replica, self._state, self._ports.clock.now()
+        if replica.map.version < recover.version or not replica.has_claimed:
+            return None
+        self._driver.flush()
+        donation = Donation(replica.map.version, replica.run_id, list(map(self._disk, recover.partitions)), [], [])
+        if recover.after is None:
+            return donation
+        wanted, size = set(recover.partitions), 0
+        for key in sorted(k for k in (*state.jobs, *state.unarchived) if k > recover.after and partition_of(k) in wanted):
+            if job := state.jobs.get(key):
+                donation.copies.append(copy := job.copy(state.names, now, whole=True))
+                size += len(copy.reports.rows) + (len(job.entry.stored.packed) if job.entry else 0) + 1000
+            else:
+                donation.closed.append(Decide(key, 0, closed := state.unarchived[key].closed))
+                size += len(closed.body)
+            if size > MAX_DONATION_BYTES:
+                donation.next = key
+                break
+        return donation
+
+    def behind(self) -> list[tuple[Placement, list[int]]]:
+        replica = self._replica
+        held = [(placement, replica.tenure(placement), some) for placement, some in replica.held()]
+        left = [(placement, [p for p in some if replica.recovered.get(p) != tenure]) for placement, tenure, some in held]
+        return [pair for pair in left if pair[1]]
+
+    def waiting_for(self) -> str | None:
+        for placement, _ in self.behind():
+            return self._reasons.get(placement, "the reports of its open jobs")
+        return None
+
+    async def recover_all(self) -> None:
+        behind = self.behind()
+        self._reasons = {placement: self._reasons[placement] for placement, _ in behind if placement in self._reasons}
+        for placement, partitions in behind:
+            self._tasks.once(("recover", placement.slots), self._recover, placement, partitions)
+
+    async def _ask(self, donor: str, partitions: list[int], after: int | None = None) -> Donation | None:
+        if not self._peers.is_started(donor):
+            return None
+        request = Recover(self._replica.map.version, partitions, after)
+        answer = await self._peers.call(donor, request, CALL_TIMEOUT_S if after is None else DONATION_TIMEOUT_S)
+        return answer if isinstance(answer, Donation) else None
+
+    async def _probe(self, names: Iterable[str], partitions: list[int]) -> dict[str, Donation]:
+        names = list(names)
+        answers = await asyncio.gather(*(self._ask(name, partitions) for name in names))
+        return {name: answer for name, answer in zip(names, answers, strict=True) if answer}
+
+    def _verdicts(self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]) -> list[Verdict]:
+        known: dict[tuple[Disk, ...], Verdict] = {}
+        standings = list(zip(map(self._disk, partitions), *(one.disks for one in given.values()), strict=True))
+        for own, *others in set(standings):
+            copied = dict(zip(given, others, strict=True))
+            known[own, *others] = judge(self._replica.map, placement, self._replica.name, own, copied)
+        return [known[standing] for standing in standings]
+
+    async def _recover(self, placement: Placement, partitions: list[int]) -> None:
+        replica = self._replica
+        epoch, tenure = replica.map.epoch(placement), replica.tenure(placement)
+        probed = await self._probe(donors(placement, replica.name), partitions)
+        verdicts = self._verdicts(placement, partitions, probed)
+        if Verdict.VOTE not in verdicts:
+            self._reasons[placement] = self._reason(placement, verdicts[0], probed)
+            return
+        self._reasons.pop(placement, None)
+        for name in list(probed):  # copy from no more donors than the verdicts need
+            fewer = {other: answer for other, answer in probed.items() if other != name}
+            if self._disk(partitions[0]) == Disk.SURE and self._verdicts(placement, partitions, fewer) == verdicts:
+                probed = fewer
+        for name in probed:
+            await self._copy_open_jobs(name, partitions)
+            await self._repair.copy_jobs(name, partitions)
+        # A donor that restarted meanwhile may have given from another disk.
+        again = await self._probe(probed, partitions)
+        for name, first in probed.items():
+            if name not in again or again[name].run_id != first.run_id or again[name].version > replica.map.version:
+                return
+            first.disks = list(map(min, first.disks, again[name].disks))
+        verdicts = self._verdicts(placement, partitions, probed)
+        ready = [p for p, verdict in zip(partitions, verdicts, strict=True) if verdict == Verdict.VOTE]
+        await self._finish(placement, ready, epoch, tenure)
+
+    async def _copy_open_jobs(self, donor: str, partitions: list[int]) -> None:
+        after: int | None = -1
+        while after is not None:
+            if not (donation := await self._ask(donor, partitions, after)):
+                raise Unavailable(f"reducer {donor} did not give its open jobs")
+            now = self._ports.clock.now()
+            for copy in donation.copies:
+                self._replica.on_copy(copy, now)
+            for decide in donation.closed:
+                self._replica.on_decide(decide, now)
+            await self._driver.durable()
+            after = donation.next
+
+    async def _finish(self, placement: Placement, partitions: list[int], epoch: int, tenure: int) -> None:
+        replica, wanted, now = self._replica, set(partitions), self._ports.clock.now()
+
+        def stands() -> bool:
+            current = {replica.map.placement(partition) for partition in partitions}
+            return all(replica.map.epoch(one) == epoch for one in current) and replica.has_claimed
+
+        try:
+            for key in [key for key, job in self._state.jobs.items() if job.partition in wanted]:
+                if closed := self._ports.archive.lookup(key):
+                    replica.on_decide(Decide(key, 0, closed), now)
+        except Unreadable:
+            return
+        await self._driver.durable()
+        await self._archiver.archive()
+        if not stands():
+            return
+        self._history.whole |= dict.fromkeys(partitions, (placement.kept_since(replica.name) or 0, self._voucher))
+        await self._archiver.checkpoint()
+        if stands():
+            for job in self._state.jobs.values():
+                if job.partition in wanted and job.entry:
+                    job.resume(self._ports.clock.now())
+            replica.recover(partitions, tenure)
+            self._driver.flush_soon()
+            self.on_recovered()
+
+    def _reason(self, placement: Placement, verdict: Verdict, probed: Mapping[str, Donation]) -> str:
+        if verdict == Verdict.ASK_OPERATOR:
+            return (
+                f"an operator: most of the disks of {', '.join(placement.reducers)} are lost, so saved reports and "
+                "results may be missing. Bring back any disk that you can, and then run `clippool cluster accept-loss`"
+            )
+        copied = {name: answer.disks[0] for name, answer in probed.items()}
+        absent = missing_donors(self._replica.map, placement, self._replica.name, copied) or ["its peers"]
+        reason = f"{' and '.join(absent)} to send the reports of its open jobs"
+        if self._peers.is_live(absent[0]) or not (node := node_of(absent[0])):
+            return reason
+        is_staying = any(one.name == node and not one.draining for one in self._maps.membership.nodes)
+        verb = f"recover DIR --without {node}" if is_staying else "accept-loss"
+        return f"{reason}. If that node is gone for good, run `clippool cluster {verb}`"
