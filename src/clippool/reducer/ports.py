@@ -7,7 +7,7 @@ from typing import Protocol, TypeVar
 
 from clippool.ledger.store import Store
 from clippool.model.cluster import Node
-from clippool.protocol.values import Closed, Listed, Reports, Search
+from clippool.storage.archive import Archive as Archive
 
 T = TypeVar("T")
 
@@ -54,41 +54,6 @@ class Log(Protocol):
     def drop_before(self, segment: int) -> None: ...
 
     def free_bytes(self) -> int: ...
-
-
-class Archive(Protocol):
-    """Closed jobs by key: the `Closed`, its counted reports, and reports that came late.
-
-    Everything read is verified, and so is an absence. A copy that fails its check counts as lacking, for repair
-    to fetch again. If the archive may have lost track of a job, it ends the process, and opens as not `intact`.
-    The coroutines run beside the event loop, and raise `OSError` when the disk fails them.
-    """
-
-    intact: bool  # False if damage may have dropped a job, until `mark_intact`
-    sequence: int  # counts commits, so that the log can tell an archive that is older than itself
-
-    def lookup(self, key: int) -> Closed | None:
-        """Runs on the event loop, for every new job. Raises `Unreadable`."""
-
-    async def put(self, jobs: Sequence[tuple[int, Closed, Reports | None]]) -> None:
-        """Durably. With None, the counted reports are lacking until repair finds them. Safe to repeat."""
-
-    async def put_late(self, late: Sequence[tuple[int, Reports]]) -> None:
-        """Durably. For each shard the first one stays. They expire with the counted reports."""
-
-    async def counted(self, key: int) -> Reports | None:
-        """Only if they match the job's digest."""
-
-    async def late(self, key: int) -> Reports | None: ...
-
-    async def search(self, search: Search) -> list[Listed]: ...
-
-    async def expire(self, before_ms: int) -> None:
-        """Drop the reports of jobs closed before then, and give their disk space back."""
-
-    async def drop(self, partitions: Sequence[int]) -> None: ...
-
-    async def mark_intact(self) -> None: ...
 
 
 class Offload(Protocol):

@@ -1,0 +1,40 @@
+"""Results and reports as the archive stores them, and as repair and backups carry them."""
+
+import sys
+
+import msgspec
+import numpy as np
+
+from clippool.protocol.values import Closed, Reports, row_dtype
+
+if sys.version_info >= (3, 14):
+    from compression import zstd
+else:
+    from backports import zstd
+
+RESULT_LEVEL = 1
+REPORTS_LEVEL = -1
+
+_encode = msgspec.msgpack.encode
+_decode_closed = msgspec.msgpack.Decoder(Closed).decode
+_decode_reports = msgspec.msgpack.Decoder(Reports).decode
+
+
+def pack_closed(closed: Closed) -> bytes:
+    return zstd.compress(_encode(closed), RESULT_LEVEL)
+
+
+def unpack_closed(packed: bytes) -> Closed:
+    return _decode_closed(zstd.decompress(packed))
+
+
+def pack_reports(reports: Reports) -> bytes:
+    """Column by column, since most columns are constant and compress at almost no cost."""
+    words = np.frombuffer(reports.rows, np.uint64).reshape(-1, row_dtype(reports.metrics).itemsize // 8)
+    return zstd.compress(_encode(Reports(words.T.tobytes(), reports.names, reports.metrics)), REPORTS_LEVEL)
+
+
+def unpack_reports(packed: bytes) -> Reports:
+    stored = _decode_reports(zstd.decompress(packed))
+    columns = np.frombuffer(stored.rows, np.uint64).reshape(row_dtype(stored.metrics).itemsize // 8, -1)
+    return Reports(columns.T.tobytes(), stored.names, stored.metrics)

@@ -1,0 +1,116 @@
+"""A sorted map from 64-bit keys to 64-bit values, in 16 bytes an entry. Any thread may use it."""
+
+import threading
+from array import array
+from bisect import bisect_left
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+PARTITION_SHIFT = 54  # a key's top 10 bits are its partition
+PARTITIONS = 1 << 64 - PARTITION_SHIFT
+LOAD_BATCH = 1 << 19  # entries sorted at once while loading
+
+Keys = NDArray[np.uint64]
+
+
+def partitions_of(keys: Keys) -> NDArray[np.intp]:
+    return (keys >> PARTITION_SHIFT).astype(np.intp)
+
+
+class Index:
+    def __init__(self) -> None:
+        self._parts: dict[int, tuple[array[int], array[int]]] = {}  # keys and values, by partition
+        self._lock = threading.Lock()
+
+    def load(self, batches: Iterable[tuple[Keys, Keys]]) -> None:
+        """Fill an empty index. Of two values for a key, the later one stays."""
+        waiting, count = [], 0
+        for batch in batches:
+            waiting.append(batch)
+            count += len(batch[0])
+            if count >= LOAD_BATCH:
+                self._distribute(waiting)
+                waiting, count = [], 0
+        if count:
+            self._distribute(waiting)
+        for partition, (unsorted, values) in self._parts.items():
+            keys = np.frombuffer(unsorted, np.uint64)
+            order = keys.argsort()
+            keys = keys[order]
+            if (repeats := keys[1:] == keys[:-1]).any():
+                starts = np.flatnonzero(np.append(True, ~repeats))
+                keys, order = keys[starts], np.maximum.reduceat(order, starts)
+            ordered = np.frombuffer(values, np.uint64)[order]
+            self._parts[partition] = array("Q", keys.tobytes()), array("Q", ordered.tobytes())
+
+    def _distribute(self, batches: list[tuple[Keys, Keys]]) -> None:
+        keys, values = (np.concatenate(column) for column in zip(*batches, strict=True))
+        partitions = (keys >> PARTITION_SHIFT).astype(np.uint16)  # numpy sorts 16 bits by radix
+        order, counts = partitions.argsort(kind="stable"), np.bincount(partitions)
+        keys, values, start = keys[order], values[order], 0
+        for partition in np.flatnonzero(counts).tolist():
+            end = start + int(counts[partition])
+            for target, source in zip(self._part(partition), (keys, values), strict=True):
+                target.frombytes(source[start:end].tobytes())
+            start = end
+
+    def _part(self, partition: int) -> "tuple[array[int], array[int]]":
+        if partition not in self._parts:
+            self._parts[partition] = array("Q"), array("Q")
+        return self._parts[partition]
+
+    def __len__(self) -> int:
+        with self._lock:
+            return sum(len(keys) for keys, _ in self._parts.values())
+
+    def partitions(self) -> list[int]:
+        with self._lock:
+            return sorted(partition for partition, (keys, _) in self._parts.items() if keys)
+
+    def get(self, key: int) -> int | None:
+        with self._lock:
+            if part := self._parts.get(key >> PARTITION_SHIFT):
+                keys, values = part
+                at = bisect_left(keys, key)
+                if at < len(keys) and keys[at] == key:
+                    return values[at]
+        return None
+
+    def set(self, key: int, value: int) -> None:
+        with self._lock:
+            keys, values = self._part(key >> PARTITION_SHIFT)
+            at = bisect_left(keys, key)
+            if at < len(keys) and keys[at] == key:
+                values[at] = value
+            else:
+                keys.insert(at, key)
+                values.insert(at, value)
+
+    def discard(self, key: int, value: int) -> bool:
+        """Only if the key still has this value."""
+        with self._lock:
+            keys, values = self._part(key >> PARTITION_SHIFT)
+            at = bisect_left(keys, key)
+            if found := at < len(keys) and keys[at] == key and values[at] == value:
+                del keys[at], values[at]
+            return found
+
+    def drop(self, partition: int) -> None:
+        with self._lock:
+            self._parts.pop(partition, None)
+
+    def scan(self, partitions: Iterable[int], start: int, limit: int) -> tuple[Keys, Keys]:
+        """The first entries from the key `start` on, in these ascending partitions."""
+        found_keys, found_values = array("Q"), array("Q")
+        with self._lock:
+            for partition in partitions:
+                if partition >= start >> PARTITION_SHIFT and (part := self._parts.get(partition)):
+                    at = bisect_left(part[0], start)
+                    end = at + limit - len(found_keys)
+                    found_keys += part[0][at:end]
+                    found_values += part[1][at:end]
+                    if len(found_keys) == limit:
+                        break
+        return np.frombuffer(found_keys, np.uint64), np.frombuffer(found_values, np.uint64)

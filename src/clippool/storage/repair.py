@@ -1,0 +1,221 @@
+"""Copies what one archive lacks from another. It has no sockets and no clock.
+
+To find the difference, the asker cuts its sorted keys into short ranges and sends a digest of each. The donor
+lists its keys in the ranges that differ. Both work from their indexes, so no history is read. The walk goes
+through the keys once, however many jobs close meanwhile.
+"""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+
+import msgspec
+import numpy as np
+
+from clippool.model.errors import Unavailable
+from clippool.storage.archive import Archive, Item, Kind
+from clippool.storage.folder import verified, with_checksum
+from clippool.storage.index import PARTITION_SHIFT, Keys
+
+RANGE_KEYS = 64
+MAX_COMPARED_KEYS = 32_768  # in one message
+MAX_FETCHED_KEYS = 1024
+MAX_FETCHED_BYTES = 2**20  # passed by one value at most
+MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
+LAST_KEY = 2**64 - 1
+
+logger = logging.getLogger(__name__)
+
+
+class Compare(msgspec.Struct, tag=1):
+    kind: Kind
+    partitions: list[int]
+    starts: bytes  # of the ranges, as ascending uint64
+    last: int  # the end of the last range, inclusive
+    digests: bytes
+
+
+class Differing(msgspec.Struct):
+    keys: bytes
+    values: bytes  # from the donor's index
+    last: int  # how far the donor got
+
+
+class Fetch(msgspec.Struct, tag=2):
+    kind: Kind
+    keys: list[int]
+
+
+class Fetched(msgspec.Struct):
+    items: list[Item]
+    done: int  # how many of the keys this answers
+
+
+def _numbers(data: bytes) -> Keys:
+    return np.frombuffer(data, np.uint64)
+
+
+def _digests(kind: Kind, keys: Keys, values: Keys, starts: Keys) -> Keys:
+    """For each range, the sum of its entries' hashes. The hash is SplitMix64's."""
+    mixed = (keys ^ values if kind == "late" else keys) + np.uint64(0x9E3779B97F4A7C15)
+    mixed = (mixed ^ mixed >> 30) * np.uint64(0xBF58476D1CE4E5B9)
+    mixed = (mixed ^ mixed >> 27) * np.uint64(0x94D049BB133111EB)
+    sums = np.append(np.uint64(0), (mixed ^ mixed >> 31).cumsum())
+    digests: Keys = np.diff(sums[np.append(keys.searchsorted(starts), len(keys))])
+    return digests
+
+
+def _seal(message: msgspec.Struct) -> bytes:
+    return with_checksum(msgspec.msgpack.encode(message))
+
+
+def _opened(body: bytes) -> bytes:
+    if (data := verified(bytes(body))) is None:
+        raise Unavailable("a message between replicas was damaged on its way")
+    return data
+
+
+class Repair:
+    """`ask` takes a message to the `answer` of the named reducer, or raises `Unavailable`."""
+
+    def __init__(self, archive: Archive, ask: Callable[[str, bytes], Awaitable[bytes]]) -> None:
+        self._archive, self._ask = archive, ask
+        self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
+
+    async def answer(self, body: bytes) -> bytes:
+        request = msgspec.msgpack.decode(_opened(body), type=Compare | Fetch)
+        if isinstance(request, Compare):
+            return _seal(self._compare(request))
+        try:
+            return _seal(Fetched(*await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)))
+        except OSError as error:
+            raise Unavailable(f"the archive cannot be read: {error}") from error
+
+    def _compare(self, request: Compare) -> Differing:
+        starts, index = _numbers(request.starts), self._archive.index(request.kind)
+        keys, values = index.scan(request.partitions, int(starts[0]), MAX_COMPARED_KEYS)
+        last = min(request.last, int(keys[-1])) if len(keys) == MAX_COMPARED_KEYS else request.last
+        keys, values = keys[keys <= last], values[keys <= last]
+        differs = _digests(request.kind, keys, values, starts) != _numbers(request.digests)
+        listed = differs[starts.searchsorted(keys, "right") - 1]
+        return Differing(keys[listed].tobytes(), values[listed].tobytes(), last)
+
+    async def _missing(
+        self, donor: str, kind: Kind, partitions: Sequence[int]
+    ) -> AsyncIterator[tuple[Keys, Keys]]:
+        """The entries of the donor's index that ours lacks."""
+        start, wanted = 0, sorted(set(partitions))
+        while start <= LAST_KEY:
+            keys, values = self._archive.index(kind).scan(wanted, start, MAX_COMPARED_KEYS)
+            last = int(keys[-1]) if len(keys) == MAX_COMPARED_KEYS else LAST_KEY
+            starts = np.append(np.uint64(start), keys[RANGE_KEYS::RANGE_KEYS])
+            request = Compare(
+                kind, wanted, starts.tobytes(), last, _digests(kind, keys, values, starts).tobytes()
+            )
+            reply = msgspec.msgpack.decode(_opened(await self._ask(donor, _seal(request))), type=Differing)
+            theirs, their_values = _numbers(reply.keys), _numbers(reply.values)
+            new = np.ones(len(theirs), bool)
+            if len(keys):
+                at = keys.searchsorted(theirs).clip(max=len(keys) - 1)
+                new = (keys[at] != theirs) | ((values[at] != their_values) & (kind == "late"))
+            yield theirs[new], their_values[new]
+            start = reply.last + 1
+
+    async def _copy(self, donor: str, kind: Kind, keys: Sequence[int]) -> list[int]:
+        """Returns the keys that the donor could not give. The next page travels while this one is written."""
+        refused: list[int] = []
+        items: list[Item] = []
+        at = 0
+        while at < len(keys):
+            page = list(keys[at : at + MAX_FETCHED_KEYS])
+            body, stored = await asyncio.gather(
+                self._ask(donor, _seal(Fetch(kind, page))), self._absorb(kind, items), return_exceptions=True
+            )
+            if isinstance(stored, BaseException):
+                raise stored
+            if isinstance(body, BaseException):
+                raise body
+            reply = msgspec.msgpack.decode(_opened(body), type=Fetched)
+            items, given = reply.items, {item[0] for item in reply.items}
+            refused += [key for key in page[: reply.done] if key not in given]
+            at += reply.done
+        await self._absorb(kind, items)
+        return refused
+
+    async def _absorb(self, kind: Kind, items: list[Item]) -> None:
+        if items:
+            await self._archive.absorb(kind, items)
+
+    async def copy_jobs(self, donor: str, partitions: Sequence[int]) -> None:
+        """On return, every job that the donor held in these partitions at the start is durably ours too."""
+        waiting: list[tuple[Keys, Keys]] = []
+        refused = 0
+        async for found in self._missing(donor, "results", partitions):
+            waiting.append(found)
+            if sum(len(keys) for keys, _ in waiting) >= MAX_SORTED_KEYS:
+                refused += await self._copy_in_order(donor, waiting)
+                waiting = []
+        refused += await self._copy_in_order(donor, waiting)
+        wanted = set(partitions)
+        await self._copy(
+            donor, "results", [k for k in self._archive.rotten() if k >> PARTITION_SHIFT in wanted]
+        )
+        if refused:
+            raise Unavailable(f"{donor} cannot read {refused} of its closed jobs")
+
+    async def _copy_in_order(self, donor: str, found: list[tuple[Keys, Keys]]) -> int:
+        """In the donor's order, its disk reads ahead, and our segments span short times, as listings need."""
+        if not found:
+            return 0
+        keys, places = (np.concatenate(column) for column in zip(*found, strict=True))
+        keys, refused = keys[places.argsort()], 0
+        for at in range(0, len(keys), MAX_COMPARED_KEYS):
+            page = [key for key in keys[at : at + MAX_COMPARED_KEYS].tolist() if key not in self._archive]
+            refused += sum(key not in self._archive for key in await self._copy(donor, "results", page))
+        return refused
+
+    async def copy_reports(self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int) -> int:
+        """Fetch rotten results, lacking reports and late ones, from a partition's other replicas.
+
+        Returns how many are still lacking because a holder did not answer; its late reports count as one.
+        """
+        silent: set[str] = set()
+        waiting, lost = await self._copy_from_any("results", self._archive.rotten(), holders_of, silent)
+        async for keys in self._archive.lacking(expired_before_ms):
+            more_waiting, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
+            waiting, lost = waiting + more_waiting, lost + more_lost
+        if lost > self.lost:
+            logger.error("no replica has a good copy of the result or the reports of %d closed jobs", lost)
+        self.lost = lost
+        shared: dict[str, list[int]] = {}
+        for partition in self._archive.partitions():
+            for holder in holders_of(partition):
+                shared.setdefault(holder, []).append(partition)
+        for holder in sorted(shared.keys() - silent):
+            try:
+                async for chunks, _ in self._missing(holder, "late", shared[holder]):
+                    await self._copy(holder, "late", chunks.tolist())
+            except Unavailable:
+                silent.add(holder)
+        return waiting + len(silent)
+
+    async def _copy_from_any(
+        self, kind: Kind, keys: list[int], holders_of: Callable[[int], Sequence[str]], silent: set[str]
+    ) -> tuple[int, int]:
+        """Returns how many wait for a silent holder, and how many no holder has."""
+        groups: dict[tuple[str, ...], list[int]] = {}
+        for key in keys:
+            groups.setdefault(tuple(holders_of(key >> PARTITION_SHIFT)), []).append(key)
+        waiting = lost = 0
+        for holders, rest in groups.items():
+            for holder in holders:
+                if rest and holder not in silent:
+                    try:
+                        rest = await self._copy(holder, kind, rest)
+                    except Unavailable:
+                        silent.add(holder)
+            if silent.intersection(holders):
+                waiting += len(rest)
+            elif holders:
+                lost += len(rest)
+        return waiting, lost

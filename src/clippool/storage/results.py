@@ -1,0 +1,129 @@
+"""Closed jobs, by key and by search. A record's tag is when its job was accepted."""
+
+import logging
+import threading
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+
+import msgspec
+import numpy as np
+
+from clippool.model.rows import Rows
+from clippool.protocol.values import Closed, Listed, Search, Unreadable
+from clippool.storage.encoding import unpack_closed
+from clippool.storage.folder import verified, with_checksum
+from clippool.storage.segment import Record
+from clippool.storage.store import Store, file_name, places
+from clippool.storage.terms import Terms, TermsBuilder, matches
+
+logger = logging.getLogger(__name__)
+
+
+def _order(listed: Listed) -> tuple[int, int]:
+    return listed.accepted_ms, listed.key
+
+
+class Results:
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.rotten: set[int] = set()  # keys whose record is known to be bad
+        self._terms_lock = threading.Lock()
+        self._building = store.active, TermsBuilder()  # may lag behind its segment
+
+    def record(self, key: int) -> Record | None:
+        if (place := self.store.index.get(key)) is None:
+            return None
+        if record := self.store.read(key, place):
+            return record
+        self.note_rot(key, place)
+        raise Unreadable(f"the stored result of job {key:016x} fails its checksum")
+
+    def note_rot(self, key: int, place: int) -> None:
+        if self.store.index.get(key) == place and key not in self.rotten:
+            logger.error("the result of job %016x is damaged, and will be copied from another replica", key)
+            self.rotten.add(key)
+
+    def needs(self, key: int) -> bool:
+        return key in self.rotten or self.store.index.get(key) is None
+
+    def add(self, jobs: Sequence[tuple[int, Closed, bytes]]) -> None:
+        """Each is a key, its value, and the same value packed."""
+        if not jobs:
+            return
+        self.store.append([Record(key, c.closed_ms, c.accepted_ms, packed) for key, c, packed in jobs])
+        self.rotten.difference_update(key for key, _, _ in jobs)
+        with self._terms_lock:
+            number, builder = self._building
+            if number != self.store.active:
+                self._building = self.store.active, TermsBuilder()
+                with suppress(OSError):  # they can be rebuilt
+                    self._save_terms(number, self._caught_up(number, builder, self.store.table(number)))
+                number, builder = self._building
+            if builder.jobs + len(jobs) == self.store.active_records:
+                for _, closed, _ in jobs:
+                    builder.add(closed)
+
+    def _caught_up(self, number: int, builder: TermsBuilder, table: Rows) -> Terms:
+        rest = table[builder.jobs :]
+        for key, place in zip(rest["key"].tolist(), places(number, rest).tolist(), strict=True):
+            record = self.store.read(key, place)
+            builder.add(unpack_closed(record.payload) if record else None)
+        return builder.build()
+
+    def _save_terms(self, number: int, terms: Terms) -> None:
+        if number in self.store.spans:
+            self.store.folder.replace(
+                file_name(number, "terms"), with_checksum(msgspec.msgpack.encode(terms))
+            )
+
+    def terms(self, number: int, table: Rows) -> Terms:
+        """Of at least the jobs in `table`."""
+        with self._terms_lock:
+            if number == self._building[0]:
+                return self._caught_up(number, self._building[1], table)
+        if stored := verified(self.store.folder.read(file_name(number, "terms"))):
+            return msgspec.msgpack.decode(stored, type=Terms)
+        is_full = number < self.store.active
+        terms = self._caught_up(number, TermsBuilder(), self.store.table(number))
+        if is_full:
+            with self._terms_lock, suppress(OSError):
+                self._save_terms(number, terms)
+        return terms
+
+    def search(self, search: Search) -> list[Listed]:
+        """Raises `Unreadable` sooner than leave out a job that may match."""
+        since = search.since_ms or 0
+        before = min(
+            search.before or (1 << 63, 0), (1 << 63 if search.until_ms is None else search.until_ms, 0)
+        )
+        found: list[Listed] = []
+        spans = self.store.spans.copy()
+        for number in sorted(spans, key=lambda number: spans[number].greatest_tag, reverse=True):
+            if spans[number].greatest_tag < since or search.limit < 1:
+                break
+            if spans[number].least_tag <= before[0]:
+                found = sorted([*found, *self._search_in(number, search, since, before)], key=_order)
+                found = found[-search.limit :]
+                if len(found) == search.limit:
+                    since = found[0].accepted_ms
+        return found[::-1]
+
+    def _search_in(
+        self, number: int, search: Search, since: int, before: tuple[int, int]
+    ) -> Iterator[Listed]:
+        table = self.store.table(number)
+        keys, times = table["key"], table["tag"]
+        wanted = (times >= since) & ((times < before[0]) | ((times == before[0]) & (keys < before[1])))
+        filtered = search.labels or search.status or search.owner or search.text or search.worker is not None
+        if filtered and wanted.any():
+            wanted &= self.terms(number, table).candidates(search)[: len(table)]
+        rows, count = table[wanted], 0
+        rows = rows[np.lexsort((rows["key"], rows["tag"]))[::-1]]
+        for key, place in zip(rows["key"].tolist(), places(number, rows).tolist(), strict=True):
+            if self.store.index.get(key) == place and (record := self.record(key)):
+                closed = unpack_closed(record.payload)
+                if matches(search, closed):
+                    yield Listed(closed.accepted_ms, key, closed.summary_json)
+                    count += 1
+                    if count == search.limit:
+                        return

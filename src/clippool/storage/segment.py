@@ -1,0 +1,76 @@
+"""The format of one segment of a `Store`: a mark, then records.
+
+The mark is the length that is known to be durable. It is written after the sync, so a bad record before it is
+damage, and one after it is a torn write. A record is a header, then its payload. The mark and each header are
+stored twice, under checksums of their own, so a record whose payload rots still says whose it was.
+"""
+
+import struct
+from typing import NamedTuple
+
+import numpy as np
+from google_crc32c import value as crc32c
+
+from clippool.storage.folder import Folder, either_copy, twice
+
+_MARK = struct.Struct("<Q")
+_HEADER = struct.Struct("<QQQII")  # key, closed_ms, tag, the payload's size and checksum
+MARK_BYTES = len(twice(bytes(_MARK.size)))
+HEADER_BYTES = len(twice(bytes(_HEADER.size)))
+FIRST_READ_BYTES = 8192  # most results need no second read
+
+# A segment's table has a row for each record.
+TABLE = np.dtype([("key", "<u8"), ("closed_ms", "<u8"), ("tag", "<u8"), ("offset", "<u4"), ("size", "<u4")])
+Row = tuple[int, int, int, int, int]
+
+
+class Record(NamedTuple):
+    key: int
+    closed_ms: int  # of its job
+    tag: int  # kept in the table, for the store's user
+    payload: bytes
+
+
+def mark(length: int) -> bytes:
+    return twice(_MARK.pack(length))
+
+
+def header(record: Record) -> bytes:
+    key, closed_ms, tag, payload = record
+    return twice(_HEADER.pack(key, closed_ms, tag, len(payload), crc32c(payload)))
+
+
+def parse(data: bytes, key: int) -> Record | None:
+    """The record at the start of `data`, if it is sound and has this key."""
+    if fields := _fields(data):
+        payload = data[HEADER_BYTES : HEADER_BYTES + fields[3]]
+        if fields[0] == key and crc32c(payload) == fields[4]:
+            return Record(key, fields[1], fields[2], payload)
+    return None
+
+
+def read(folder: Folder, name: str, offset: int, key: int) -> Record | None:
+    data = folder.read(name, offset, FIRST_READ_BYTES)
+    if (fields := _fields(data)) and HEADER_BYTES + fields[3] > len(data):
+        data = folder.read(name, offset, HEADER_BYTES + fields[3])
+    return parse(data, key)
+
+
+def _fields(data: bytes) -> tuple[int, ...] | None:
+    sound = either_copy(data[:HEADER_BYTES]) if len(data) >= HEADER_BYTES else None
+    return _HEADER.unpack(sound) if sound else None
+
+
+def scan(folder: Folder, name: str, size: int, at_least: int) -> tuple[list[Row], int, bool]:
+    """The rows of a segment, where they end, and whether every durable record is among them."""
+    stored = either_copy(folder.read(name, 0, MARK_BYTES))
+    durable = max(at_least, _MARK.unpack(stored)[0] if stored else 0)
+    rows, at = [], MARK_BYTES
+    while fields := _fields(folder.read(name, at, HEADER_BYTES)):
+        key, closed_ms, tag, length, _ = fields
+        end = at + HEADER_BYTES + length
+        if end > size or (end > durable and not read(folder, name, at, key)):
+            break
+        rows.append((key, closed_ms, tag, at, length))
+        at = end
+    return rows, at, durable <= at and durable > 0

@@ -1,0 +1,254 @@
+"""Records by key, in append-only segments, with an index in memory. The design is Bitcask's.
+
+    manifest        which segments there must be, and which partitions were dropped
+    NUMBER.data     records; only the last segment grows
+    NUMBER.table    a full segment's keys and offsets, so that opening reads no records. Rebuilt if it is bad.
+
+The index is built from verified bytes only, and the manifest tells whether any are missing. So a key that is
+not in the index was never stored, unless `intact` is false. One thread writes, and any may read.
+"""
+
+import logging
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from clippool.model.rows import Rows
+from clippool.storage import segment
+from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
+from clippool.storage.index import PARTITIONS, Index, Keys, partitions_of
+from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Row
+
+FORMAT = 2
+MAX_SEGMENT_RECORDS = 8192
+MAX_SEGMENT_BYTES = 256 * 2**20
+SCRUB_STEP_BYTES = 2**18
+
+logger = logging.getLogger(__name__)
+
+
+class Manifest(msgspec.Struct):
+    format: int = FORMAT
+    intact: bool = True
+    lengths: dict[int, int] = {}  # by segment; 0 for the one that grows
+    dropped: dict[int, int] = {}  # by partition, the place before which its records are void
+
+
+class Span(NamedTuple):
+    """The extremes among a segment's records."""
+
+    oldest_ms: int
+    newest_ms: int
+    least_tag: int
+    greatest_tag: int
+
+
+def places(number: int, table: Rows) -> Keys:
+    """A record's place is its segment's number and its offset. Places ascend in the order of writing."""
+    return table["offset"].astype(np.uint64) | np.uint64(number << 32)
+
+
+def file_name(number: int, kind: str = "data") -> str:
+    return f"{number:08}.{kind}"
+
+
+class Store:
+    def __init__(self, folder: Folder, segment_records: int = MAX_SEGMENT_RECORDS) -> None:
+        self.folder, self._segment_records = folder, segment_records
+        self.index = Index()  # of places
+        self.spans: dict[int, Span] = {}  # of the segments that have records
+        self.active = 0
+        self._end = MARK_BYTES
+        self._rows: dict[int, list[Row]] = {}  # of the active segment
+        self._void_before = np.zeros(PARTITIONS, np.uint64)
+        sizes = folder.sizes()
+        self._manifest = self._read_manifest(sizes)
+        for partition, place in self._manifest.dropped.items():
+            self._void_before[partition] = place
+        self.index.load(self._load(sizes))
+
+    @property
+    def intact(self) -> bool:
+        return self._manifest.intact
+
+    def set_intact(self, intact: bool) -> None:
+        self._save(intact=intact)
+
+    @property
+    def end(self) -> int:
+        """The place of the next record."""
+        return self.active << 32 | self._end
+
+    @property
+    def active_records(self) -> int:
+        return len(self._rows[self.active])
+
+    def _save(self, **changes: object) -> None:
+        manifest = msgspec.structs.replace(self._manifest, **changes)
+        self.folder.replace("manifest", twice(msgspec.msgpack.encode(manifest)))
+        self._manifest = manifest
+
+    def _read_manifest(self, sizes: dict[str, int]) -> Manifest:
+        numbers = sorted(int(name[:-5]) for name in sizes if name.endswith(".data"))
+        if stored := either_copy(self.folder.read("manifest")):
+            if (version := msgspec.msgpack.decode(stored)["format"]) != FORMAT:
+                raise LaterFormat(self.folder, version)
+            manifest = msgspec.msgpack.decode(stored, type=Manifest)
+        else:  # a crash in the very first start leaves one segment with no records
+            manifest = Manifest(intact="manifest" not in sizes and sum(sizes.values()) <= MARK_BYTES)
+            manifest.intact |= sizes.keys() == {file_name(0), "manifest.partial"}
+        last = max(manifest.lengths, default=-1)
+        for number in numbers:
+            if number > last:
+                manifest.lengths[number] = 0
+            elif number not in manifest.lengths:
+                self._unlink(number)
+        return manifest
+
+    def _load(self, sizes: dict[str, int]) -> Iterator[tuple[Keys, Keys]]:
+        lengths = dict(self._manifest.lengths)
+        self.active = max(lengths, default=-1)
+        for number, length in sorted(lengths.items()):
+            name, size = file_name(number), sizes.get(file_name(number), 0)
+            table = self._stored_table(number) if size == length > 0 else None
+            if table is None:
+                rows, end, whole = segment.scan(self.folder, name, size, length)
+                table = np.array(rows, TABLE)
+                if not whole:
+                    logger.error("%s/%s is damaged; the other replicas will refill it", self.folder, name)
+                    self._save(intact=False)
+                if size < MARK_BYTES:
+                    del lengths[number]
+                    continue
+                self.folder.truncate(name, end)  # a killed run may have left records in the page cache alone
+                self.folder.write(name, 0, segment.mark(end), sync=False)
+                if number == self.active:
+                    self._rows[number], self._end = rows, end
+                else:
+                    lengths[number] = end
+                    self._write_table(number, table)
+            self._widen(number, table)
+            keys, at = table["key"], places(number, table)
+            live = at >= self._void_before[partitions_of(keys)] if self._manifest.dropped else slice(None)
+            yield keys[live].copy(), at[live]
+        if self.active in self._rows:
+            self._save(lengths=lengths)
+        else:
+            self._start_segment(lengths)
+
+    def _widen(self, number: int, table: Rows) -> None:
+        if len(table):
+            times, tags = table["closed_ms"], table["tag"]
+            new = Span(int(times.min()), int(times.max()), int(tags.min()), int(tags.max()))
+            old = self.spans.get(number, new)
+            self.spans[number] = Span(*(f(a, b) for f, a, b in zip((min, max) * 2, old, new, strict=True)))
+
+    def _stored_table(self, number: int) -> Rows | None:
+        stored = verified(self.folder.read(file_name(number, "table")))
+        return None if stored is None else np.frombuffer(stored, TABLE)
+
+    def _write_table(self, number: int, table: Rows) -> None:
+        self.folder.replace(file_name(number, "table"), with_checksum(table.tobytes()))
+
+    def table(self, number: int) -> Rows:
+        """A row for each record of the segment, whether or not the index still points to it."""
+        if (rows := self._rows.get(number)) is not None:
+            return np.array(rows[:], TABLE)
+        if (table := self._stored_table(number)) is not None:
+            return table
+        length = self._manifest.lengths.get(number, 0)
+        rows, _, whole = segment.scan(self.folder, file_name(number), length, length)
+        if not whole and number in self._manifest.lengths:
+            raise FileNotFoundError(f"{self.folder}/{file_name(number)} is damaged, and so is its table")
+        return np.array(rows, TABLE)
+
+    def read(self, key: int, place: int) -> Record | None:
+        """None if it fails its checksum."""
+        return segment.read(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key)
+
+    def append(self, records: Sequence[Record]) -> None:
+        """Durably, and all in one segment. A record replaces any earlier one of its key."""
+        if not records:
+            return
+        if self.active_records >= self._segment_records or self._end >= MAX_SEGMENT_BYTES:
+            self.seal()
+        parts: list[bytes] = []
+        rows, end, name = [], self._end, file_name(self.active)
+        for record in records:
+            parts += segment.header(record), record.payload
+            rows.append((record.key, record.closed_ms, record.tag, end, len(record.payload)))
+            end += HEADER_BYTES + len(record.payload)
+        self.folder.write(name, self._end, b"".join(parts), sync=True)
+        self.folder.write(name, 0, segment.mark(end), sync=False)
+        self._end = end
+        self._rows[self.active] += rows
+        self._widen(self.active, np.array(rows, TABLE))
+        for key, _, _, offset, _ in rows:
+            self.index.set(key, self.active << 32 | offset)
+
+    def seal(self) -> None:
+        number = self.active
+        self.folder.truncate(file_name(number), self._end)  # a failed write may have left more
+        self._write_table(number, self.table(number))
+        self._start_segment(self._manifest.lengths | {number: self._end})
+        del self._rows[number]
+
+    def _start_segment(self, lengths: dict[int, int]) -> None:
+        number = self.active + 1
+        self.folder.replace(file_name(number), segment.mark(MARK_BYTES))
+        self._save(lengths=lengths | {number: 0})
+        self._rows[number] = []
+        self.active, self._end = number, MARK_BYTES
+
+    def remove(self, number: int) -> Rows:
+        """Delete a segment. Returns the rows that the index loses with it."""
+        if number == self.active:
+            self.seal()
+        table = self.table(number)
+        self._save(lengths={n: length for n, length in self._manifest.lengths.items() if n != number})
+        self.spans.pop(number, None)
+        entries = zip(table["key"].tolist(), places(number, table).tolist(), strict=True)
+        lost = np.array([self.index.discard(key, place) for key, place in entries], bool)
+        self._unlink(number)
+        return table.compress(lost)
+
+    def _unlink(self, number: int) -> None:
+        for kind in ("terms", "table", "data"):
+            self.folder.remove(file_name(number, kind))
+
+    def drop(self, partitions: Sequence[int]) -> None:
+        """A segment's space comes back once all of its records are void."""
+        if not (held := sorted(set(partitions) & set(self.index.partitions()))):
+            return
+        self._save(dropped=self._manifest.dropped | dict.fromkeys(held, self.end))
+        self._void_before[held] = self.end
+        for partition in held:
+            self.index.drop(partition)
+        for number in list(self.spans):
+            table = self.table(number)
+            if (places(number, table) < self._void_before[partitions_of(table["key"])]).all():
+                self.remove(number)
+
+    def find_rot(self, number: int) -> Iterator[list[tuple[int, int]]]:
+        """Reads a segment in small steps, and gives the key and place of each bad record in the step."""
+        table, start = self.table(number), 0
+        ends = table["offset"].astype(np.int64) + HEADER_BYTES + table["size"]
+        while start < len(table):
+            first = int(table["offset"][start])
+            stop = max(start + 1, int(ends.searchsorted(first + SCRUB_STEP_BYTES)))
+            data = self.folder.read(file_name(number), first, int(ends[stop - 1]) - first)
+            yield [
+                (key, number << 32 | at)
+                for key, _, _, at, size in table[start:stop].tolist()
+                if not segment.parse(data[at - first : at - first + HEADER_BYTES + size], key)
+            ]
+            start = stop
+
+    def mend(self, number: int) -> None:
+        """Write again whatever describes the segment and has gone bad."""
+        if self.folder.read("manifest") != twice(msgspec.msgpack.encode(self._manifest)):
+            self._save()
+        if self._manifest.lengths.get(number) and self._stored_table(number) is None:
+            self._write_table(number, self.table(number))

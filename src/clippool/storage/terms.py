@@ -1,0 +1,117 @@
+"""What the jobs of one segment can be searched by, in columns. Hashes may collide, so it only narrows."""
+
+import zlib
+from array import array
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.protocol.values import Closed, Search
+
+WORKER_GROUP_JOBS = 64  # jobs share most of their workers, so those are listed once for this many
+UNKNOWN = 0  # the term of a job that could not be read, and so may match anything
+
+
+class Searchable(msgspec.Struct, frozen=True, gc=False):
+    """The fields of a `JobSummary` that a search looks at."""
+
+    id: str
+    status: str
+    labels: dict[str, str] | None = None
+    owner: str | None = None
+
+
+searchable = msgspec.json.Decoder(Searchable).decode
+
+
+def matches(search: Search, closed: Closed) -> bool:
+    job = searchable(closed.summary_json)
+    return (
+        search.labels.items() <= (job.labels or {}).items()
+        and search.status in (None, job.status)
+        and search.owner in (None, job.owner)
+        and (search.text or "").lower() in job.id.lower()
+        and (search.worker is None or np.uint64(search.worker) in np.frombuffer(closed.workers, np.uint64))
+    )
+
+
+def _terms(status: str | None, owner: str | None, labels: dict[str, str] | None) -> list[int]:
+    texts = [f"label {name}={value}" for name, value in (labels or {}).items()]
+    texts += [f"{field} {value}" for field, value in (("status", status), ("owner", owner)) if value]
+    return [zlib.crc32(text.encode()) for text in texts]
+
+
+def _column(data: bytes) -> NDArray[np.uint32]:
+    return np.frombuffer(data, np.uint32)
+
+
+class Terms(msgspec.Struct, frozen=True):
+    """Jobs are numbered as the rows of the segment's table."""
+
+    jobs: int
+    ids: bytes  # in lower case, each followed by a newline
+    terms: bytes  # uint32 hashes
+    term_jobs: bytes  # uint32: whose each is
+    workers: bytes  # the low 32 bits of their keys
+    worker_groups: bytes
+
+    def candidates(self, search: Search) -> NDArray[np.bool_]:
+        found = np.ones(self.jobs, bool)
+        for term in _terms(search.status, search.owner, search.labels):
+            found &= self._having(term)
+        if search.worker is not None:
+            groups = _column(self.worker_groups)[_column(self.workers) == search.worker & 0xFFFFFFFF]
+            found &= np.isin(np.arange(self.jobs) // WORKER_GROUP_JOBS, groups)
+        if search.text and found.any():
+            text = search.text.lower().encode()
+            found &= [text in name for name in self.ids.split(b"\n")[:-1]] if text in self.ids else False
+        return found | self._having(UNKNOWN)
+
+    def _having(self, term: int) -> NDArray[np.bool_]:
+        found = np.zeros(self.jobs, bool)
+        found[_column(self.term_jobs)[_column(self.terms) == term]] = True
+        return found
+
+
+class TermsBuilder:
+    def __init__(self) -> None:
+        self.jobs = 0
+        self._ids = bytearray()
+        self._terms, self._term_jobs = array("I"), array("I")
+        self._workers, self._worker_groups = bytearray(), bytearray()
+        self._group: set[bytes] = set()  # the `workers` of the jobs in the last group
+
+    def add(self, closed: Closed | None) -> None:
+        terms = [UNKNOWN]
+        if closed:
+            job = searchable(closed.summary_json)
+            terms = _terms(job.status, job.owner, job.labels)
+            self._ids += job.id.lower().encode().replace(b"\n", b" ")
+            self._group.add(closed.workers)
+        self._ids += b"\n"
+        self._terms.extend(terms)
+        self._term_jobs.extend([self.jobs] * len(terms))
+        self.jobs += 1
+        if self.jobs % WORKER_GROUP_JOBS == 0:
+            workers, groups = self._last_group()
+            self._workers += workers
+            self._worker_groups += groups
+            self._group.clear()
+
+    def _last_group(self) -> tuple[bytes, bytes]:
+        workers = np.sort(_column(b"".join(self._group))[::2])
+        workers = np.append(workers[:1], workers[1:][workers[1:] != workers[:-1]])
+        group = max(self.jobs - 1, 0) // WORKER_GROUP_JOBS
+        return workers.tobytes(), np.full(len(workers), group, np.uint32).tobytes()
+
+    def build(self) -> Terms:
+        workers, groups = self._last_group()
+        columns = (
+            self._ids,
+            self._terms,
+            self._term_jobs,
+            self._workers + workers,
+            self._worker_groups + groups,
+        )
+        return Terms(self.jobs, *(bytes(column) for column in columns))

@@ -1,0 +1,284 @@
+import asyncio
+import json
+import random
+import shutil
+
+import msgspec
+import numpy as np
+import pytest
+
+from clippool.protocol.values import Search, Unreadable
+from clippool.storage.archive import DiskArchive
+from clippool.storage.folder import LaterFormat, twice
+from tests.seeded.archive import ArchiveDisk, MemoryArchive, MemoryFolder
+from tests.storage.jobs import fill, job, key_of, reports_of
+
+
+def on_disk(path, on_damage=lambda: None):
+    return DiskArchive(path, on_damage, segment_records=16)
+
+
+def size_of(path):
+    return sum(file.stat().st_size for file in path.rglob("*") if file.is_file())
+
+
+def test_what_was_put_is_there_after_a_restart(tmp_path):
+    async def run():
+        archive = on_disk(tmp_path)
+        assert archive.intact and archive.sequence == 0
+        await fill(archive, range(100))
+        await archive.put([job(100, metrics=3)])
+        size, sequence = size_of(tmp_path), archive.sequence
+        await fill(archive, range(100))
+        assert size_of(tmp_path) == size
+        archive = on_disk(tmp_path)
+        assert archive.intact and archive.sequence == sequence > 0 and len(archive) == 101
+        for key, closed, reports in [*map(job, range(100)), job(100, metrics=3)]:
+            assert archive.lookup(key) == closed
+            assert await archive.counted(key) == reports
+        assert archive.lookup(key_of(101)) is None
+
+    asyncio.run(run())
+
+
+def test_the_first_late_report_of_a_shard_stays():
+    async def run():
+        archive, key = MemoryArchive(), key_of(0)
+        await fill(archive, [0, 1])
+        first, second = reports_of(1, [7, 900_000]), reports_of(2, [6, 7, 300])
+        await archive.put_late([(key, first)])
+        await archive.put_late([(key, second), (key, reports_of(3, [6]))])
+        late = await MemoryArchive(archive.disk).late(key)
+        assert (
+            late.rows
+            == np.array([*second.array[:1], first.array[0], second.array[2], first.array[1]]).tobytes()
+        )
+        assert set(late.names) == set(late.array["worker"].tolist())
+        assert await archive.late(key_of(1)) is None
+
+    asyncio.run(run())
+
+
+def expected(search, numbers):
+    found = []
+    for key, closed, reports in map(job, numbers):
+        summary, at = json.loads(closed.summary_json), closed.accepted_ms
+        if (
+            all(summary["labels"].get(name) == value for name, value in search.labels.items())
+            and search.status in (None, summary["status"])
+            and search.owner in (None, summary["owner"])
+            and (search.text or "").upper() in summary["id"].upper()
+            and search.worker in (None, *reports.names)
+            and (search.since_ms or 0) <= at < (search.until_ms or 10**9)
+            and (at, key) < (search.before or (10**9, 0))
+        ):
+            found.append((at, key))
+    return sorted(found, reverse=True)[: search.limit]
+
+
+def test_a_search_finds_what_a_plain_filter_does():
+    async def run():
+        rng, archive = random.Random(1), MemoryArchive(segment_records=70)
+        await fill(archive, rng.sample(range(100), 100))
+        archive = MemoryArchive(archive.disk, segment_records=70)
+        await fill(archive, range(100, 200))
+        for _ in range(150):
+            other = rng.randrange(200)
+            choices = {
+                "labels": rng.choice([{"model": "m1"}, {"run": str(other)}, {"model": "m0", "run": "3"}]),
+                "status": rng.choice(["final", "incomplete", "cancelled"]),
+                "owner": "ann",
+                "text": rng.choice(["jOB-1", "7", "nothing"]),
+                "worker": key_of(rng.randrange(10)),
+                "since_ms": 1000 + rng.randrange(100),
+                "until_ms": 1100 + rng.randrange(100),
+                "before": (job(other)[1].accepted_ms, key_of(other)),
+            }
+            search = Search(
+                rng.choice([1, 7, 500]), **dict(rng.sample(list(choices.items()), rng.randrange(4)))
+            )
+            found = [(listed.accepted_ms, listed.key) for listed in await archive.search(search)]
+            assert found == expected(search, range(200))
+
+    asyncio.run(run())
+
+
+def test_expiry_frees_the_disk_and_keeps_results(tmp_path):
+    async def run():
+        archive = on_disk(tmp_path)
+        await fill(archive, range(100))
+        await archive.put_late([(key_of(3), reports_of(3, [9]))])
+        full = size_of(tmp_path / "counted")
+        await archive.expire(2050)
+        assert size_of(tmp_path / "counted") < 0.7 * full
+        assert await archive.counted(key_of(49)) is None and await archive.late(key_of(3)) is None
+        assert await archive.counted(key_of(50)) == job(50)[2]
+        await archive.expire(3000)
+        assert size_of(tmp_path / "counted") + size_of(tmp_path / "late") < 400
+        assert on_disk(tmp_path).lookup(key_of(3)) == job(3)[1]
+
+    asyncio.run(run())
+
+
+def test_a_dropped_partition_stays_dropped_and_can_return():
+    async def run():
+        archive = MemoryArchive()
+        await fill(archive, range(60))
+        await archive.put_late([(key_of(n), reports_of(n, [9])) for n in range(60)])
+        await archive.drop(range(512))
+        await fill(archive, [1])
+        kept = [n for n in range(60) if key_of(n) >> 54 >= 512]
+        assert 1 not in kept
+        for opened in (archive, MemoryArchive(archive.disk)):
+            assert [n for n in range(60) if opened.lookup(key_of(n))] == sorted([1, *kept])
+            assert [n for n in range(60) if await opened.late(key_of(n))] == kept
+            assert len(await opened.search(Search(100))) - 1 == len(opened.index("late")) == len(kept)
+        await archive.drop(range(1024))
+        assert sum(sum(folder.sizes().values()) for folder in archive.disk.folders.values()) < 6000
+
+    asyncio.run(run())
+
+
+async def small_disk():
+    archive = MemoryArchive(segment_records=2)
+    for number in range(3):
+        await archive.put([job(number)])
+        await archive.put_late([(key_of(number), reports_of(number, [9]))])
+    return archive.disk
+
+
+async def check_nothing_wrong(archive):
+    for number in range(3):
+        key, closed, reports = job(number)
+        try:
+            assert archive.lookup(key) == closed or (archive.lookup(key) is None and not archive.intact)
+        except Unreadable:
+            assert key in archive.rotten()
+        assert await archive.counted(key) in (reports, None)
+        assert await archive.late(key) in (reports_of(number, [9]), None)
+    try:
+        assert len(await archive.search(Search(9, text="job"))) == 3 or not archive.intact
+    except OSError:
+        assert archive.rotten()
+
+
+def test_no_flipped_bit_gives_a_wrong_answer_or_loses_track_of_a_job():
+    async def run():
+        good = await small_disk()
+        for kind, folder in good.folders.items():
+            for name, data in folder.files.items():
+                for at in range(len(data)):
+                    disk = good.copy()
+                    disk.folders[kind].replace(
+                        name, data[:at] + bytes([data[at] ^ 1 << at % 8]) + data[at + 1 :]
+                    )
+                    archive = MemoryArchive(disk)
+                    assert archive.intact
+                    await check_nothing_wrong(archive)
+
+    asyncio.run(run())
+
+
+def test_a_lost_cut_or_zeroed_file_gives_no_false_absence():
+    async def run():
+        good, noticed = await small_disk(), 0
+        for kind, folder in good.folders.items():
+            for name, data in folder.files.items():
+                cuts = range(0, len(data), 23)
+                for left in [
+                    None,
+                    *(data[:at] for at in cuts),
+                    *(data[:at].ljust(len(data), b"\0") for at in cuts),
+                ]:
+                    disk = good.copy()
+                    disk.folders[kind].remove(name) if left is None else disk.folders[kind].replace(
+                        name, left
+                    )
+                    archive = MemoryArchive(disk)
+                    await check_nothing_wrong(archive)
+                    assert MemoryArchive(disk).intact == archive.intact
+                    noticed += not archive.intact
+                    await archive.mark_intact()
+                    await fill(archive, range(3))
+                    archive = MemoryArchive(disk)
+                    assert archive.intact and [archive.lookup(key_of(n)) for n in range(3)] == [
+                        job(n)[1] for n in range(3)
+                    ]
+        assert noticed
+
+    asyncio.run(run())
+
+
+class Failing(MemoryFolder):
+    """Fails one change, leaving half of it if it is a write."""
+
+    def __init__(self, fuse):
+        super().__init__()
+        self.fuse = fuse
+
+    def burn(self):
+        self.fuse[0] -= 1
+        return self.fuse[0] == 0
+
+    def write(self, name, offset, data, *, sync):
+        if self.burn():
+            super().write(name, offset, data[: len(data) // 2 * sync], sync=sync)
+            raise OSError("no space left")
+        super().write(name, offset, data, sync=sync)
+
+    def replace(self, name, data):
+        if self.burn():
+            raise OSError("no space left")
+        super().replace(name, data)
+
+
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_failed_write_or_a_power_loss_at_any_step_loses_nothing(crash):
+    async def run(fuse):
+        disk = ArchiveDisk()
+        disk.folders = {kind: Failing(fuse) for kind in disk.folders}
+        archive, number = None, 0
+        while number < 12:
+            try:
+                archive = archive or MemoryArchive(disk, segment_records=3)
+                assert archive.intact and all(archive.lookup(key_of(n)) for n in range(number))
+                await archive.put([job(number), job(number + 1)])
+                await archive.expire(2000 + number - 4)
+                number += 2
+            except OSError:
+                if crash:
+                    disk.lose_power()
+                    archive = None
+        unused, fuse[0] = fuse[0] > 0, 0
+        disk.lose_power()
+        archive = MemoryArchive(disk)
+        assert archive.intact and len(await archive.search(Search(99, text="job"))) == 12
+        assert [await archive.counted(key_of(n)) for n in range(6, 12)] == [job(n)[2] for n in range(6, 12)]
+        return unused
+
+    steps = next(step for step in range(1, 999) if asyncio.run(run([step])))
+    assert steps > 40
+
+
+def test_files_deleted_under_a_running_archive_are_damage(tmp_path):
+    async def run():
+        calls = []
+        archive = on_disk(tmp_path / "archive", lambda: calls.append(1))
+        await fill(archive, range(3))
+        shutil.rmtree(tmp_path / "archive")
+        with pytest.raises(Unreadable):
+            archive.lookup(key_of(0))
+        with pytest.raises(OSError):
+            await fill(archive, [4])
+        assert calls
+
+    asyncio.run(run())
+
+
+def test_a_later_format_is_refused():
+    disk = ArchiveDisk()
+    disk.folders["results"].replace(
+        "manifest", twice(msgspec.msgpack.encode({"format": 3, "lengths": "new"}))
+    )
+    with pytest.raises(LaterFormat, match="later release"):
+        MemoryArchive(disk)
