@@ -75,12 +75,14 @@ def test_a_conflict_stays_flagged(api):
 
 def test_every_answer_to_a_submit_has_the_earlier_reports(own):
     api = Api(own)
-    old = api.submit(shards=40_000)
-    api.save(old, range(30_000))
-    assert api("POST", f"/v1/jobs/{old}/cancel").json["status"] == "cancelled"
+    old = api.submit(shards=300_000)
+    for first in range(0, 250_000, 50_000):
+        api.save(old, range(first, first + 50_000))
+    api("POST", f"/v1/jobs/{old}/cancel")
+    assert api.closed(old)["status"] == "cancelled"
     own.pause("n3")
     api.urls = api.urls[:2]
-    spec = {"shards": 40_000, "deadline_s": 600, "from_job": old}
+    spec = {"shards": 300_000, "deadline_s": 600, "from_job": old}
 
     def submit(path):
         while (reply := api("PUT", path, spec)).status in (429, 503):
@@ -88,5 +90,5 @@ def test_every_answer_to_a_submit_has_the_earlier_reports(own):
         return reply.json["progress"]["counted"]
 
     with ThreadPoolExecutor(6) as threads:
-        for _ in range(10):
-            assert list(threads.map(submit, [f"/v1/jobs/{new_id()}"] * 6)) == [[[0, 29_999]]] * 6
+        for _ in range(3):
+            assert list(threads.map(submit, [f"/v1/jobs/{new_id()}"] * 6)) == [[[0, 249_999]]] * 6

@@ -43,6 +43,7 @@ class Teams:
         closed = [s for s in self._oracle.stories.values() if s.closed and not s.may_lose_counted]
         forerunner = random.choice(closed) if closed and random.random() < 0.3 else None
         has_task = random.random() < self._task_share
+        has_task = bool(forerunner.spec.task) if forerunner else has_task
         return Spec(
             shards=forerunner.spec.shards if forerunner else random.choice((1, 2, 5, 8, 12, 20)),
             deadline_s=random.choice((NEVER_S, random.uniform(0.01, 1), random.uniform(1, length_s))),
