@@ -145,6 +145,8 @@ class _Exceptions:
             if verdict := self._refusal(entry.id, job.spec, row):
                 return verdict
             if row[_GENERATION] > table.generation:
+                if job.is_sealed:  # the redo may be decided
+                    return _RETRY
                 replica.out.wanted.add(key)
                 return Vote.AHEAD, f"generation must be 0 or one that redo returned, not {row[_GENERATION]}"
             if row[_GENERATION] < table.floor(int(row[_SHARD])):

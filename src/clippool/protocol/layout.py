@@ -76,7 +76,9 @@ def next_step(
         if not leaving and len(slots) >= len(target):
             leaving = min(unwanted, key=lambda slot: (slot.settled, not is_missed(slot.reducer)))
         if leaving:
-            new = Slot(reducer, version, settled=False, leaver=leaving.reducer, leaver_since=leaving.since)
+            if not leaving.settled and not is_missed(leaving.reducer):
+                return None
+            new = Slot(reducer, version, 0, False, leaving.reducer, leaving.since, leaving.settled)
             changed = [new if slot is leaving else slot for slot in slots]
         else:
             changed = [*slots, Slot(reducer, version, settled=False)]

@@ -35,6 +35,7 @@ class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
     settled: bool = True  # it has recovered, and copied the counted reports, since then
     leaver: str = ""  # the reducer that it replaced, which keeps its data until the slot is settled
     leaver_since: int = 0
+    leaver_settled: bool = True  # if not, the leaver may never have had the slot's history
 
 
 class Placement(msgspec.Struct, frozen=True, dict=True):
@@ -135,6 +136,13 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
 
     def accept_loss(self) -> "PartitionMap":
         return replace(self, version=self.version + 1, accept_loss_before=self.version + 1)
+
+    def renewed(self, version: int) -> "PartitionMap":
+        """As that version, with every slot to recover again."""
+        placements = [
+            Placement(tuple(replace(slot, renewed=version) for slot in one.slots), one.target) for one in self.placements
+        ]
+        return replace(self, version=version, placements=placements)
 
     def place(self, changes: Mapping[int, Placement]) -> "PartitionMap":
         placements, index = _shared(changes.get(p) or self.placement(p) for p in range(PARTITIONS))

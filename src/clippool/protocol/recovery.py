@@ -61,7 +61,9 @@ def judge(
         return Verdict.VOTE
     if missing_donors(partition_map, placement, reducer, copied):
         return Verdict.WAIT
-    if whole == placement.quorum or partition_map.epoch(placement) < partition_map.accept_loss_before:
+    # The slot's last settled holder was never asked, so its disk and an old one could be a majority.
+    skipped_a_holder = not slot.leaver_settled and copied.get(slot.leaver) == Disk.BLANK
+    if (whole == placement.quorum and not skipped_a_holder) or partition_map.epoch(placement) < partition_map.accept_loss_before:
         return Verdict.VOTE
     return Verdict.ASK_OPERATOR
 

@@ -3,8 +3,6 @@
 import math
 from collections.abc import Callable, Sequence
 
-from msgspec.structs import replace
-
 from clippool.ledger.membership import read_membership
 from clippool.ledger.partitions import read_stored_map, swap_map, unpack_map
 from clippool.ledger.store import Stored
@@ -25,6 +23,7 @@ class Maps:
         self.on_map: list[Callable[[PartitionMap], None]] = []
         self.on_membership: Callable[[list[Node]], None] = lambda nodes: None
         self._peers, self._store, self._now = peers, ports.store, ports.clock.now
+        self._random = ports.random
         self._membership_revision = self._map_revision = 0
         self._asked_at = -math.inf
         peers.set_nodes(nodes)
@@ -67,8 +66,8 @@ class Maps:
         stored = await read_stored_map(self._store, fresh=True)
         while not (found := self._take(stored)) or found.version < known.version:
             nodes = self.membership.nodes
-            if known.version:  # the ledger has lost it, and an operator has let it go on
-                seed = replace(known, version=known.version + 1)
+            if known.version:  # the ledger has lost it, so later versions may exist that it must not repeat
+                seed = known.renewed(known.version + self._random.randrange(10**6, 10**9))
             else:
                 seed = PartitionMap.first(plan(nodes, replicas_for(nodes)))
             stored = await swap_map(self._store, stored, seed)

@@ -37,7 +37,7 @@ class Mover:
         self._driver, self._replica, self._name, self._history = driver, driver.replica, peers.name, history
         self._archiver, self._repair, self._maps, self._peers = archiver, repair, maps, peers
         self._archive, self._clock, self._tuning = ports.archive, ports.clock, tuning
-        self._may_have = set(range(PARTITIONS))  # the partitions of which the archive may have jobs
+        self._may_have = set(ports.archive.partitions())  # the partitions of which the archive may have jobs
         self._repaired_at = -math.inf
         self._repairs_wanted, self._repairs_done = 1, 0
 
