@@ -77,8 +77,8 @@ class Tls(msgspec.Struct, frozen=True):
 class Tuning(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """What an operator may change, in the config."""
 
-    max_open_jobs: int = 5_000
-    max_open_shards_per_reducer: int = 5_000_000
+    max_open_jobs: int = 1_000_000
+    max_open_shards_per_reducer: int = 20_000_000
     min_free_disk_bytes: int = 512 * 2**20
     ledger_quota_bytes: int = 8 * 2**30
     ledger_election_ms: Annotated[int, msgspec.Meta(ge=100, le=10_000)] = 300

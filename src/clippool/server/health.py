@@ -7,7 +7,7 @@ import msgspec
 
 from clippool.model.cluster import WAITING_FILE
 from clippool.model.codec import to_json
-from clippool.reducer.placement import node_of
+from clippool.protocol.partitions import node_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
 

@@ -2,22 +2,20 @@
 
 import math
 import re
+from datetime import UTC, datetime
+from typing import get_args
 
-import numpy as np
-
-from clippool.ledger.records import Closed
 from clippool.model import limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Invalid
-from clippool.model.job import Failure, Job
-from clippool.model.report import CountedReport
+from clippool.model.job import Failure, Job, Status
+from clippool.model.spec import Spec
 from clippool.model.submission import Submission
-from clippool.model.views import Close
-from clippool.reducer.desk import Desk
-from clippool.reducer.messages import Reports
-from clippool.reducer.narrow import unfold
-from clippool.reducer.ports import Offload
-from clippool.reducer.table import CONFLICTING, ROW
+from clippool.model.views import Close, Redo
+from clippool.protocol.stories import counted_reports
+from clippool.protocol.values import Closed, Entry, Reports, Search
+from clippool.reducer.process import Reducer
+from clippool.reducer.reading import with_progress
 from clippool.server.routing import Request, Response, Route
 
 DEFAULT_PAGE_JOBS = 50
@@ -29,57 +27,96 @@ def _job(job: Job | Closed, status: int = 200) -> Response:
     return Response(job.body if isinstance(job, Closed) else to_json(job), status)
 
 
-def _render(reports: Reports) -> bytes:
-    rows, names, parts = np.frombuffer(reports.rows, ROW), reports.names, []
-    for at in range(0, len(rows), RENDER_AT_ONCE):
-        some = rows[at : at + RENDER_AT_ONCE]
-        counts = (column.tolist() for column in unfold(some["n"]))
-        counted = [
-            CountedReport(
-                shard, attempt % CONFLICTING, x, None if p == math.inf else p, int(n), names[worker], unscored
-            )
-            for (shard, attempt, x, p, _, worker), n, unscored in zip(some.tolist(), *counts, strict=True)
-        ]
-        parts.append(to_json(counted)[1:-1])
+def _render(spec: Spec, reports: Reports) -> bytes:
+    starts = range(0, len(reports.array), RENDER_AT_ONCE)
+    parts = [to_json(list(counted_reports(spec, reports, at, at + RENDER_AT_ONCE)))[1:-1] for at in starts]
     return b'{"reports":[%b]}' % b",".join(parts)
 
 
-def routes(desk: Desk, offload: Offload) -> list[Route]:
+def _time_ms(request: Request, name: str) -> int | None:
+    if name not in request.query:
+        return None
+    try:
+        time = datetime.fromisoformat(request.query[name])
+        return math.ceil((time if time.tzinfo else time.replace(tzinfo=UTC)).timestamp() * 1000)
+    except (ValueError, OverflowError):
+        raise Invalid(f"{name} must be a time such as 2027-01-05T12:00:00Z") from None
+
+
+def _search(request: Request) -> Search:
+    query = request.query
+    if not _CURSOR.fullmatch(cursor := query.get("cursor", "")):
+        raise Invalid("cursor must be the `next` of an earlier page")
+    if query.get("status") not in (None, *get_args(Status)):
+        raise Invalid(f"status must be one of {', '.join(get_args(Status))}")
+    labels = [value.partition("=") for name, value in request.pairs if name == "label"]
+    if not all(sign for _, sign, _ in labels):
+        raise Invalid("label must be NAME=VALUE")
+    return Search(
+        limit=int(request.number("limit", DEFAULT_PAGE_JOBS, 1, limits.MAX_PAGE_JOBS)),
+        before=(int(cursor[:12], 16), int(cursor[12:], 16)) if cursor else None,
+        labels={name: value for name, _, value in labels},
+        status=query.get("status"),
+        since_ms=_time_ms(request, "since"),
+        until_ms=_time_ms(request, "until"),
+        text=query.get("search") or None,
+        owner=query.get("owner"),
+    )
+
+
+def routes(reducer: Reducer) -> list[Route]:
+    jobs, reading = reducer.jobs, reducer.reading
+
     async def submit(request: Request) -> Response:
-        created, job = await desk.submit(request.params["id"], Submission.parse(request.body))
-        return _job(job, 201 if created else 200)
+        job_id = request.params["id"]
+        created, job = await jobs.submit(job_id, Submission.parse(request.body))
+        if created and isinstance(job, Entry) and not job.spec.from_job:
+            return _job(with_progress(job, []), 201)
+        return _job(job if isinstance(job, Closed) else await reading.read(job_id), 201 if created else 200)
 
     async def read(request: Request) -> Response:
         wait_s = min(request.number("wait", 0, 0, math.inf), limits.MAX_WAIT_S)
-        return _job(await desk.read(request.params["id"], wait_s))
+        return _job(await reading.read(request.params["id"], wait_s))
 
     async def close(request: Request) -> Response:
-        await desk.end_map(request.params["id"], from_json(request.body or b"{}", Close).expect)
+        await jobs.end_map(request.params["id"], from_json(request.body or b"{}", Close).expect)
         return Response(b"{}", 202)
 
     async def cancel(request: Request) -> Response:
-        return _job(await desk.cancel(request.params["id"]))
+        return _job(await jobs.cancel(request.params["id"]))
+
+    async def redo(request: Request) -> Response:
+        asked = from_json(request.body, Redo)
+        return Response(to_json(await jobs.redo(request.params["id"], asked.shards, asked.workers, asked.request)))
 
     async def fail(request: Request) -> Response:
-        await desk.record_failure(request.params["id"], from_json(request.body, Failure))
+        await jobs.record_failure(request.params["id"], from_json(request.body, Failure))
         return Response(b"{}", 202)
 
     async def counted(request: Request) -> Response:
-        reports = await desk.counted(request.params["id"])
-        return Response(await offload(lambda: _render(reports)))
+        spec, reports = await reading.counted(request.params["id"])
+        return Response(await reducer.ports.offload(lambda: _render(spec, reports)))
+
+    async def peek(request: Request) -> Response:
+        return Response(to_json(await reading.peek(request.params["id"])))
+
+    async def explain(request: Request) -> Response:
+        if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):
+            raise Invalid(f"shard must be a shard's id, not {shard[:40]!r}")
+        return Response(to_json(await reading.explain(request.params["id"], int(shard))))
 
     async def page(request: Request) -> Response:
-        limit = int(request.number("limit", DEFAULT_PAGE_JOBS, 1, limits.MAX_PAGE_JOBS))
-        if not _CURSOR.fullmatch(cursor := request.query.get("cursor", "")):
-            raise Invalid("cursor must be the `next` of an earlier page")
-        return Response(to_json(await desk.page(cursor, limit)))
+        return Response(to_json(await reading.page(_search(request))))
 
     return [
         Route("GET", "/v1/jobs/{id}", ("read", "submit"), read),
         Route("PUT", "/v1/jobs/{id}", "submit", submit),
         Route("POST", "/v1/jobs/{id}/close", "submit", close),
         Route("POST", "/v1/jobs/{id}/cancel", "submit", cancel),
+        Route("POST", "/v1/jobs/{id}/redo", "submit", redo),
         Route("POST", "/v1/jobs/{id}/failures", "report", fail),
         Route("GET", "/v1/jobs/{id}/reports", "read", counted, bulky=True),
+        Route("GET", "/v1/jobs/{id}/peek", ("read", "submit"), peek, bulky=True),
+        Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
         Route("GET", "/v1/jobs", "read", page, bulky=True),
     ]

@@ -21,8 +21,6 @@ import uvloop
 from clippool.ledger.etcd import EtcdStore
 from clippool.model import logs
 from clippool.model.cluster import EXIT_LOG_UNTRUSTED, ReducerSettings
-from clippool.reducer.archive import SqliteArchive
-from clippool.reducer.log import FileLog
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
@@ -31,6 +29,8 @@ from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
 from clippool.server.routing import Router
 from clippool.server.stream import Opening
+from clippool.storage.archive import DiskArchive
+from clippool.storage.log import FileLog
 from clippool.wire.sockets import tls_context
 
 SHUTDOWN_GRACE_S = 1.0
@@ -70,8 +70,8 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router = Router(settings.tokens)
-    router.add(reports.routes(reducer.saver, settings.secret))
-    router.add(jobs.routes(reducer.desk, _offload))
+    router.add(reports.routes(reducer.ingest, settings.secret))
+    router.add(jobs.routes(reducer))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
     router.add(Assigning(reducer, settings.secret).routes())
     router.add([*metrics.routes(reducer), *openapi.routes(router), *dashboard.routes()])
@@ -83,14 +83,14 @@ async def _serve(settings: ReducerSettings) -> None:
     loop.set_exception_handler(_on_loop_error)
     node = next(node for node in settings.nodes if node.name == settings.node)
     log = FileLog(
-        Path(settings.data_dir, "log"), lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error)
+        Path(settings.data_dir, "wal"), lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error)
     )
-    archive = SqliteArchive(Path(settings.data_dir, "archive.db"), lambda: reducer.lose_archive())
+    archive = DiskArchive(Path(settings.data_dir, "archive"), lambda: _die(1, "the archive is damaged", None))
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node)
     network = TcpNetwork(name, settings.secret, settings.tls)
     ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random())
-    reducer: Reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports)
-    reducer.on_membership = store.set_nodes
+    reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports)
+    reducer.maps.on_membership = store.set_nodes
     router = _router(reducer, settings)
     http = Http(router)
 
@@ -117,7 +117,7 @@ async def _serve(settings: ReducerSettings) -> None:
 
     clients.close()
     give_up_at = time.monotonic() + SHUTDOWN_GRACE_S
-    while (reducer.saver.backlog_bytes or log.backlog_bytes) and time.monotonic() < give_up_at:
+    while (reducer.ingest.backlog_bytes or log.backlog_bytes) and time.monotonic() < give_up_at:
         await asyncio.sleep(0.01)
     logger.info("stopped")
     os._exit(0)

@@ -14,9 +14,9 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from clippool.ledger.records import Closed, Entry
 from clippool.model.errors import Unavailable
-from clippool.reducer.placement import node_of
+from clippool.protocol.partitions import node_of
+from clippool.protocol.values import Closed, Decision
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
 
@@ -38,10 +38,10 @@ class _State(Collector):
 
     def collect(self) -> Iterator[Metric]:
         reducer = self._reducer
-        saver, admission, peers, log = reducer.saver, reducer.admission, reducer.peers, reducer.ports.log
+        ingest, admission, peers, log = reducer.ingest, reducer.admission, reducer.peers, reducer.ports.log
         for name, value, meaning in (
-            ("reports_received", saver.reports_received, "Well-formed reports from clients, resends too"),
-            ("reports_refused", saver.reports_refused, "Of those, the ones refused"),
+            ("reports_received", ingest.reports_received, "Well-formed reports from clients, resends too"),
+            ("reports_refused", ingest.reports_refused, "Of those, the ones refused"),
             ("jobs_admitted", admission.jobs_admitted, "New jobs let in"),
             ("jobs_refused", admission.jobs_refused, "New jobs refused as overload"),
         ):
@@ -50,19 +50,16 @@ class _State(Collector):
             ("reducer_ready", not reducer.waiting_for(), "1 if it is caught up and can serve"),
             ("reducer_strained", bool(peers.heartbeats[reducer.name].short_of), "1 if it takes no new jobs"),
             ("reducers_silent", sum(not peers.is_live(r) for r in peers.everyone), "Reducers it cannot hear"),
-            ("open_jobs", len(reducer.directory.open), "Open jobs in the whole cluster"),
-            ("replica_jobs", len(reducer.replica.jobs), "Open jobs of which it is a replica"),
-            ("replica_jobs_behind", len(reducer.replica.behind), "Of those, the ones it has to catch up on"),
+            ("open_jobs", reducer.open_jobs(), "Open jobs in the whole cluster"),
+            ("replica_jobs", len(reducer.state.jobs), "Open jobs of which it is a replica"),
             (
                 "replica_shards",
-                reducer.directory.open_shards[reducer.name],
+                reducer.state.open_shards,
                 "Planned shards of its open jobs",
             ),
-            ("save_backlog_bytes", saver.backlog_bytes, "Reports that wait for two replicas"),
+            ("save_backlog_bytes", ingest.backlog_bytes, "Reports that wait for two replicas"),
             ("log_backlog_bytes", log.backlog_bytes, "Records that wait for its disk"),
-            ("loop_lag_seconds", reducer.mean_lag_s, "How late its timers have fired lately"),
-            ("ledger_bytes", admission.ledger_bytes, "Size of the ledger"),
-            ("ledger_quota_bytes", reducer.tuning.ledger_quota_bytes, "The most that the ledger may hold"),
+            ("loop_lag_seconds", reducer.delay_s, "How late its timers have fired lately"),
         ):
             yield GaugeMetricFamily(f"clippool_{name}", meaning, level)
         with suppress(OSError):
@@ -70,11 +67,10 @@ class _State(Collector):
 
 
 class _Closings:
-    """Every reducer hears of a closed job. Only its first live replica counts it, so sums are of jobs."""
+    """Every replica hears of a closed job. Only its first live replica counts it, so sums are of jobs."""
 
     def __init__(self, reducer: Reducer, registry: CollectorRegistry) -> None:
-        self._peers = reducer.peers
-        self._open: set[int] = set()
+        self._reducer = reducer
         self._jobs = Counter("clippool_jobs_closed", "Jobs closed", ["status"], registry=registry)
         for status in ("final", "incomplete", "cancelled"):
             self._jobs.labels(status)  # a series that starts at 1 shows no increase
@@ -86,17 +82,13 @@ class _Closings:
             buckets=DURATION_BUCKETS_S,
             registry=registry,
         )
-        reducer.directory.on_entry.append(self._on_entry)
-        reducer.directory.on_closed.append(self._on_closed)
+        reducer.driver.on_decided.append(self._on_decided)
 
-    def _on_entry(self, key: int, _: Entry) -> None:
-        self._open.add(key)
-
-    def _on_closed(self, key: int, closed: Closed) -> None:
-        if key in self._open:  # otherwise someone is reading an old job
-            self._open.remove(key)
-            if next(filter(self._peers.is_live, closed.reducers), None) == self._peers.name:
-                asyncio.get_running_loop().call_later(TALLY_DELAY_S, self._tally, closed)
+    def _on_decided(self, key: int, value: Decision) -> None:
+        if isinstance(value, Closed):
+            reducers = self._reducer.replica.map.placement_of(key).reducers
+            if next(filter(self._reducer.peers.is_live, reducers), None) == self._reducer.name:
+                asyncio.get_running_loop().call_later(TALLY_DELAY_S, self._tally, value)
 
     def _tally(self, closed: Closed) -> None:
         job = closed.job

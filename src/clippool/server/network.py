@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from clippool.model.cluster import Node, Tls
-from clippool.reducer.placement import reducers_of
+from clippool.protocol.layout import reducers_of
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.sockets import end_if_unacknowledged, tls_context
 

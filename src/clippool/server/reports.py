@@ -15,7 +15,7 @@ from clippool.model.codec import to_json
 from clippool.model.errors import Invalid, Malformed, TooLarge
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
-from clippool.reducer.saver import Saver
+from clippool.reducer.ingest import Ingest
 from clippool.server.routing import Problem, Request, Response, Route
 from clippool.wire.stream import Records, Saved, encode
 
@@ -135,7 +135,7 @@ def _answer(reports: int, refused: list[Refusal]) -> Response:
     return Response(to_json(Receipt(saved, refused)))
 
 
-def routes(saver: Saver, secret: str) -> list[Route]:
+def routes(ingest: Ingest, secret: str) -> list[Route]:
     async def save(request: Request) -> Response:
         batch = _decode(request.body)
         check_count(len(batch.reports))
@@ -159,7 +159,7 @@ def routes(saver: Saver, secret: str) -> list[Route]:
                 key, shard, attempt, report.generation, report.unscored, sample, *values
             )
         saving = [
-            saver.save_records(batch.worker, b"".join(rows.values()), names, assigned)
+            ingest.save(batch.worker, b"".join(rows.values()), names, assigned)
             for (names, assigned), rows in alike.items()
         ]
         outcomes = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
@@ -174,7 +174,7 @@ def routes(saver: Saver, secret: str) -> list[Route]:
         except (ValueError, RecursionError) as error:
             raise Malformed(f"the body is not a Records message: {error}") from None
         check_records(records)
-        refused = await saver.save_records(records.worker, records.rows, records.metrics)
+        refused = await ingest.save(records.worker, records.rows, records.metrics)
         return Response(encode(Saved(records.id, refused)), content_type="application/msgpack")
 
     return [

@@ -4,7 +4,7 @@ import asyncio
 import hashlib
 import logging
 import re
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
 from http import HTTPStatus
 from typing import NamedTuple
@@ -27,6 +27,7 @@ class Request(NamedTuple):
     params: dict[str, str]  # the path's {names}
     query: dict[str, str]
     body: bytes
+    pairs: Sequence[tuple[str, str]] = ()  # the query, with any repeated names
 
     def number(self, name: str, default: float, low: float, high: float) -> float:
         try:
@@ -142,7 +143,8 @@ class Router:
             route, params = self._match(method, path)
             require(roles, route.role)
             content = body if isinstance(body, bytes) else await body()
-            request = Request(params, dict(parse_qsl(query)) if query else {}, content)
+            pairs = parse_qsl(query) if query else []
+            request = Request(params, dict(pairs), content, pairs)
             if not route.bulky:
                 return await route.handler(request)
             async with turn(), self._bulky_calls:

@@ -151,7 +151,7 @@ class Stream(Framed):
         else:
             check_packed(batch.worker, batch.rows, PACKED.size)
             rows, metrics, done = from_version_1(batch.rows).tobytes(), (), partial(self._all_saved, batch.id)
-        self._reducer.saver.submit_records(batch.worker, rows, metrics, done)
+        self._reducer.ingest.submit(batch.worker, rows, metrics, done)
 
     def _all_saved(self, request_id: int, outcome: list[Refusal] | Unavailable) -> None:
         self._saved(request_id, all_or_nothing(outcome))

@@ -1,0 +1,227 @@
+"""Scheduling's view of the reducers. A job's replicas announce it to the reducer that its task hashes to."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Coroutine, Sequence
+from functools import partial
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from clippool.ledger.store import PAST_ALL, Txn
+from clippool.model import limits
+from clippool.model.errors import Conflict, Unavailable
+from clippool.model.report import Refusal, packed
+from clippool.model.spec import Spec, key_of
+from clippool.protocol.notes import Note, keep_end
+from clippool.protocol.outcome import redone
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
+from clippool.protocol.values import Closed, Decision, Entry, Search
+from clippool.reducer.jobs import spec_of
+from clippool.reducer.process import Reducer
+from clippool.reducer.reading import reports_in
+from clippool.server.scheduling_port import Facts, Listener, OpenJob, SoFar
+
+STORE_PREFIX = "scheduling/"
+MAX_ANNOUNCED_JOBS = 200  # in one call
+CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
+
+
+class Announcement(msgspec.Struct):
+    """Answered with the scheduler's term. In a new term it may have dropped jobs, and must hear of all again."""
+
+    opened: list[tuple[Entry, int]]  # with its generation
+    closed: list[str]
+
+
+class _Audience:
+    """What one scheduler has yet to hear."""
+
+    def __init__(self) -> None:
+        self.term = b""
+        self.unheard: dict[int, str] = {}  # job key -> id
+        self.confirmed_at = 0.0
+
+
+class ScheduledJobs:
+    def __init__(self, reducer: Reducer) -> None:
+        self.name, self._reducer, self._peers, self._jobs = reducer.name, reducer, reducer.peers, reducer.jobs
+        self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
+        self._audiences: dict[str, _Audience] = defaultdict(_Audience)
+        self._candidates: list[str] = []
+        self._schedulers: dict[str, str | None] = {}
+        self._term = b""
+
+    def listen(self, listener: Listener) -> None:
+        reducer, self._listener = self._reducer, listener
+
+        async def fleet(job_id: str, spec: Spec) -> tuple[int | None, list[str]]:
+            found = await listener.fleet(job_id, spec)
+            return found.workers, found.slow_workers
+
+        reducer.reading.fleet = fleet
+        reducer.driver.on_decided.append(self._on_decided)
+        self._peers.handle_extension("scheduling", listener.on_ask)
+        self._peers.handle_extension("announce", self._on_announcement)
+        for key, job in reducer.state.jobs.items():
+            if job.entry:
+                self._on_decided(key, job.entry)
+        reducer.tasks.every(FAILURE_TIMEOUT_S, self._tick)
+
+    # Who schedules
+
+    def live_reducers(self) -> Sequence[str]:
+        return self._candidates
+
+    def scheduler_of(self, task: str) -> str | None:
+        if task not in self._schedulers:
+            if len(self._schedulers) > 10_000:
+                self._schedulers.clear()
+            ranked = ((key_of(f"{task}\0{name}"), name) for name in self._candidates)
+            self._schedulers[task] = max(ranked, default=(0, None))[1]
+        return self._schedulers[task]
+
+    async def _tick(self) -> None:
+        peers, partition_map = self._peers, self._reducer.maps.current
+        heard = [n for n in peers.everyone if not peers.is_lost(n) and n in peers.heartbeats and peers.heartbeats[n].run_id]
+        is_cut_off = not any(len({*one.reducers}.intersection(heard)) >= one.quorum for one in partition_map.placements)
+        if (candidates := [] if is_cut_off else heard) != self._candidates:
+            self._candidates, self._schedulers = candidates, {}
+            self._term = self._reducer.ports.random.randbytes(8)
+            self._audiences.clear()
+            for key in self._task_of:
+                self._queue(key)
+        for name, audience in self._audiences.items():
+            if audience.unheard or self.now() - audience.confirmed_at > CONFIRM_EVERY_S:
+                self._reducer.tasks.once(("announce", name), self._announce, name)
+
+    def _on_decided(self, key: int, value: Decision) -> None:
+        if isinstance(value, Entry) and value.spec.task:
+            self._task_of[key] = value.spec.task, value.id
+        if key in self._task_of and (name := self._queue(key)):
+            self._reducer.tasks.once(("announce", name), self._announce, name)
+
+    def _queue(self, key: int) -> str | None:
+        task, job_id = self._task_of[key]
+        if name := self.scheduler_of(task):
+            self._audiences[name].unheard[key] = job_id
+        return name
+
+    async def _announce(self, name: str) -> None:
+        audience, state = self._audiences[name], self._reducer.state
+        while audience is self._audiences.get(name):
+            keys = list(audience.unheard)[:MAX_ANNOUNCED_JOBS]
+            told, news = {key: audience.unheard.pop(key) for key in keys}, Announcement([], [])
+            for key, job_id in told.items():
+                if (job := state.jobs.get(key)) and job.entry:
+                    news.opened.append((job.entry, job.table.generation))
+                elif key in state.unarchived or key in self._reducer.ports.archive:
+                    news.closed.append(job_id)
+            try:
+                term = await self._peers.call_extension(name, "announce", msgspec.msgpack.encode(news))
+            except Unavailable:
+                audience.unheard |= told
+                return
+            for key in told:
+                if key not in state.jobs and key not in audience.unheard:
+                    self._task_of.pop(key, None)
+            if audience.term not in (b"", term):
+                for key, (task, _) in self._task_of.items():
+                    if self.scheduler_of(task) == name:
+                        self._queue(key)
+            audience.term, audience.confirmed_at = term, self.now()
+            if not audience.unheard:
+                return
+
+    async def _on_announcement(self, body: bytes) -> bytes:
+        news = msgspec.msgpack.decode(body, type=Announcement)
+        for entry, generation in news.opened:
+            if self.scheduler_of(entry.spec.task or "") == self.name:
+                self._listener.on_job(_open_job(entry, generation))
+        for job_id in news.closed:
+            self._listener.on_closed(job_id)
+        return self._term or b"none"
+
+    # The rest of `SchedulingPort`
+
+    def now(self) -> float:
+        return self._reducer.ports.clock.now()
+
+    def wall_s(self) -> float:
+        return self._reducer.ports.clock.wall_ns() / 1e9
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        self._reducer.tasks.spawn(work)
+
+    async def ask(self, reducer: str, body: bytes, timeout_s: float) -> bytes:
+        return await self._peers.call_extension(reducer, "scheduling", body, timeout_s)
+
+    async def look_up(self, job: str) -> OpenJob:
+        found, answer = await self._jobs.find(job), await self._jobs.look(key_of(job), "count")
+        if isinstance(found, Closed) or isinstance(answer, Closed):
+            raise Conflict(f"job {job} is closed")
+        return _open_job(found, len(redone(answer[0].redos)))
+
+    async def so_far(self, job: str) -> SoFar:
+        await self._jobs.find(job)
+        if isinstance(answer := await self._jobs.look(key_of(job), "reports"), Closed):
+            raise Conflict(f"job {job} is closed")
+        reports = reports_in(answer)
+        workers = list(map(reports.names.__getitem__, reports.array["worker"].tolist()))
+        return SoFar(len(redone(answer[0].redos)), reports.array["shard"].tolist(), workers)
+
+    async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
+        metrics = spec_of(await self._jobs.find(job)).metric_names
+        size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(workers)
+        settled = asyncio.Event()
+
+        def done(index: int, refusals: list[Refusal]) -> None:
+            nonlocal left
+            refused.extend(replace(refusal, index=index) for refusal in refusals)
+            if not (left := left - 1):
+                settled.set()
+
+        for at, worker in enumerate(workers):
+            self._reducer.ingest.submit(worker, rows[at * size : (at + 1) * size], metrics, partial(done, at), True)
+        if workers:
+            await settled.wait()
+        for refusal in refused:
+            if refusal.code == "unavailable":
+                raise Unavailable(refusal.detail)
+        return sorted(refused, key=lambda refusal: refusal.index)
+
+    async def note(self, job: str, facts: Facts) -> None:
+        note = Note(
+            map_ended=facts.map_ended,
+            failures=[replace(failure, error=keep_end(failure.error)) for failure in facts.failures],
+            task_code=facts.task_code,
+            convicted_workers=facts.convicted_workers,
+            unvouched_workers=facts.unvouched_workers,
+        )
+        await self._jobs.find(job)
+        if await self._jobs.note(key_of(job), note):
+            raise Conflict(f"job {job} is closed")
+
+    async def redo(self, job: str, workers: Sequence[str], request: str) -> None:
+        await self._jobs.redo(job, [], workers, request)
+
+    async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
+        found = {}
+        for worker in workers:
+            search = Search(limits.MAX_PAGE_JOBS, status="final", since_ms=since_ms, worker=key_of(worker))
+            found[worker] = [job.id for job in (await self._reducer.reading.page(search)).jobs]
+        return found
+
+    async def stored(self, prefix: str) -> dict[str, bytes]:
+        start = (STORE_PREFIX + prefix).encode()
+        found = await self._reducer.ports.store.scan(start, start + PAST_ALL)
+        return {one.key[len(STORE_PREFIX) :].decode(): one.value for one in found}
+
+    async def store(self, key: str, value: bytes | None) -> None:
+        name = (STORE_PREFIX + key).encode()
+        await self._reducer.ports.store.commit(Txn({}, {}, [name]) if value is None else Txn({}, {name: value}))
+
+
+def _open_job(entry: Entry, generation: int) -> OpenJob:
+    return OpenJob(entry.id, entry.spec, entry.accepted_ms, entry.owner, generation)
