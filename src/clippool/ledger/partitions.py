@@ -43,7 +43,7 @@ async def swap_map(store: Store, old: Stored | None, new: PartitionMap) -> Store
 
 
 async def change_map(store: Store, change: Callable[[PartitionMap], PartitionMap | None]) -> PartitionMap:
-    """Apply `change` to the latest map, unless it gives None. It may be applied twice, if an answer is lost."""
+    """Apply `change` to the latest map, unless it gives None. A lost answer may repeat it."""
     stored = await read_stored_map(store, fresh=True)
     while current := unpack_map(stored):
         if not (changed := change(current)):

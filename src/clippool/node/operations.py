@@ -16,7 +16,7 @@ from clippool.model.errors import Conflict, Invalid, NotFound, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.config import MIN_NODES, Config, check_node
 from clippool.node.link import Link, Waive
-from clippool.reducer.placement import reducers_of
+from clippool.protocol.layout import reducers_of
 
 POLL_EVERY_S = 0.2
 NEWS_TAKES_S = 2.5  # for every reducer to read a change of membership, and to say what follows from it

@@ -1,7 +1,7 @@
 """Whether to take a new job. A job's work arrives a map phase after it is accepted, so refusals come early.
 
-The limit is on the weight of the open jobs, in shards. It starts at what a burst clears within the promised time,
-grows slowly while it is in use and queues are short, and is cut in proportion to any queueing delay.
+The limit is on the weight of the open jobs, in shards. It starts at what a burst clears within the promised
+time, grows slowly while it is in use and queues are short, and is cut in proportion to any queueing delay.
 """
 
 from clippool.model.cluster import Tuning
@@ -33,7 +33,9 @@ class Admission:
             ceiling = max(FIRST_LIMIT, 1.25 * weight)
             self.limit = min(self.limit * (1 + GROWTH_PER_S * elapsed_s), max(ceiling, self.limit))
 
-    def refusal(self, spec: Spec, owner: str | None, share_of_jobs: float, short_of: str | None) -> Busy | None:
+    def refusal(
+        self, spec: Spec, owner: str | None, share_of_jobs: float, short_of: str | None
+    ) -> Busy | None:
         """`share_of_jobs` is the part of the cluster's jobs that this reducer holds."""
         detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
         detail = detail or self._why_full(spec, owner, share_of_jobs)

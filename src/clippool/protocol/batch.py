@@ -85,7 +85,13 @@ class Batch:
     """Requests with the same metrics, all assigned or all not. A request is known by its number here."""
 
     def __init__(
-        self, metrics: tuple[str, ...], assigned: bool, chunks: list[bytes], names: list[str], stamp: int, now: float
+        self,
+        metrics: tuple[str, ...],
+        assigned: bool,
+        chunks: list[bytes],
+        names: list[str],
+        stamp: int,
+        now: float,
     ) -> None:
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
         self.started_at, self.tries = now, 0
@@ -205,7 +211,7 @@ class Batch:
             ready, self._unanswered = [number for number in ready if number not in waiting], sorted(waiting)
         for refused in self._refused.values():
             refused.sort(key=lambda refusal: refusal.index)
-        return [(number, self._refused.pop(number, None) or []) for number in ready]
+        return [(number, self._refused.pop(number, [])) for number in ready]
 
 
 def _are_well_formed(rows: Rows, metrics: tuple[str, ...]) -> NDArray[np.bool_]:
@@ -214,8 +220,10 @@ def _are_well_formed(rows: Rows, metrics: tuple[str, ...]) -> NDArray[np.bool_]:
     valid = are_valid(estimate, precision, n, -np.inf, np.inf)
     if metrics:
         valid |= (n == 0) & (np.abs(estimate) < limits.MAX_ESTIMATE) & (precision > 0)
-    well_formed: NDArray[np.bool_] = valid.all(axis=0) if len(valid) > 1 else valid[0]
-    return well_formed & (rows["attempt"] <= limits.MAX_ATTEMPT)
+    well_formed: NDArray[np.bool_] = rows["attempt"] <= limits.MAX_ATTEMPT
+    for column in valid:
+        well_formed &= column
+    return well_formed
 
 
 def _why_malformed(row: np.void, metrics: tuple[str, ...]) -> str:

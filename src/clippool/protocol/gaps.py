@@ -12,7 +12,9 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import Unreadable
 
-QUIET_S = FAILURE_TIMEOUT_S / 2  # replicas of a busy job always differ a little, so they compare only in a lull
+QUIET_S = (
+    FAILURE_TIMEOUT_S / 2
+)  # replicas of a busy job always differ a little, so they compare only in a lull
 MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
 
 
@@ -26,7 +28,7 @@ class Gaps:
         self._told.pop(key, None)
 
     def tell(self, keys: Iterable[int], now: float, *, again: bool) -> None:
-        """Send the fingerprints of those jobs that have gone quiet. Unless `again`, only if they have changed."""
+        """Send the fingerprints of those jobs that have gone quiet: unless `again`, only the new ones."""
         told: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
         for key in keys:
             job = self._state.jobs.get(key)
@@ -49,7 +51,9 @@ class Gaps:
             if not job:
                 if not self._tell_result(sender, key):
                     wanted.append(key)
-            elif job.step < step or (job.step == step and not job.is_sealed and self._differs(key, fingerprint)):
+            elif job.step < step or (
+                job.step == step and not job.is_sealed and self._differs(key, fingerprint)
+            ):
                 wanted.append(key)
         self._pull(dict.fromkeys(wanted, (sender,)), now)
 

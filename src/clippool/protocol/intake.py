@@ -23,13 +23,14 @@ Row = tuple[float, ...]  # as `model.report.packed` unpacks it
 _RETRY: Verdict = Vote.RETRY, ""
 _NO_SCORE = 0.0, np.inf, 0.0
 _SHARD, _GENERATION, _FIRST_VALUE = 1, 3, 6
-_ALL_SAVED = Ack()
+_ALL_SAVED, _NONE_LEFT = Ack(), np.zeros(0, np.int64)
 
 
 def merge_frames(state: State, frames: Sequence[Append], now: float, *, replaying: bool) -> NDArray[np.int64]:
     """Merge the rows that plainly fit an open job, and give the places of the others.
 
-    The frames have the same version, metrics and `assigned`. A logged row was taken once, so no seal stops it.
+    The frames have the same version, metrics and `assigned`. A logged row was taken once, so no seal stops
+    it.
     """
     first, metrics = frames[0], len(frames[0].metrics) or 1
     rows = np.frombuffer(bytearray().join(frame.rows for frame in frames), row_dtype(metrics))
@@ -59,10 +60,10 @@ def merge_frames(state: State, frames: Sequence[Append], now: float, *, replayin
         state.learn_names(frame.names)
     if fits.all():
         tables.merge(gates["handle"], cells, rows, stamps, now)
-        return cells[:0]
+        return _NONE_LEFT
     if fits.any():
         tables.merge(gates["handle"][fits], cells[fits], rows.compress(fits), stamps[fits], now)
-    return (~fits).nonzero()[0]
+    return np.flatnonzero(~fits)
 
 
 def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
@@ -195,7 +196,10 @@ class _Exceptions:
 
 
 def _void(job_id: str, row: Row, generation: int) -> Verdict:
-    return Vote.VOID, f"shard {row[_SHARD]} of job {job_id} was redone: report it with generation {generation}"
+    return (
+        Vote.VOID,
+        f"shard {row[_SHARD]} of job {job_id} was redone: report it with generation {generation}",
+    )
 
 
 def _why_unfit(spec: Spec, metrics: tuple[str, ...], row: Row) -> str:
@@ -205,7 +209,8 @@ def _why_unfit(spec: Spec, metrics: tuple[str, ...], row: Row) -> str:
     if not spec.metrics:
         if metrics:
             return f"metrics: the job has one unnamed metric, not {metrics[0]!r}"
-        return why_invalid(*row[_FIRST_VALUE:], spec.value_range) or ""  # type: ignore[call-arg]
+        estimate, precision, n = row[_FIRST_VALUE:]
+        return why_invalid(estimate, precision, n, spec.value_range) or ""
     names = spec.metric_names
     if unknown := [name for name in metrics if name not in spec.metrics]:
         return f"metrics: the job has {', '.join(map(repr, names))}, and no {unknown[0]!r}"

@@ -1,7 +1,7 @@
 """Where partitions should live, and the steps that take them there, one slot at a time.
 
-Reducers stand in a ring, and each is first in one replica set, with its nearest followers on other nodes. So a
-reducer shares partitions with only a few others, however large the cluster is.
+Reducers stand in a ring, and each is first in one replica set, with its nearest followers on other nodes. So
+a reducer shares partitions with only a few others, however large the cluster is.
 """
 
 from collections import defaultdict
@@ -63,8 +63,8 @@ def next_step(
 ) -> Placement | None:
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
-    `is_missed` says that a reducer cannot vote, and has not been given up. A slot that changes hands cannot vote
-    for a while, so none does while another is missed or unsettled.
+    `is_missed` says that a reducer cannot vote, and has not been given up. A slot that changes hands cannot
+    vote for a while, so none does while another is missed or unsettled.
     """
     slots, target = placement.slots, placement.target
     if reducer not in target:

@@ -127,7 +127,7 @@ class Decide(Message, tag=10):
 
 
 class Submit(Message, tag=11):
-    """Get a job's first register decided. Answered by `Decide` with what stands, or by `Busy` or `Nothing`."""
+    """Get a job's first register decided. Answered by `Decide`, `Busy` or `Nothing`."""
 
     version: int
     key: int
@@ -310,4 +310,3 @@ Sent = (
 encode = msgspec.msgpack.Encoder().encode
 decode_record: Any = msgspec.msgpack.Decoder(Record).decode
 decode_envelope: Any = msgspec.msgpack.Decoder(tuple[int, int, Sent]).decode
-

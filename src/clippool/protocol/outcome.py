@@ -70,7 +70,9 @@ def _without_figures(spec: Spec, reports: Reports) -> Result:
     counted = ShardSet.of_sorted(rows["shard"])
     return Result(
         coverage=len(rows) / spec.shards,
-        rollout_coverage=rollout_coverage(rows["values"][:, headline_column(spec), 2], rows["unscored"], spec.shards),
+        rollout_coverage=rollout_coverage(
+            rows["values"][:, headline_column(spec), 2], rows["unscored"], spec.shards
+        ),
         unscored=int(rows["unscored"].sum()),
         counted=counted,
         missing=counted.complement(spec.shards),
@@ -80,7 +82,9 @@ def _without_figures(spec: Spec, reports: Reports) -> Result:
 
 def conclude(sealed: Sealed, closed_ms: int) -> Closed:
     entry, note, reports = sealed.entry, sealed.note, sealed.reports
-    status: Status = "cancelled" if sealed.cause == "cancelled" else "final" if sealed.is_covered else "incomplete"
+    status: Status = (
+        "cancelled" if sealed.cause == "cancelled" else "final" if sealed.is_covered else "incomplete"
+    )
     if status == "incomplete" and sealed.cause != "deadline":
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
     result = replace(

@@ -140,7 +140,8 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     def renewed(self, version: int) -> "PartitionMap":
         """As that version, with every slot to recover again."""
         placements = [
-            Placement(tuple(replace(slot, renewed=version) for slot in one.slots), one.target) for one in self.placements
+            Placement(tuple(replace(slot, renewed=version) for slot in one.slots), one.target)
+            for one in self.placements
         ]
         return replace(self, version=version, placements=placements)
 

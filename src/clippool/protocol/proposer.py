@@ -1,7 +1,7 @@
 """Drives a replica's registers to their decisions.
 
-The first replica that is able starts as soon as a job is due. The others follow after a wait, which a death ends
-at once, so there is no election. Any of them finishes a register that another has left half decided.
+The first replica that is able starts as soon as a job is due. The others follow after a wait, which a death
+ends at once, so there is no election. Any of them finishes a register that another has left half decided.
 """
 
 import heapq
@@ -82,9 +82,13 @@ class Proposer:
         return self._timers[0][0] if self._timers else math.inf
 
     def unproposed(self) -> list[int]:
-        """The jobs near their end that no round has sealed. One replica may be waiting for what another has."""
+        """The jobs near their end that no round has sealed. One replica may lack what another has."""
         jobs = self._state.jobs
-        return [key for key in self.closing if key in jobs and not jobs[key].is_sealed and not self._turns[key].round]
+        return [
+            key
+            for key in self.closing
+            if key in jobs and not jobs[key].is_sealed and not self._turns[key].round
+        ]
 
     def is_current(self, key: int, attempt: Round) -> bool:
         job, turn = self._state.jobs.get(key), self._turns.get(key)
@@ -138,7 +142,9 @@ class Proposer:
                 job.table.wake_at(job.next_telling_count())
                 if job.table.count >= job.min_shards or job.ending.ended_at is not None:
                     self.closing.add(key)
-            at, reason = (self._give_up_at(job, turn.round), None) if turn.round else self._start_at(job, turn, now)
+            at, reason = (
+                (self._give_up_at(job, turn.round), None) if turn.round else self._start_at(job, turn, now)
+            )
             if at <= now:
                 if turn.round:
                     self._fail(job, turn, now)
@@ -187,7 +193,8 @@ class Proposer:
         hoped_for = [
             name
             for name in placement.reducers
-            if name not in attempt.rejected and (name in answered or self._health.is_able(name, job.partition))
+            if name not in attempt.rejected
+            and (name in answered or self._health.is_able(name, job.partition))
         ]
         if len(hoped_for) < placement.quorum:
             return attempt.started_at + RETRY_S
@@ -303,7 +310,9 @@ class Proposer:
             return
         job, turn = self._state.jobs[reject.key], self._turns[reject.key]
         if reject.why == "lacks_reports" and attempt.proposal:
-            self._out.messages.append((sender, self._accept(job, attempt, attempt.proposal, with_reports=True)))
+            self._out.messages.append(
+                (sender, self._accept(job, attempt, attempt.proposal, with_reports=True))
+            )
             return
         attempt.rejected.add(sender)
         turn.highest = max(turn.highest, reject.promised)
@@ -311,7 +320,7 @@ class Proposer:
 
 
 def _cause(job: JobReplica, reason: Reason | None, dry_in_s: float, now: float) -> Cause | None:
-    """Why the sealed job closes. `reason` held when it was sealed, and the merged reports may have changed it."""
+    """Why the sealed job closes. `reason` held before the seal, and the merge may have changed it."""
     due_at, why = job.due()
     if due_at <= now and why != "redo" and (why != "inferred" or dry_in_s <= MAX_DRY_GAP_S):
         return why

@@ -31,13 +31,15 @@ class Verdict(IntEnum):
 
 def donors(placement: Placement, reducer: str) -> list[str]:
     """The other slots, and the leaver of its own."""
-    return [name for slot in placement.slots if (name := slot.leaver if slot.reducer == reducer else slot.reducer)]
+    return [
+        name for slot in placement.slots if (name := slot.leaver if slot.reducer == reducer else slot.reducer)
+    ]
 
 
 def missing_donors(
     partition_map: PartitionMap, placement: Placement, reducer: str, copied: Mapping[str, Disk]
 ) -> list[str]:
-    """Those that may yet bring history. A newcomer that has not recovered has its slot's history still to get."""
+    """Those that may yet bring history. A blank newcomer has its slot's history still to get."""
     newcomers = {slot.reducer for slot in placement.slots if not slot.settled and slot.since > slot.renewed}
     return [
         name
@@ -63,7 +65,9 @@ def judge(
         return Verdict.WAIT
     # The slot's last settled holder was never asked, so its disk and an old one could be a majority.
     skipped_a_holder = not slot.leaver_settled and copied.get(slot.leaver) == Disk.BLANK
-    if (whole == placement.quorum and not skipped_a_holder) or partition_map.epoch(placement) < partition_map.accept_loss_before:
+    if (whole == placement.quorum and not skipped_a_holder) or partition_map.epoch(
+        placement
+    ) < partition_map.accept_loss_before:
         return Verdict.VOTE
     return Verdict.ASK_OPERATOR
 

@@ -1,7 +1,7 @@
 """A write-once register at one acceptor: single-decree Paxos.
 
-A ballot is (epoch, round, slot). Round 0 belongs to the first slot, with its own tenure as the epoch, and needs
-no prepare: that replica's recovery was one for all of the partition's registers, as in Multi-Paxos.
+A ballot is (epoch, round, slot). Round 0 belongs to the first slot, with its own tenure as the epoch, and
+needs no prepare: that replica's recovery was one for all of the partition's registers, as in Multi-Paxos.
 """
 
 import msgspec

@@ -1,7 +1,7 @@
 """One reducer as a replica of its partitions: where it may vote, and how it answers for registers and reads.
 
-Methods take a message and the time, change the `State`, and leave their effects in the `Outbox`. What they return
-is the answer, which like every vote may leave only once the log is on disk.
+Methods take a message and the time, change the `State`, and leave their effects in the `Outbox`. What they
+return is the answer, which like every vote may leave only once the log is on disk.
 """
 
 from collections.abc import Callable, Iterable
@@ -67,7 +67,9 @@ class Replica:
 
     def held(self) -> list[tuple[Placement, list[int]]]:
         """Its slots, once this very process has claimed them."""
-        return [pair for pair in self.map.grouped if self.name in pair[0].reducers] if self.has_claimed else []
+        return (
+            [pair for pair in self.map.grouped if self.name in pair[0].reducers] if self.has_claimed else []
+        )
 
     def tenure(self, placement: Placement) -> int:
         return self.map.tenure(placement.slots[placement.reducers.index(self.name)])
@@ -200,7 +202,8 @@ class Replica:
             self.out.records.append(copy)
             self.touch(job)
             if job.entry:
-                self.out.decided += [(job.key, value) for value in [job.entry, *job.redos][step:]]
+                decisions: list[Decision] = [job.entry, *job.redos]
+                self.out.decided += [(job.key, value) for value in decisions[step:]]
 
     # Notes and reads
 

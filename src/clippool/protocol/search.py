@@ -8,7 +8,12 @@ from clippool.protocol.values import Closed, Entry, Search
 
 
 def _matches(
-    search: Search, key: int, accepted_ms: int, job_id: str, labels: Mapping[str, str] | None, owner: str | None
+    search: Search,
+    key: int,
+    accepted_ms: int,
+    job_id: str,
+    labels: Mapping[str, str] | None,
+    owner: str | None,
 ) -> bool:
     return (
         (search.before is None or (accepted_ms, key) < search.before)

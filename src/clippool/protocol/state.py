@@ -28,11 +28,13 @@ def kind_of(metrics: tuple[str, ...], has_task: bool) -> int:
 
 def ranges_of(spec: Spec) -> list[tuple[float, float] | None]:
     """By column."""
-    return [spec.metrics[name].value_range for name in spec.metric_names] if spec.metrics else [spec.value_range]
+    return (
+        [spec.metrics[name].value_range for name in spec.metric_names] if spec.metrics else [spec.value_range]
+    )
 
 
 def weight_of(spec: Spec) -> int:
-    """The work that an open job may bring at short notice, in shards. A huge job's reports take their time."""
+    """The work that an open job may bring at short notice, in shards. A huge job's comes slowly."""
     return JOB_WEIGHT + min(spec.shards, MAX_WEIGHT)
 
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator
+from typing import Any, Literal
 
 from clippool.model.job import Failure, Job, Result
 from clippool.model.report import CountedReport, Measure
@@ -11,14 +12,22 @@ from clippool.model.views import Explanation, Peek, Provisional, ProvisionalMetr
 from clippool.protocol.job import headline_column
 from clippool.protocol.values import CONFLICTING, Reports
 
+State = Literal["counted", "missing", "void", "late"]
+
 
 def counted_reports(spec: Spec, reports: Reports, start: int, end: int) -> Iterator[CountedReport]:
     """Those at the places `start` to `end`."""
     rows, names, headline = reports.array[start:end], spec.metric_names, headline_column(spec)
     fields = "worker", "shard", "attempt", "generation", "unscored", "sample", "values"
-    for worker, shard, attempt, generation, unscored, sample, values in zip(*(rows[f].tolist() for f in fields), strict=True):
+    for worker, shard, attempt, generation, unscored, sample, values in zip(
+        *(rows[f].tolist() for f in fields), strict=True
+    ):
         x, p, n = values[headline]
-        metrics = {name: _measure(*one) for name, one in zip(names, values, strict=False) if one[2]} if names else None
+        metrics = (
+            {name: _measure(*one) for name, one in zip(names, values, strict=False) if one[2]}
+            if names
+            else None
+        )
         yield CountedReport(
             shard, attempt % CONFLICTING, x, None if p == math.inf else p, int(n), reports.names[worker],
             unscored, generation, metrics, sample,
@@ -29,7 +38,7 @@ def _measure(estimate: float, precision: float, n: float) -> Measure:
     return Measure(estimate, None if precision == math.inf else precision, int(n))
 
 
-def _figures(pooled: Result | MetricResult | GroupResult) -> dict[str, object]:
+def _figures(pooled: Result | MetricResult | GroupResult) -> dict[str, Any]:
     return {
         "coverage": pooled.coverage,
         "rollout_coverage": pooled.rollout_coverage or 0.0,
@@ -39,7 +48,7 @@ def _figures(pooled: Result | MetricResult | GroupResult) -> dict[str, object]:
 
 
 def _by_group(pooled: Result | MetricResult) -> dict[str, Provisional]:
-    return {name: Provisional(**_figures(group)) for name, group in pooled.by_group.items()}  # type: ignore[arg-type]
+    return {name: Provisional(**_figures(group)) for name, group in pooled.by_group.items()}
 
 
 def peek(job_id: str, spec: Spec, pooled: Result, age_s: float) -> Peek:
@@ -48,12 +57,12 @@ def peek(job_id: str, spec: Spec, pooled: Result, age_s: float) -> Peek:
         suspect_workers=pooled.suspect_workers,
         by_group=_by_group(pooled),
         metrics={
-            name: ProvisionalMetric(by_group=_by_group(metric), **_figures(metric))  # type: ignore[arg-type]
+            name: ProvisionalMetric(by_group=_by_group(metric), **_figures(metric))
             for name, metric in pooled.metrics.items()
         },
         time_left_s=age_s * (1 / pooled.coverage - 1) if pooled.coverage else None,
         deadline_in_s=max(spec.deadline_s - age_s, 0),
-        **_figures(pooled),  # type: ignore[arg-type]
+        **_figures(pooled),
     )
 
 
@@ -91,8 +100,8 @@ def explain_open(
     failures = [failure for failure in failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, redone)
     text = f"Shard {shard} has no report yet.{why}"
-    state = "void" if is_void else "missing"
-    return Explanation(job=job_id, shard=shard, state=state, group=group, failures=failures, text=text)  # type: ignore[arg-type]
+    state: State = "void" if is_void else "missing"
+    return Explanation(job=job_id, shard=shard, state=state, group=group, failures=failures, text=text)
 
 
 def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
@@ -108,11 +117,15 @@ def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
         text += f", and flagged as {' and '.join(flags)}." if flags else ", with no flag."
         if report and report.worker in result.suspect_workers:
             text += f" Its worker's reports are unlike the other workers', so {report.worker} is a suspect."
-        return Explanation(job=job.id, shard=shard, state="counted", group=group, report=report, flags=flags, text=text)
+        return Explanation(
+            job=job.id, shard=shard, state="counted", group=group, report=report, flags=flags, text=text
+        )
     failures = [failure for failure in result.failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, result.redone)
     text = f"Shard {shard} had no report when the job closed ({result.closed_by}).{why}"
     if report:
         text += f" A report{_by(report)} came later, and a job with from_job would take it over."
-    state = "late" if report else "void" if is_void else "missing"
-    return Explanation(job=job.id, shard=shard, state=state, group=group, report=report, failures=failures, text=text)  # type: ignore[arg-type]
+    state: State = "late" if report else "void" if is_void else "missing"
+    return Explanation(
+        job=job.id, shard=shard, state=state, group=group, report=report, failures=failures, text=text
+    )

@@ -1,8 +1,8 @@
 """The reports of all open jobs with one number of metrics, in one flat array with a cell for each shard.
 
 So a frame costs a few array operations, whatever its number of jobs. In a cell, the report with the lowest
-attempt counts, then the one with the earliest stamp. Merging is commutative and idempotent: replicas that have
-seen the same reports hold the same bytes.
+attempt counts, then the one with the earliest stamp. Merging is commutative and idempotent: replicas that
+have seen the same reports hold the same bytes.
 """
 
 import bisect

@@ -117,4 +117,4 @@ class Listed(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Unreadable(Exception):
-    """The archive cannot say now what it holds for a job. The replica abstains until repair has mended that."""
+    """The archive cannot say now what it holds for a job. The replica abstains until it is mended."""

@@ -1,4 +1,4 @@
-"""What a replica does for other reducers' callers, beside voting: new jobs, watches, stored reports, listings."""
+"""What a replica does for callers, beside voting: new jobs, watches, stored reports and listings."""
 
 import heapq
 from collections.abc import Callable
@@ -20,7 +20,12 @@ from clippool.reducer.ports import Ports
 class Answers:
     def __init__(self, driver: Driver, admission: Admission, peers: Peers, ports: Ports) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
-        self._admission, self._peers, self._archive, self._now = admission, peers, ports.archive, ports.clock.now
+        self._admission, self._peers, self._archive, self._now = (
+            admission,
+            peers,
+            ports.archive,
+            ports.clock.now,
+        )
         self.on_result: Callable[[int, Closed], None] = lambda key, closed: None
         # Each has two generations, since callers ask again for as long as they care.
         self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}
@@ -58,7 +63,11 @@ class Answers:
         if not isinstance(value, Entry):
             return None
         placement, heartbeats = self._replica.map.placement_of(key), self._peers.heartbeats
-        shortages = [why for name in placement.reducers if self._peers.is_live(name) and (why := heartbeats[name].short_of)]
+        shortages = [
+            why
+            for name in placement.reducers
+            if self._peers.is_live(name) and (why := heartbeats[name].short_of)
+        ]
         is_short = len(placement.reducers) - len(shortages) < placement.quorum
         share = self._replica.held_partitions / PARTITIONS
         return self._admission.refusal(value.spec, value.owner, share, shortages[0] if is_short else None)
@@ -118,4 +127,6 @@ class Answers:
             listed += await self._archive.search(search)
         except (OSError, Unreadable):
             return None
-        return Found(heapq.nlargest(search.limit, listed, key=lambda job: (job.accepted_ms, job.key)), partitions)
+        return Found(
+            heapq.nlargest(search.limit, listed, key=lambda job: (job.accepted_ms, job.key)), partitions
+        )

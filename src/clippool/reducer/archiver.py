@@ -49,7 +49,9 @@ class Archiver:
             try:
                 late, late_segment = state.late[:], self._log.segment  # their jobs go first
                 for keys in self._portions():
-                    await self._archive.put([(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys])
+                    await self._archive.put(
+                        [(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys]
+                    )
                     for key in keys:
                         del state.unarchived[key]
                 if late:
@@ -76,7 +78,7 @@ class Archiver:
             self._driver.flush_soon()
 
     async def reclaim(self) -> None:
-        """A job that stays open is written again, so that it does not hold the segments of a thousand others."""
+        """A job that stays open is written again, so that it does not hold old segments for ever."""
         state, log = self._state, self._log
         state.prune_names()
         if log.problem:

@@ -1,6 +1,7 @@
 """Runs the replica's state machines: feeds them messages and the time, and carries out their effects.
 
-Effects go once for each turn of the event loop. Records go to the log first, and votes wait until it is on disk.
+Effects go once for each turn of the event loop. Records go to the log first, and votes wait until it is on
+disk.
 """
 
 import asyncio
@@ -87,7 +88,9 @@ class Driver:
             self._peers.handle(kind, partial(self._step, step))
         self._peers.handle(Append, self._on_append)
 
-    def _step(self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply) -> None:
+    def _step(
+        self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
+    ) -> None:
         self._take_frames()  # they came first
         step(sender, message, reply, self._now())
         self.flush_soon()

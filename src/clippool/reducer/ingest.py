@@ -1,4 +1,4 @@
-"""Takes clients' reports, gathers them into batches, and answers each request once its replicas have voted."""
+"""Gathers clients' reports into batches, and answers each request once its replicas have voted."""
 
 import asyncio
 from collections.abc import Callable
@@ -45,7 +45,9 @@ class Ingest:
     def set_map(self, partition_map: PartitionMap) -> None:
         self._routes = Routes(partition_map)
 
-    def submit(self, worker: str, rows: bytes, metrics: tuple[str, ...], done: Done, assigned: bool = False) -> None:
+    def submit(
+        self, worker: str, rows: bytes, metrics: tuple[str, ...], done: Done, assigned: bool = False
+    ) -> None:
         """`rows` is whole reports, packed in version 2. Each is saved unless `done` gets its refusal."""
         if not (gathered := self._gathered.get((metrics, assigned))):
             gathered = self._gather(metrics, assigned)
@@ -56,7 +58,9 @@ class Ingest:
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(metrics, assigned)
 
-    async def save(self, worker: str, rows: bytes, metrics: tuple[str, ...], assigned: bool = False) -> list[Refusal]:
+    async def save(
+        self, worker: str, rows: bytes, metrics: tuple[str, ...], assigned: bool = False
+    ) -> list[Refusal]:
         future: asyncio.Future[list[Refusal]] = self._loop.create_future()
         self.submit(worker, rows, metrics, partial(resolve, future), assigned)
         return await future

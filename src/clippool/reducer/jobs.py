@@ -1,4 +1,4 @@
-"""What a team can do with a job, from any reducer. A closed job comes as `Closed`, the same bytes everywhere."""
+"""What a team can do with a job, from any reducer."""
 
 import asyncio
 from collections import OrderedDict
@@ -48,7 +48,9 @@ def owner_of(job: Entry | Closed) -> str | None:
 
 
 class Jobs:
-    def __init__(self, state: State, quorum: Quorum, maps: Maps, peers: Peers, ports: Ports, tuning: Tuning) -> None:
+    def __init__(
+        self, state: State, quorum: Quorum, maps: Maps, peers: Peers, ports: Ports, tuning: Tuning
+    ) -> None:
         self._state, self._quorum, self._maps, self._peers, self._tuning = state, quorum, maps, peers, tuning
         self._clock, self._random = ports.clock, ports.random
         self._entries: OrderedDict[int, Entry] = OrderedDict()  # of other partitions: an entry never changes
@@ -67,7 +69,9 @@ class Jobs:
         if job := self._state.jobs.get(key):
             return job.entry
         with suppress(Unreadable):
-            if self._peers.name in self._quorum.placement(key).reducers and (closed := self._state.closed(key)):
+            if self._peers.name in self._quorum.placement(key).reducers and (
+                closed := self._state.closed(key)
+            ):
                 return closed
         return self._entries.get(key)
 
@@ -80,14 +84,18 @@ class Jobs:
                 self._entry_bytes -= ENTRY_OVERHEAD_BYTES + 8 * len(oldest.stored.packed)
 
     async def _look_up(self, key: int) -> Entry | Closed | None:
-        answer = await self._quorum.ask(key, lambda version: Look(version, key, "entry"), lambda one: not one.step)
+        answer = await self._quorum.ask(
+            key, lambda version: Look(version, key, "entry"), lambda one: not one.step
+        )
         found = answer if isinstance(answer, Closed) else answer[0].entry
         self._remember(key, found)
         return found
 
     async def look(self, key: int, detail: Detail, shard: int | None = None) -> Closed | list[Standing]:
         """The result, or the word of a quorum that is at one step."""
-        return await self._quorum.ask(key, lambda version: Look(version, key, detail, shard), lambda one: one.step)
+        return await self._quorum.ask(
+            key, lambda version: Look(version, key, detail, shard), lambda one: one.step
+        )
 
     async def wait(self, job_id: str, wait_s: float) -> Closed | None:
         found = await self.find(job_id)
@@ -95,7 +103,9 @@ class Jobs:
 
     # Submitting
 
-    async def submit(self, job_id: str, asked: Submission, owner: str | None = None) -> tuple[bool, Entry | Closed]:
+    async def submit(
+        self, job_id: str, asked: Submission, owner: str | None = None
+    ) -> tuple[bool, Entry | Closed]:
         """Whether this call created the job, and the job as `find` gives it."""
         key, nonce = key_of(check_job_id(job_id)), self._random.getrandbits(63)
         if not (found := self._known(key)):
@@ -107,8 +117,12 @@ class Jobs:
             self._remember(key, found)
         if found.nonce != nonce:
             if id_of(found) != job_id:
-                raise Conflict(f"job id {job_id} has the same 64-bit hash as job {id_of(found)}; choose another id")
-            asked.check_same(job_id, spec_of(found), found.format if isinstance(found, Closed) else found.stored.format)
+                raise Conflict(
+                    f"job id {job_id} has the same 64-bit hash as job {id_of(found)}; choose another id"
+                )
+            asked.check_same(
+                job_id, spec_of(found), found.format if isinstance(found, Closed) else found.stored.format
+            )
         return found.nonce == nonce, found
 
     async def restore(self, closed: Closed, reports: Reports | None) -> Entry | Closed:
@@ -122,17 +136,24 @@ class Jobs:
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         digest = reports.digest() if reports.rows else NO_REPORTS
-        return Proposal(Entry(job_id, StoredSpec.of(spec), self._clock.wall_ns() // 10**6, nonce, owner, digest), reports)
+        return Proposal(
+            Entry(job_id, StoredSpec.of(spec), self._clock.wall_ns() // 10**6, nonce, owner, digest), reports
+        )
 
     async def _take_over(self, asked: Submission) -> tuple[Spec, Reports]:
         old_id = asked.spec.from_job or ""
         old = await self.look(key_of(old_id), "count")
         if not isinstance(old, Closed):
-            raise Invalid(f"from_job: job {old_id} {'is still running; cancel it first' if old[0].step else 'does not exist'}")
+            why = "is still running; cancel it first" if old[0].step else "does not exist"
+            raise Invalid(f"from_job: job {old_id} {why}")
         counted, late = await self.counted(old), await self.late(old)
         names = counted.names | late.names
         spec = spec_taking_over(asked, old.job.spec, names.values())
-        taken = [rows.compress(are_taken_over(spec, rows["shard"], rows["worker"])) for rows in (counted.array, late.array) if len(rows)]
+        taken = [
+            rows.compress(are_taken_over(spec, rows["shard"], rows["worker"]))
+            for rows in (counted.array, late.array)
+            if len(rows)
+        ]
         if not taken:
             return spec, Reports()
         rows = np.concatenate(taken)
@@ -154,8 +175,12 @@ class Jobs:
             if self._clock.now() >= give_up_at or self._quorum.is_hopeless(placement):
                 raise self._quorum.unavailable(key)
             poll = self._peers.poll((), Submit(version, key, proposal), give_up_at - self._clock.now())
-            left = sorted(placement.reducers, key=lambda name: not self._peers.is_able(name, partition_of(key)))
-            while left or (poll.awaited and self._clock.now() < give_up_at and not self._quorum.is_hopeless(placement)):
+            left = sorted(
+                placement.reducers, key=lambda name: not self._peers.is_able(name, partition_of(key))
+            )
+            while left or (
+                poll.awaited and self._clock.now() < give_up_at and not self._quorum.is_hopeless(placement)
+            ):
                 wait_s = FAILURE_TIMEOUT_S
                 if left:
                     wait_s += size_s + 3 * max(map(self._peers.delay_s, placement.reducers))
@@ -191,13 +216,17 @@ class Jobs:
             raise Invalid(f"shard {failure.shard} is out of range: the job's shards are 0 to {shards - 1}")
         if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
             raise Invalid(f"attempt must be from 0 to {limits.MAX_ATTEMPT}, not {failure.attempt}")
-        failure = replace(failure, error=keep_end(failure.error), worker=failure.worker[: limits.MAX_WORKER_CHARS])
+        failure = replace(
+            failure, error=keep_end(failure.error), worker=failure.worker[: limits.MAX_WORKER_CHARS]
+        )
         await self.note(key_of(job_id), Note(failures=[failure]))
 
     async def cancel(self, job_id: str) -> Closed:
         key, shards = key_of(job_id), spec_of(await self.find(job_id)).shards
         closed = await self.note(key, Note(cancelled=True))
-        if closed := closed or await self._quorum.wait_closed(key, CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD):
+        if closed := closed or await self._quorum.wait_closed(
+            key, CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD
+        ):
             return closed
         raise self._quorum.unavailable(key)
 
@@ -220,7 +249,9 @@ class Jobs:
             answer = await self.look(key, "count")
         if asked.request in answer.redo_requests and (result := answer.job.result):
             return result.redone[answer.redo_requests.index(asked.request)]
-        raise Conflict(f"job {job_id} is closed; submit another with from_job, and without_workers or without_shards")
+        raise Conflict(
+            f"job {job_id} is closed; submit another with from_job, and without_workers or without_shards"
+        )
 
     # A closed job's reports
 
@@ -236,14 +267,20 @@ class Jobs:
         for pause_s in 0, FAILURE_TIMEOUT_S:  # a replica that accepted the result may be about to learn of it
             await asyncio.sleep(pause_s)
             for holder in holders:
-                if not self._peers.is_lost(holder) and (fetched := await self._fetch(holder, closed, late=False)) and fetched.reports:
+                if (
+                    not self._peers.is_lost(holder)
+                    and (fetched := await self._fetch(holder, closed, late=False))
+                    and fetched.reports
+                ):
                     return fetched.reports
         raise Unavailable(f"no reducer that answers has the reports of job {job_id}")
 
     async def late(self, closed: Closed) -> Reports:
         """Each was kept by a quorum before it was refused."""
         placement = self._quorum.placement(key := key_of(closed.summary.id))
-        asked = [self._fetch(name, closed, late=True) for name in placement.reducers if self._peers.is_live(name)]
+        asked = [
+            self._fetch(name, closed, late=True) for name in placement.reducers if self._peers.is_live(name)
+        ]
         answers = [answer for answer in await asyncio.gather(*asked) if answer]
         if len(answers) < placement.quorum:
             raise self._quorum.unavailable(key)

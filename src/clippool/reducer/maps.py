@@ -1,4 +1,4 @@
-"""This process's view of the membership and the partition map. Jobs go on without the ledger while both stand."""
+"""This process's view of the membership and the partition map. Only changes need the ledger."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -32,7 +32,9 @@ class Maps:
         peers.handle(Map, lambda _, message, __: self.adopt(message.partition_map))
 
     def _ask_for_map(self, sender: str) -> None:
-        if self._now() - self._asked_at > (RETRY_S if sender in self._peers.siblings else FAILURE_TIMEOUT_S / 4):
+        if self._now() - self._asked_at > (
+            RETRY_S if sender in self._peers.siblings else FAILURE_TIMEOUT_S / 4
+        ):
             self._asked_at = self._now()
             self._peers.tell(sender, GetMap())
 

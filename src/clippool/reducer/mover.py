@@ -1,4 +1,4 @@
-"""Keeps every partition on the reducers that it should have, with all of its closed jobs and their reports."""
+"""Keeps every partition on the reducers that it should have, with its closed jobs and their reports."""
 
 import logging
 import math
@@ -94,7 +94,9 @@ class Mover:
         if not self._replica.has_claimed:
             return
         if self._name in self._replica.map.given_up:
-            await self._maps.change(lambda latest: latest.take_back(self._name) if self._name in latest.given_up else None)
+            await self._maps.change(
+                lambda latest: latest.take_back(self._name) if self._name in latest.given_up else None
+            )
         await self._replan()
         await self._drop_moved()
         if self._settled(self._replica.map):
@@ -126,7 +128,7 @@ class Mover:
 
     def _settled(self, latest: PartitionMap) -> PartitionMap | None:
         """Its new slots, once it votes in them and has their counted reports."""
-        replica, changes = self._replica, {}
+        replica, changes = self._replica, dict[int, Placement]()
         for placement, partitions in latest.grouped if not self.lacks_copies else ():
             if (slot := placement.slot_of(self._name)) and not slot.settled:
                 settled, tenure = settle(placement, self._name), latest.tenure(slot)
@@ -136,7 +138,9 @@ class Mover:
     async def _drop_moved(self) -> None:
         grouped = [pair for pair in self._replica.map.grouped if pair[0].kept_since(self._name) is None]
         left = {partition for _, partitions in grouped for partition in partitions}
-        if not left.isdisjoint(self._history.whole) or any(job.partition in left for job in self._replica.state.jobs.values()):
+        if not left.isdisjoint(self._history.whole) or any(
+            job.partition in left for job in self._replica.state.jobs.values()
+        ):
             self._history.whole = {p: known for p, known in self._history.whole.items() if p not in left}
             self._replica.forget(left)
             await self._archiver.checkpoint()

@@ -1,7 +1,7 @@
 """Calls between reducers, and who is alive.
 
-An envelope is (number, the sender's map version, message). A positive number asks for an answer, which carries
-its negative.
+An envelope is (number, the sender's map version, message). A positive number asks for an answer, which
+carries its negative.
 """
 
 import asyncio
@@ -188,7 +188,9 @@ class Peers:
             if reducer != self.name:
                 self._network.send(reducer, frames[reducer in self._heard])
         if to_everyone:
-            self._give_up(lambda reducer, at: now - at > FORGET_CALL_AFTER_S or self._is_long_lost(reducer, at))
+            self._give_up(
+                lambda reducer, at: now - at > FORGET_CALL_AFTER_S or self._is_long_lost(reducer, at)
+            )
 
     def _is_long_lost(self, reducer: str, asked_at: float) -> bool:
         return self.is_lost(reducer) and self._now() - asked_at > SLOW_TICK_S
@@ -222,7 +224,7 @@ class Peers:
 
 
 class Poll(AsyncIterator[Any]):
-    """Answers in order of arrival, with None for each that will not come. It ends with the last, or in time."""
+    """Answers in order of arrival, with None for each that will not come."""
 
     def __init__(self, peers: Peers, until: float, now: Callable[[], float]) -> None:
         self._peers, self._until, self._now = peers, until, now

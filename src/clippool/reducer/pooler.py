@@ -54,4 +54,6 @@ class Pooler:
     async def _pool_large(self, key: int, attempt: Round, sealed: Sealed) -> None:
         async with self._large:
             if self._is_wanted(key, attempt):
-                self._on_pooled(key, attempt, sealed, await self._ports.offload(lambda: self._conclude(sealed)))
+                self._on_pooled(
+                    key, attempt, sealed, await self._ports.offload(lambda: self._conclude(sealed))
+                )

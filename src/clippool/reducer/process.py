@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from clippool.model.cluster import ClusterView, Node, ReducerHealth, Tuning
 from clippool.model.errors import Unavailable
+from clippool.model.spec import key_of
 from clippool.protocol.admission import Admission
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
 from clippool.protocol.notes import Note
@@ -18,7 +19,6 @@ from clippool.protocol.state import State
 from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.protocol.values import Entry, Reports
-from clippool.model.spec import key_of
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
@@ -58,7 +58,13 @@ class Reducer:
         ports: Ports,
         prepare: Callable[["Reducer"], Awaitable[None]] | None = None,
     ) -> None:
-        self.name, self.tuning, self.ports, self._prepare, self._now = name, tuning, ports, prepare, ports.clock.now
+        self.name, self.tuning, self.ports, self._prepare, self._now = (
+            name,
+            tuning,
+            ports,
+            prepare,
+            ports.clock.now,
+        )
         self.state = state = State(ports.archive.lookup)
         state.segment = ports.log.oldest_segment
         records, is_log_whole = ports.log.replay()
@@ -88,7 +94,11 @@ class Reducer:
         self._said_waiting: str | None = None
         if not is_log_whole or not fitted:
             archiver.first_sound_segment = ports.log.segment
-        if archiver.first_sound_segment or not ports.archive.intact or ports.archive.sequence < history.archive_sequence:
+        if (
+            archiver.first_sound_segment
+            or not ports.archive.intact
+            or ports.archive.sequence < history.archive_sequence
+        ):
             history.whole = {}
         driver.on_result = self._answers.on_result = self._quorum.on_result
         maps.on_map.append(self._on_map)
@@ -132,7 +142,7 @@ class Reducer:
         tasks.every(UPKEEP_S, self._upkeep)
 
     async def import_open_job(self, entry: Entry, reports: Reports, note: Note, age_s: float) -> None:
-        """For `prepare`: add a job that an earlier release accepted. It is durable once the slots are claimed."""
+        """For `prepare`: add a job that an earlier release accepted. The claim makes it durable."""
         self.replica.on_copy(Copy(key_of(entry.id), entry, [], reports, note, age_s), self._now())
         if self.ports.log.backlog_bytes > MAX_LOG_BACKLOG_BYTES / 4:
             await self.driver.durable()
@@ -141,8 +151,14 @@ class Reducer:
     def _on_map(self, partition_map: PartitionMap) -> None:
         self.replica.adopt(partition_map)
         self.ingest.set_map(partition_map)
-        shared = [p for p in partition_map.placements if self.name in (*p.reducers, *p.target) or p.kept_since(self.name) is not None]
-        names = {name for placement in shared for slot in placement.slots for name in (slot.reducer, slot.leaver)}
+        shared = [
+            p
+            for p in partition_map.placements
+            if self.name in (*p.reducers, *p.target) or p.kept_since(self.name) is not None
+        ]
+        names = {
+            name for placement in shared for slot in placement.slots for name in (slot.reducer, slot.leaver)
+        }
         self.peers.set_siblings(names - {"", self.name})
         self._has_peer_changed = True
         self.driver.flush_soon()
@@ -191,7 +207,9 @@ class Reducer:
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
         if self._lost - lost and self.replica.has_claimed:  # it may have missed whole jobs meanwhile
             self._mover.want_repair()
-        is_disturbed = lag_s > SLOW_TICK_S / 2 or bool(lost - self._lost) or bool(lost and self.cut_off_from())
+        is_disturbed = (
+            lag_s > SLOW_TICK_S / 2 or bool(lost - self._lost) or bool(lost and self.cut_off_from())
+        )
         self._lost = lost
         if is_disturbed or self._ticks % (TICKS_PER_SLOW_TICK // 2) == 0:
             self._time_arrivals(now, is_disturbed)
@@ -227,7 +245,10 @@ class Reducer:
         replica, last = self.replica, self._heartbeat
         if replica.epochs is not self._abstains_for:
             mask = sum(1 << p for _, some in replica.held() for p in some if replica.epochs[p] == NEVER)
-            self._abstains, self._abstains_for = mask.to_bytes(PARTITIONS // 8, "little").rstrip(b"\0"), replica.epochs
+            self._abstains, self._abstains_for = (
+                mask.to_bytes(PARTITIONS // 8, "little").rstrip(b"\0"),
+                replica.epochs,
+            )
         is_fresh = to_everyone or bool(last.waiting_for)
         waiting_for = self.waiting_for() if is_fresh else None
         if to_everyone and waiting_for != self._said_waiting:
@@ -267,7 +288,9 @@ class Reducer:
         if self._now() - self.maps.ledger_heard_at > LEDGER_SILENT_AFTER_S:
             return "a quorum of the ledger"
         if not self.replica.has_claimed:
-            return "its own end: a later process has taken its name" if self.replica.run_id else "its own start"
+            return (
+                "its own end: a later process has taken its name" if self.replica.run_id else "its own start"
+            )
         if reason := self._rejoin.waiting_for() or self.cut_off_from():
             return reason
         if self.ports.log.oldest_segment < self.archiver.first_sound_segment:
@@ -278,7 +301,9 @@ class Reducer:
 
     def _waiting_to_leave(self, reducer: str) -> str | None:
         node = node_of(reducer)
-        if any(one.name == node and one.draining for one in self.maps.membership.nodes) and self.maps.current.holds(node):
+        if any(
+            one.name == node and one.draining for one in self.maps.membership.nodes
+        ) and self.maps.current.holds(node):
             return "the other nodes to take over its partitions"
         return None
 
@@ -306,6 +331,10 @@ class Reducer:
 
     def open_jobs(self) -> int:
         """In the whole cluster, from the live reducers' counts and the share of the slots that they have."""
-        slots = sum(len(some) * sum(map(self.peers.is_live, one.reducers)) for one, some in self.maps.current.grouped)
-        held = sum(self.peers.heartbeats[name].open_jobs for name in self.peers.everyone if self.peers.is_live(name))
+        slots = sum(
+            len(some) * sum(map(self.peers.is_live, one.reducers)) for one, some in self.maps.current.grouped
+        )
+        held = sum(
+            self.peers.heartbeats[name].open_jobs for name in self.peers.everyone if self.peers.is_live(name)
+        )
         return round(held * PARTITIONS / slots) if slots else 0

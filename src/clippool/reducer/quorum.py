@@ -45,7 +45,9 @@ class Quorum:
         while True:
             placement = self.placement(key)
             give_up_at = started_at + self.patience_s(placement)
-            poll = self._peers.poll(placement.reducers, request(self._maps.current.version), give_up_at - self._now())
+            poll = self._peers.poll(
+                placement.reducers, request(self._maps.current.version), give_up_at - self._now()
+            )
             agreeing: dict[Hashable, list[Any]] = {}
             has_no = False
             while poll.awaited or await poll.wait(0):

@@ -62,7 +62,10 @@ class Reading:
         return closed.job.spec, await self._jobs.counted(closed)
 
     async def peek(self, job_id: str) -> Peek:
-        spec, answer = spec_of(await self._jobs.find(job_id)), await self._jobs.look(key_of(job_id), "reports")
+        spec, answer = (
+            spec_of(await self._jobs.find(job_id)),
+            await self._jobs.look(key_of(job_id), "reports"),
+        )
         if isinstance(answer, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
         reports = reports_in(answer)
@@ -81,7 +84,9 @@ class Reading:
                 reports = await fetch(answer)
             return stories.explain_closed(answer.job, shard, reports)
         failures = add_up([one.note for one in answer]).failures
-        return stories.explain_open(job_id, spec, shard, reports_in(answer), failures, redone(answer[0].redos))
+        return stories.explain_open(
+            job_id, spec, shard, reports_in(answer), failures, redone(answer[0].redos)
+        )
 
     async def page(self, search: Search) -> JobPage:
         """Every partition is heard from by a quorum, or the page says that it is partial."""
@@ -94,7 +99,9 @@ class Reading:
         heard = Counter[int]()
 
         def is_whole() -> bool:
-            return all(heard[p] >= placement.quorum for placement, some in partition_map.grouped for p in some)
+            return all(
+                heard[p] >= placement.quorum for placement, some in partition_map.grouped for p in some
+            )
 
         def is_worth_waiting() -> bool:
             return poll.has_time() and not is_whole() and not all(map(self._peers.is_lost, poll.awaited))
@@ -134,7 +141,7 @@ def _summary(listed: Listed) -> JobSummary:
 
 
 def with_progress(entry: Entry, standings: list[Standing], fleet: Fleet = (None, [])) -> Job:
-    """By a quorum, which between them hold every saved report; or by nobody, for a job that is just accepted."""
+    """By a quorum, which between them hold every saved report. A new job needs none."""
     spec, counted, short = entry.spec, ShardSet(), ShardSet()
     note, unscored_share = add_up([one.note for one in standings]), 0.0
     if standings:

@@ -1,4 +1,4 @@
-"""Claims this reducer's slots, and recovers each of them before it votes. `protocol.recovery` has the rule."""
+"""Claims this reducer's slots, and recovers each of them before it votes."""
 
 import asyncio
 import logging
@@ -77,11 +77,15 @@ class Rejoin:
         if replica.map.version < recover.version or not replica.has_claimed:
             return None
         self._driver.flush()
-        donation = Donation(replica.map.version, replica.run_id, list(map(self._disk, recover.partitions)), [], [])
+        donation = Donation(
+            replica.map.version, replica.run_id, list(map(self._disk, recover.partitions)), [], []
+        )
         if recover.after is None:
             return donation
         wanted, size = set(recover.partitions), 0
-        for key in sorted(k for k in (*state.jobs, *state.unarchived) if k > recover.after and partition_of(k) in wanted):
+        for key in sorted(
+            k for k in (*state.jobs, *state.unarchived) if k > recover.after and partition_of(k) in wanted
+        ):
             if job := state.jobs.get(key):
                 donation.copies.append(copy := job.copy(state.names, now, whole=True))
                 size += len(copy.reports.rows) + (len(job.entry.stored.packed) if job.entry else 0) + 1000
@@ -96,7 +100,10 @@ class Rejoin:
     def behind(self) -> list[tuple[Placement, list[int]]]:
         replica = self._replica
         held = [(placement, replica.tenure(placement), some) for placement, some in replica.held()]
-        left = [(placement, [p for p in some if replica.recovered.get(p) != tenure]) for placement, tenure, some in held]
+        left = [
+            (placement, [p for p in some if replica.recovered.get(p) != tenure])
+            for placement, tenure, some in held
+        ]
         return [pair for pair in left if pair[1]]
 
     def waiting_for(self) -> str | None:
@@ -106,7 +113,9 @@ class Rejoin:
 
     async def recover_all(self) -> None:
         behind = self.behind()
-        self._reasons = {placement: self._reasons[placement] for placement, _ in behind if placement in self._reasons}
+        self._reasons = {
+            placement: self._reasons[placement] for placement, _ in behind if placement in self._reasons
+        }
         for placement, partitions in behind:
             self._tasks.once(("recover", placement.slots), self._recover, placement, partitions)
 
@@ -114,7 +123,9 @@ class Rejoin:
         if not self._peers.is_started(donor):
             return None
         request = Recover(self._replica.map.version, partitions, after)
-        answer = await self._peers.call(donor, request, CALL_TIMEOUT_S if after is None else DONATION_TIMEOUT_S)
+        answer = await self._peers.call(
+            donor, request, CALL_TIMEOUT_S if after is None else DONATION_TIMEOUT_S
+        )
         return answer if isinstance(answer, Donation) else None
 
     async def _probe(self, names: Iterable[str], partitions: list[int]) -> dict[str, Donation]:
@@ -122,9 +133,13 @@ class Rejoin:
         answers = await asyncio.gather(*(self._ask(name, partitions) for name in names))
         return {name: answer for name, answer in zip(names, answers, strict=True) if answer}
 
-    def _verdicts(self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]) -> list[Verdict]:
+    def _verdicts(
+        self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]
+    ) -> list[Verdict]:
         known: dict[tuple[Disk, ...], Verdict] = {}
-        standings = list(zip(map(self._disk, partitions), *(one.disks for one in given.values()), strict=True))
+        standings = list(
+            zip(map(self._disk, partitions), *(one.disks for one in given.values()), strict=True)
+        )
         for own, *others in set(standings):
             copied = dict(zip(given, others, strict=True))
             known[own, *others] = judge(self._replica.map, placement, self._replica.name, own, copied)
@@ -141,7 +156,10 @@ class Rejoin:
         self._reasons.pop(placement, None)
         for name in list(probed):  # copy from no more donors than the verdicts need
             fewer = {other: answer for other, answer in probed.items() if other != name}
-            if self._disk(partitions[0]) == Disk.SURE and self._verdicts(placement, partitions, fewer) == verdicts:
+            if (
+                self._disk(partitions[0]) == Disk.SURE
+                and self._verdicts(placement, partitions, fewer) == verdicts
+            ):
                 probed = fewer
         for name in probed:
             await self._copy_open_jobs(name, partitions)
@@ -149,7 +167,11 @@ class Rejoin:
         # A donor that restarted meanwhile may have given from another disk.
         again = await self._probe(probed, partitions)
         for name, first in probed.items():
-            if name not in again or again[name].run_id != first.run_id or again[name].version > replica.map.version:
+            if (
+                name not in again
+                or again[name].run_id != first.run_id
+                or again[name].version > replica.map.version
+            ):
                 return
             first.disks = list(map(min, first.disks, again[name].disks))
         verdicts = self._verdicts(placement, partitions, probed)
@@ -186,7 +208,9 @@ class Rejoin:
         await self._archiver.archive()
         if not stands():
             return
-        self._history.whole |= dict.fromkeys(partitions, (placement.kept_since(replica.name) or 0, self._voucher))
+        self._history.whole |= dict.fromkeys(
+            partitions, (placement.kept_since(replica.name) or 0, self._voucher)
+        )
         await self._archiver.checkpoint()
         if stands():
             for job in self._state.jobs.values():
@@ -199,8 +223,9 @@ class Rejoin:
     def _reason(self, placement: Placement, verdict: Verdict, probed: Mapping[str, Donation]) -> str:
         if verdict == Verdict.ASK_OPERATOR:
             return (
-                f"an operator: most of the disks of {', '.join(placement.reducers)} are lost, so saved reports and "
-                "results may be missing. Bring back any disk that you can, and then run `clippool cluster accept-loss`"
+                f"an operator: most of the disks of {', '.join(placement.reducers)} are lost, so saved "
+                "reports and results may be missing. Bring back any disk that you can, and then run "
+                "`clippool cluster accept-loss`"
             )
         copied = {name: answer.disks[0] for name, answer in probed.items()}
         absent = missing_donors(self._replica.map, placement, self._replica.name, copied) or ["its peers"]

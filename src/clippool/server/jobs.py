@@ -87,7 +87,9 @@ def routes(reducer: Reducer) -> list[Route]:
 
     async def redo(request: Request) -> Response:
         asked = from_json(request.body, Redo)
-        return Response(to_json(await jobs.redo(request.params["id"], asked.shards, asked.workers, asked.request)))
+        return Response(
+            to_json(await jobs.redo(request.params["id"], asked.shards, asked.workers, asked.request))
+        )
 
     async def fail(request: Request) -> Response:
         await jobs.record_failure(request.params["id"], from_json(request.body, Failure))

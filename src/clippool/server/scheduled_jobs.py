@@ -29,7 +29,7 @@ CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
 
 class Announcement(msgspec.Struct):
-    """Answered with the scheduler's term. In a new term it may have dropped jobs, and must hear of all again."""
+    """Answered with the scheduler's term. In a new one it may have dropped jobs, and needs them all."""
 
     opened: list[tuple[Entry, int]]  # with its generation
     closed: list[str]
@@ -84,8 +84,14 @@ class ScheduledJobs:
 
     async def _tick(self) -> None:
         peers, partition_map = self._peers, self._reducer.maps.current
-        heard = [n for n in peers.everyone if not peers.is_lost(n) and n in peers.heartbeats and peers.heartbeats[n].run_id]
-        is_cut_off = not any(len({*one.reducers}.intersection(heard)) >= one.quorum for one in partition_map.placements)
+        heard = [
+            n
+            for n in peers.everyone
+            if not peers.is_lost(n) and n in peers.heartbeats and peers.heartbeats[n].run_id
+        ]
+        is_cut_off = not any(
+            len({*one.reducers}.intersection(heard)) >= one.quorum for one in partition_map.placements
+        )
         if (candidates := [] if is_cut_off else heard) != self._candidates:
             self._candidates, self._schedulers = candidates, {}
             self._term = self._reducer.ports.random.randbytes(8)
@@ -183,7 +189,9 @@ class ScheduledJobs:
                 settled.set()
 
         for at, worker in enumerate(workers):
-            self._reducer.ingest.submit(worker, rows[at * size : (at + 1) * size], metrics, partial(done, at), True)
+            self._reducer.ingest.submit(
+                worker, rows[at * size : (at + 1) * size], metrics, partial(done, at), True
+            )
         if workers:
             await settled.wait()
         for refusal in refused:
@@ -220,7 +228,12 @@ class ScheduledJobs:
 
     async def store(self, key: str, value: bytes | None) -> None:
         name = (STORE_PREFIX + key).encode()
-        await self._reducer.ports.store.commit(Txn({}, {}, [name]) if value is None else Txn({}, {name: value}))
+        store = self._reducer.ports.store
+        (was,) = await store.read([name])
+        puts, deletes = ({}, [name]) if value is None else ({name: value}, [])
+        (now,) = await store.commit(Txn({name: was.revision if was else 0}, puts, deletes))
+        if (now and now.value) != value:
+            raise Unavailable(f"{key} was changed meanwhile")
 
 
 def _open_job(entry: Entry, generation: int) -> OpenJob:
