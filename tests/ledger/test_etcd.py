@@ -7,11 +7,13 @@ import uuid
 import pytest
 from aetcd import rpc
 
-from clippool.ledger import batch, etcd, exchange, members
+from clippool.ledger import etcd
 from clippool.ledger.etcd import EtcdStore
-from clippool.ledger.store import Span, Txn
-from clippool.model.cluster import Node
-from clippool.model.errors import TooLarge, Unavailable
+from clippool.ledger.membership import pack_membership, unpack_membership
+from clippool.model.codec import to_json
+from clippool.ledger.store import Txn
+from clippool.model.cluster import Membership, Node
+from clippool.model.errors import Unavailable
 
 
 @pytest.fixture
@@ -42,30 +44,18 @@ def test_a_commit_returns_what_its_guards_hold_afterwards(run):
     run(test)
 
 
-def test_commits_that_share_a_batch_act_as_if_one_after_another(run):
+def test_of_racing_commits_exactly_one_wins_and_all_see_it(run):
     async def test(store, at):
-        # Each writes its own key if both of the pair are absent, so exactly one of a pair may win.
-        pairs = [(at + b"%da" % number, at + b"%db" % number) for number in range(300)]
-        txns = [Txn(dict.fromkeys(pair, 0), {key: b"x"}) for pair in pairs for key in (*pair, *pair)]
-        random.Random(0).shuffle(txns)
-        answers = await asyncio.gather(*map(store.commit, txns))
-        stored = await store.scan(at, at + b"\xff")
-        assert len(stored) == len(pairs)
-        assert {found for answer in answers for found in answer if found} == set(stored)
+        answers = await asyncio.gather(*(store.commit(Txn({at: 0}, {at: b"%d" % n})) for n in range(50)))
+        assert {found for (found,) in answers} == set(await store.read([at]))
 
     run(test)
 
 
-def test_large_values_and_many_keys_fit_and_more_are_refused(run):
+def test_a_large_value_fits(run):
     async def test(store, at):
-        large = {at + b"large%d" % number: random.Random(number).randbytes(1_500_000) for number in range(4)}
-        many = {at + b"%04d" % number: b"" for number in range(batch.MAX_CALL_OPS - 2)}
-        txns = [Txn({at: 0}, many), *(Txn({key: 0}, {key: value}) for key, value in large.items())]
-        await asyncio.gather(*map(store.commit, txns))
-        assert {found.key: found.value for found in await store.read([*large])} == large
-        assert all(await store.read([*many]))
-        with pytest.raises(TooLarge):
-            await store.commit(Txn({at: 0}, {at: bytes(batch.MAX_CALL_BYTES)}))
+        value = random.Random(0).randbytes(5_000_000)
+        assert (await store.commit(Txn({at: 0}, {at: value})))[0].value == value
 
     run(test)
 
@@ -75,139 +65,69 @@ def test_a_scan_pages_in_order_and_a_read_writes_nothing(run, monkeypatch):
 
     async def test(store, at):
         keys = [at + b"%d" % number for number in range(10)]
-        await store.commit(Txn({at: 0}, dict.fromkeys(keys, b"x")))
+        await store.commit(Txn({keys[0]: 0}, dict.fromkeys(keys, b"x")))
         assert [found.key for found in await store.scan(at, keys[9])] == keys[:9]
         page = await store.scan(keys[1], at + b"\xff", limit=7, keys_only=True)
         assert [found[:2] for found in page] == [(key, b"") for key in keys[1:8]]
-        assert await store.read([batch.FENCE_KEY]) == [None]
+        assert await store.read([etcd.FENCE_KEY]) == [None]
         assert await store.size_bytes() > 0
 
     run(test)
 
 
-def test_a_refusal_carries_etcds_own_words_and_withdrawn_calls_leave_the_connection_usable(cluster):
-    async def test():
-        member = members.Member(cluster.config.nodes[0], cluster.config.tls())
-        large = rpc.TxnRequest(compare=[{"key": b"absent", "target": "VALUE", "value": bytes(5_000_000)}])
-        for turns in range(20):
-            call = asyncio.ensure_future(member.call(large))
-            await asyncio.sleep(turns / 1000)
-            call.cancel()
-        with pytest.raises(Unavailable, match="key is not provided"):
-            await member.call(rpc.RangeRequest(), timeout_s=60)
-        assert not (await member.call(large, timeout_s=60)).succeeded
-        member.channel.close()
-
-    asyncio.run(test())
+NODES = [Node(name=f"n{at}", host="h", port=at, reducers=1, ledger=True) for at in (1, 2, 3)]
 
 
-def test_scans_together_cost_one_entry_of_the_log(run, monkeypatch):
-    async def test(store, at):
-        keys = [at + b"%d" % number for number in range(6)]
-        await store.commit(Txn({at: 0}, dict.fromkeys(keys, b"x")))
-        batches, add = [], batch.Batch.add
-        monkeypatch.setattr(batch.Batch, "add", lambda self, call: batches.append(self) or add(self, call))
-        found = await store.scan_together(
-            [Span(at, keys[3], 2), Span(at, keys[0], 9), Span(keys[4], at + b"z", 9)]
-        )
-        assert [[stored.key for stored in part] for part in found] == [keys[:2], [], keys[4:]]
-        assert len(batches) == 1
+def on_stand_ins(monkeypatch, values, use, revisions=(5, 5, 5)):
+    """Members that hold these values under one key. One that holds None never answers."""
 
-    run(test)
+    class StandIn:
+        def __init__(self, node, _tls):
+            self.name, self.address, self.at = node.name, node.name, node.port - 1
 
+        async def call(self, request, _timeout_s):
+            if values[self.at] is None:
+                await asyncio.Future()
+            page = {"kvs": [{"key": b"k", "value": values[self.at], "mod_revision": 2}]}
+            if isinstance(request, rpc.RangeRequest):
+                return rpc.RangeResponse(header={"revision": revisions[self.at]}, **page)
+            return rpc.TxnResponse(header={"revision": 5}, responses=[{}, {"response_range": page}])
 
-class SilentMember:
-    """Says who leads, but never answers a transaction."""
+    async def run():
+        return await use(EtcdStore(NODES, None))
 
-    def __init__(self, node, view):
-        self.name = node.name
-        self.id, self.address, self._view = node.port, node.address(node.ledger_client_port), view
-        self.channel = self
-
-    async def status(self):
-        return rpc.StatusResponse(
-            header={"member_id": self.id}, leader=self._view["leader"], raftTerm=self._view["term"]
-        )
-
-    def call(self, _method, _request):
-        self._view["sent to"].append(self.id)
-        return asyncio.Future()
-
-    def close(self):
-        pass
+    monkeypatch.setattr(etcd, "Member", StandIn)
+    return asyncio.run(run())
 
 
-class LaggingMember(SilentMember):
-    """A fence commits at revision 10, and ranges are then served at the revision in the view."""
-
-    def call(self, method, request):
-        if method.endswith("Range"):
-            response = rpc.RangeResponse(header={"revision": self._view["revision"]})
-        elif rpc.TxnRequest.FromString(request).success[0].HasField("request_range"):
-            response = rpc.TxnResponse(header={"revision": self._view["revision"]})
-        else:
-            response = rpc.TxnResponse(header={"revision": 10}, responses=[{}, {"response_txn": {}}])
-        answer = asyncio.Future()
-        answer.set_result(response.SerializeToString())
-        return answer
+@pytest.mark.parametrize("odd", [b"rotten", None])
+@pytest.mark.parametrize("at", range(3))
+def test_one_rotten_or_silent_member_is_outvoted(monkeypatch, odd, at):
+    values = [odd if place == at else b"good" for place in range(3)]
+    for use in (lambda store: store.read([b"k"]), lambda store: store.scan(b"k", b"l")):
+        assert on_stand_ins(monkeypatch, values, use)[0].value == b"good"
 
 
-@pytest.mark.parametrize(
-    "scan", [lambda store: store.scan(b"a", b"b"), lambda store: store.scan_together([Span(b"a", b"b", 1)])]
-)
-def test_a_scan_from_before_its_fence_is_refused(monkeypatch, scan):
-    view = {"leader": 1, "term": 2, "revision": 9}
-    monkeypatch.setattr(members, "Member", LaggingMember)
+def test_no_member_seconds_itself(monkeypatch):
+    with pytest.raises(Unavailable, match="different answers"):
+        on_stand_ins(monkeypatch, [b"rotten", b"good", None], lambda store: store.read([b"k"]))
 
-    async def test():
-        store = EtcdStore([Node(name="n1", host="h", port=1, reducers=1, ledger=True)], view, "n1")
+
+def test_a_scan_is_never_older_than_the_last_read(monkeypatch):
+    async def use(store):
+        assert await store.scan(b"k", b"l")
+        await store.read([b"k"])
         with pytest.raises(Unavailable, match="is behind"):
-            await scan(store)
-        view["revision"] = 10
-        assert await scan(store) == []
+            await store.scan(b"k", b"l")
 
-    asyncio.run(test())
+    on_stand_ins(monkeypatch, [b"good"] * 3, use, revisions=(5, 4, 4))
 
 
-def test_an_overdue_commit_is_sent_again_only_when_the_leader_changes(monkeypatch):
-    view = {"leader": 1, "term": 2, "sent to": []}
-    monkeypatch.setattr(members, "Member", SilentMember)
-    monkeypatch.setattr(exchange, "RESEND_AFTER_S", 60)
-
-    async def test():
-        nodes = [Node(name=f"n{at}", host="h", port=at, reducers=1, ledger=True) for at in (1, 2, 3)]
-        store = EtcdStore(nodes, view, "n1")
-        await asyncio.sleep(0)
-        commit = asyncio.create_task(store.commit(Txn({b"a": 0}, {b"a": b""})))
-        await asyncio.sleep(0.4)
-        assert view["sent to"] == [1] and store.likely_leader() == "n1"
-        view.update(leader=3, term=3)
+def test_every_flipped_bit_of_the_membership_is_noticed_and_the_first_format_still_reads():
+    membership = Membership(nodes=NODES)
+    packed = pack_membership(membership)
+    assert unpack_membership(packed) == unpack_membership(to_json(membership)) == membership
+    for bit in range(8 * len(packed)):
+        flipped = (int.from_bytes(packed) ^ 1 << bit).to_bytes(len(packed))
         with pytest.raises(Unavailable):
-            await commit
-        assert view["sent to"] == [1, 3] and store.likely_leader() == "n3"
-
-    asyncio.run(test())
-
-
-@pytest.mark.parametrize("commits", [False, True])
-def test_a_ledger_is_asked_who_leads_less_often_while_it_commits(monkeypatch, commits):
-    asked = []
-
-    class CountingMember(SilentMember):
-        async def status(self):
-            asked.append(self.id)
-            status = await super().status()
-            status.raftIndex = len(asked) * commits
-            return status
-
-    monkeypatch.setattr(members, "Member", CountingMember)
-    monkeypatch.setattr(members, "ASK_BUSY_EVERY_S", 60)
-
-    async def test():
-        node = Node(name="n1", host="h", port=1, reducers=1, ledger=True)
-        store = EtcdStore([node], {"leader": 1, "term": 2, "sent to": []}, "n1")
-        with pytest.raises(Unavailable):
-            await store.commit(Txn({b"a": 0}, {b"a": b""}))
-
-    asyncio.run(test())
-    assert len(asked) == 2 if commits else len(asked) > 2
+            unpack_membership(flipped)

@@ -1,9 +1,9 @@
 """The ledger's members when the network is cut, a disk is full, or the log is long."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
@@ -56,20 +56,29 @@ def test_an_empty_disk_catches_up_from_a_snapshot_and_its_log_then_reads_right(o
     writer.check()
 
 
-def test_old_revisions_are_dropped(own, writer):
-    async def first_revision_is_gone(ledger):
-        try:
-            await (await ledger.leader()).member.call(admin.rpc.RangeRequest(key=b"test/", revision=2))
-        except Unavailable as error:
-            return "compacted" in str(error)
+@pytest.mark.parametrize("spot", [b"the-key", b"the-value"])
+@pytest.mark.parametrize("rank", [0, 1])
+def test_a_flipped_bit_in_one_members_database_is_never_read_and_is_mended(own, spot, rank):
+    stored = eventually(lambda: put(own, b"the-key", b"the-value"))
+    victim = by_rank(own)[rank]
+    db = own.data_dir(victim) / "ledger/member/snap/db"
+    eventually(lambda: spot in db.read_bytes())
+    own.stop(*own.names)
+    db.write_bytes(db.read_bytes().replace(spot, b"u" + spot[1:]))
+    own.start(*own.names)
 
-    eventually(lambda: time.sleep(1) or with_ledger(own, first_revision_is_gone))
-    writer.check()
+    def is_mended():
+        with contextlib.suppress(Unavailable):
+            assert with_ledger(own, lambda ledger: ledger.read([b"the-key"])) == stored
+        with contextlib.suppress(FileNotFoundError):
+            return b"u" + spot[1:] not in (held := db.read_bytes()) and spot in held
+
+    eventually(is_mended, "the repair")
+    own.wait_healthy()
 
 
 def test_raising_a_quota_that_was_passed_lets_writes_go_on(tmp_path):
     async def overfill(ledger):
-        # Not through the store: from 3.5 on, etcd leaves nested writes out when it checks its quota.
         write = admin.rpc.TxnRequest(success=[{"request_put": {"key": b"large", "value": bytes(2**22)}}])
         await (await ledger.leader()).member.call(write, 60)
 

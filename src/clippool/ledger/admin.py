@@ -10,10 +10,9 @@ from aetcd import rpc
 
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.members import Member
-from clippool.ledger.membership import read_membership
+from clippool.ledger.membership import pack_membership, read_membership
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tls
-from clippool.model.codec import to_json
 from clippool.model.errors import Conflict, Unavailable
 
 MAX_SWAP_TRIES = 10
@@ -55,12 +54,9 @@ async def seats_known_to(member: Member) -> list[Seat]:
 class LedgerAdmin(EtcdStore):
     """Every call raises `Unavailable` if it should be tried again."""
 
-    def __init__(self, nodes: list[Node], tls: Tls) -> None:
-        super().__init__(nodes, tls, prefer="")
-
     async def leader(self) -> Leader:
         for _ in range(2):
-            members = self._members.all
+            members = self.members
             statuses = zip(members, await asyncio.gather(*map(Member.status, members)), strict=True)
             voters = {member: status for member, status in statuses if status and not status.isLearner}
             if leading := [m for m, status in voters.items() if status.leader == status.header.member_id]:
@@ -113,7 +109,7 @@ class LedgerAdmin(EtcdStore):
         for _ in range(MAX_SWAP_TRIES):
             current, revision = await self.membership(default)
             changed = change(current)
-            value = to_json(changed)
+            value = pack_membership(changed)
             (found,) = await self.commit(Txn({MEMBERSHIP_KEY: revision}, {MEMBERSHIP_KEY: value}))
             if found and found.value == value:
                 return changed

@@ -1,177 +1,155 @@
-"""`Store` on etcd.
+"""`Store` on etcd. An answer counts once two members have given it.
 
-Calls made in one turn of the event loop, or while `MAX_BATCHES_IN_FLIGHT` are out, share a transaction.
+etcd checksums its log but not its database, so a member with one flipped bit serves a wrong key, value or
+revision without a word. Each member runs a transaction on its own database, and so can check another.
+Commits are guarded, so sending one to several members changes the ledger once.
 """
 
 import asyncio
-from collections import deque
-from collections.abc import Sequence
-from functools import partial
-from typing import Any, NamedTuple
+import itertools
+from collections.abc import Callable, Sequence
+from typing import Any, TypeVar
 
 from aetcd import rpc
 
-from clippool.ledger.batch import MAX_CALL_BYTES, MAX_CALL_OPS, Batch, Found, size_bytes, stored
-from clippool.ledger.exchange import Exchange
-from clippool.ledger.members import Members
-from clippool.ledger.store import Span, Stored, Txn
+from clippool.ledger.members import Member
+from clippool.ledger.store import Stored, Txn
 from clippool.model.cluster import Node, Tls
-from clippool.model.errors import ClippoolError, TooLarge, Unavailable
+from clippool.model.errors import Unavailable
 
 GIVE_UP_AFTER_S = 2.0
-MAX_BATCHES_IN_FLIGHT = 4
-MAX_QUEUED_CALLS = 50_000
-MAX_CLASHES_PER_BATCH = 256
+ASK_ANOTHER_AFTER_S = 0.1  # etcd drops what it is sent during an election, and says so only seconds later
+RETRY_S = 0.02
 SCAN_PAGE_KEYS = 2000
 
+# Members are started with these limits.
+MAX_TXN_OPS = 2048
+MAX_REQUEST_BYTES = 10 * 2**20
 
-class _Call(NamedTuple):
-    request: Txn | Sequence[bytes]
-    answer: asyncio.Future[Found]
-    give_up_at: float
+# Deleting this key, which never exists, takes a read through the consensus log but stores nothing.
+# etcd's own linearizable reads can be stale after a pause before 3.5.28, and hang after an election on 3.4.
+FENCE_KEY = b"fence"
+
+T = TypeVar("T")
 
 
 class EtcdStore:
-    """Build it inside a running loop. `prefer` names the member to use until the leader is known."""
+    """Build it inside a running loop. It asks the member on the node `prefer` first."""
 
-    def __init__(self, nodes: list[Node], tls: Tls, prefer: str) -> None:
+    def __init__(self, nodes: list[Node], tls: Tls, prefer: str = "") -> None:
         self.give_up_after_s = GIVE_UP_AFTER_S
-        self._loop = asyncio.get_running_loop()
-        self._members = Members(nodes, tls, prefer)
-        self._queue: deque[_Call] = deque()
-        self._in_flight: dict[Batch, Exchange] = {}
-        self._flush_due = False
+        self.members: list[Member] = []
+        self._tls, self._prefer = tls, prefer
         self._seen_revision = 0
+        self._closing: set[asyncio.Task[None]] = set()
+        self.set_nodes(nodes)
 
     def set_nodes(self, nodes: list[Node]) -> None:
-        self._members.set_nodes(nodes)
+        wanted = {node.address(node.ledger_client_port): node for node in nodes if node.ledger}
+        kept = [member for member in self.members if wanted.pop(member.address, None)]
+        for gone in set(self.members) - set(kept):
+            self._closing.add(task := asyncio.create_task(gone.close()))
+            task.add_done_callback(self._closing.discard)
+        new = sorted(wanted.values(), key=lambda node: node.name != self._prefer)
+        self.members = kept + [Member(node, self._tls) for node in new]
 
     async def close(self) -> None:
-        _fail(self._queue, Unavailable("the ledger's connection is closed"))
-        self._queue.clear()
-        for exchange in list(self._in_flight.values()):
-            exchange.end(Unavailable("the ledger's connection is closed"))
-        self._members.close()
+        await asyncio.gather(*self._closing, *map(Member.close, self.members))
 
     async def commit(self, txn: Txn) -> list[Stored | None]:
-        if (
-            len(txn.guards) + len(txn.puts) + len(txn.deletes) >= MAX_CALL_OPS
-            or size_bytes(txn) > MAX_CALL_BYTES
-        ):
-            raise TooLarge(f"a ledger commit takes under {MAX_CALL_OPS} keys and {MAX_CALL_BYTES} bytes")
         if not txn.puts.keys().isdisjoint(txn.deletes):
             raise ValueError("a commit may not both write and remove a key")
-        return await self._enqueue(txn)
+        writes = [{"request_put": {"key": key, "value": value}} for key, value in txn.puts.items()]
+        writes += [{"request_delete_range": {"key": key}} for key in txn.deletes]
+        guards = [{"key": key, "target": "MOD", "mod_revision": at} for key, at in txn.guards.items()]
+        return await self._transact(guards, writes, list(txn.guards))
 
     async def read(self, keys: Sequence[bytes]) -> list[Stored | None]:
-        if len(keys) >= MAX_CALL_OPS:
-            raise TooLarge(f"a ledger read takes under {MAX_CALL_OPS} keys")
-        return await self._enqueue(keys)
+        return await self._transact([], [], keys)
+
+    async def _transact(
+        self, guards: list[Any], writes: list[Any], keys: Sequence[bytes]
+    ) -> list[Stored | None]:
+        fence = {"request_delete_range": {"key": FENCE_KEY}}
+        reads = [{"request_range": {"key": key}} for key in keys]
+
+        def found(response: Any) -> list[Stored | None]:
+            parts = response.responses[len(response.responses) - len(keys) :]
+            return [next(map(_stored, part.response_range.kvs), None) for part in parts]
+
+        request = rpc.TxnRequest(compare=guards, success=[fence, *writes, *reads], failure=reads)
+        answer, self._seen_revision = await self._agreed(request, found, 0)
+        return answer
 
     async def scan(
         self, start: bytes, end: bytes, *, limit: int = 0, keys_only: bool = False
     ) -> list[Stored]:
-        fence = await self._fence()
-        request = rpc.RangeRequest(key=start, range_end=end, keys_only=keys_only, serializable=True)
         found: list[Stored] = []
         while True:
-            request.limit = min(SCAN_PAGE_KEYS, limit - len(found)) if limit else SCAN_PAGE_KEYS
-            page = await self._ask_after(fence, request)
-            found += map(stored, page.kvs)
-            if not page.more or len(found) == limit:
-                return found
-            request.key = found[-1].key + b"\0"
-            request.revision = request.revision or page.header.revision
-
-    async def scan_together(self, spans: Sequence[Span]) -> list[list[Stored]]:
-        request = rpc.TxnRequest()
-        for start, end, limit in spans:
-            request.success.add(
-                request_range=rpc.RangeRequest(key=start, range_end=end, limit=limit, serializable=True)
+            wanted = min(SCAN_PAGE_KEYS, limit - len(found)) if limit else SCAN_PAGE_KEYS
+            request = rpc.RangeRequest(
+                key=start, range_end=end, limit=wanted, keys_only=keys_only, serializable=True
             )
-        answer = await self._ask_after(await self._fence(), request)
-        return [list(map(stored, part.response_range.kvs)) for part in answer.responses]
+            page, _ = await self._agreed(
+                request, lambda page: list(map(_stored, page.kvs)), self._seen_revision
+            )
+            found += page
+            if len(page) < wanted or len(found) == limit:
+                return found
+            start = found[-1].key + b"\0"
 
     async def size_bytes(self) -> int:
         """Free pages are left out: etcd fills them before it grows its file."""
-        status = await self._ask(rpc.StatusRequest())
-        return int(status.dbSizeInUse)
+        for member in self.members:
+            if status := await member.status():
+                return int(status.dbSizeInUse)
+        raise Unavailable("no member of the ledger answers")
 
-    def likely_leader(self) -> str:
-        return self._members.route.member.name
+    async def _agreed(self, request: Any, meaning: Callable[[Any], T], not_before: int) -> tuple[T, int]:
+        """What two members say, and a revision that both had reached. One member alone has to be trusted."""
+        members, now = self.members, asyncio.get_running_loop().time
+        turns, needed = itertools.cycle(members), min(2, len(members))
+        give_up_at, trouble = now() + self.give_up_after_s, "the ledger is not answering"
+        asking: dict[asyncio.Task[Any], Member] = {}
+        answers: list[tuple[Member, T, int]] = []
 
-    async def _fence(self) -> int:
-        """A scan is fenced by a read through the log, and then served from the member's own store.
+        def ask() -> None:
+            member = next(turns)
+            asking[asyncio.create_task(member.call(request, self.give_up_after_s))] = member
 
-        On etcd 3.4, a linearizable range that meets an election blocks every later one for over 5 s.
-        """
-        await self.read([])
-        return self._seen_revision
-
-    async def _ask_after(self, fence: int, request: Any) -> Any:
-        answer = await self._ask(request)
-        if answer.header.revision < fence:
-            raise Unavailable("the ledger's leader changed, and the member that answered is behind")
-        return answer
-
-    def _enqueue(self, request: Txn | Sequence[bytes]) -> asyncio.Future[Found]:
-        if len(self._queue) >= MAX_QUEUED_CALLS:
-            raise Unavailable("too many calls are waiting for the ledger")
-        call = _Call(request, self._loop.create_future(), self._loop.time() + self.give_up_after_s)
-        self._queue.append(call)
-        if not self._flush_due:
-            self._flush_due = True
-            self._loop.call_soon(self._flush)
-        return call.answer
-
-    def _flush(self) -> None:
-        self._flush_due = False
-        while self._queue and len(self._in_flight) < MAX_BATCHES_IN_FLIGHT:
-            batch, calls = self._take_batch()
-            if calls:
-                landed = partial(self._landed, batch, calls)
-                self._in_flight[batch] = Exchange(self._members, batch.request, calls[-1].give_up_at, landed)
-
-    def _landed(self, batch: Batch, calls: list[_Call], outcome: Any) -> None:
-        del self._in_flight[batch]
-        if isinstance(outcome, ClippoolError):
-            _fail(calls, outcome)
-        else:
-            self._seen_revision = max(self._seen_revision, outcome.header.revision)
-            for call, found in zip(calls, batch.unpack(outcome), strict=True):
-                if not call.answer.done():
-                    call.answer.set_result(found)
-        self._flush()
-
-    def _take_batch(self) -> tuple[Batch, list[_Call]]:
-        batch, now = Batch(), self._loop.time()
-        calls: list[_Call] = []
-        clashes: list[_Call] = []
-        while self._queue and not batch.full and len(clashes) < MAX_CLASHES_PER_BATCH:
-            call = self._queue.popleft()
-            if now >= call.give_up_at:
-                _fail([call], Unavailable("the ledger is not answering"))
-            elif not call.answer.done():
-                (calls if batch.add(call.request) else clashes).append(call)
-        self._queue.extendleft(reversed(clashes))
-        return batch, calls
-
-    async def _ask(self, request: Any) -> Any:
-        answer: asyncio.Future[Any] = self._loop.create_future()
-        exchange = Exchange(
-            self._members, request, self._loop.time() + self.give_up_after_s, answer.set_result
-        )
         try:
-            outcome = await asyncio.shield(answer)
+            for _ in range(needed):
+                ask()
+            while members and (left_s := give_up_at - now()) > 0:
+                # The longer the ledger has been silent, the less is added to its queue.
+                wait_s = min(max(ASK_ANOTHER_AFTER_S, (self.give_up_after_s - left_s) / 4), left_s)
+                done, _ = await asyncio.wait(asking, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+                has_failed = False
+                for task in done:
+                    member = asking.pop(task)
+                    try:
+                        response = task.result()
+                        if response.header.revision < not_before:
+                            raise Unavailable(f"the ledger on {member.name} is behind")
+                    except Unavailable as error:
+                        trouble, has_failed = str(error), True
+                        continue
+                    answers.append((member, said := meaning(response), response.header.revision))
+                    alike = {one: revision for one, other, revision in answers if other == said}
+                    if len(alike) >= needed:
+                        self.members = sorted(self.members, key=lambda one: one not in alike)
+                        return said, min(alike.values())
+                    if len(alike) < len({one for one, _, _ in answers}):
+                        trouble = "the ledger's members give different answers"
+                if not done or not asking or has_failed:
+                    await asyncio.sleep(RETRY_S if done else 0)
+                    ask()
         finally:
-            if not answer.done():
-                exchange.end(None)
-        if isinstance(outcome, ClippoolError):
-            raise outcome
-        return outcome
+            for task in asking:
+                task.cancel()
+                task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        raise Unavailable(trouble)
 
 
-def _fail(calls: Sequence[_Call], error: Exception) -> None:
-    for call in calls:
-        if not call.answer.done():
-            call.answer.set_exception(error)
+def _stored(pair: Any) -> Stored:
+    return Stored(pair.key, pair.value, pair.mod_revision)

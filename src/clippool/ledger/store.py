@@ -17,14 +17,6 @@ class Stored(NamedTuple):
     revision: int  # of the last write to this key
 
 
-class Span(NamedTuple):
-    """The first `limit` keys from `start` up to but not including `end`."""
-
-    start: bytes
-    end: bytes
-    limit: int
-
-
 class Txn(NamedTuple):
     """If each key of `guards` is at that revision (0: absent), write `puts` and remove `deletes`."""
 
@@ -43,13 +35,10 @@ class Store(Protocol):
     async def scan(
         self, start: bytes, end: bytes, *, limit: int = 0, keys_only: bool = False
     ) -> list[Stored]:
-        """The keys from `start` up to but not including `end`, ascending. May be slightly stale."""
+        """The keys from `start` up to but not including `end`, ascending.
 
-    async def scan_together(self, spans: Sequence[Span]) -> list[list[Stored]]:
-        """Several scans at one instant, for the cost of one."""
+        It may be slightly stale, but is never older than this store's last `read` or `commit`.
+        """
 
     async def size_bytes(self) -> int:
         """How much of its quota the store uses."""
-
-    def likely_leader(self) -> str:
-        """The node whose member seemed to lead when last asked. Only a hint at where the work falls."""

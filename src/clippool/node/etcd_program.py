@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from clippool.ledger.admin import peer_url
-from clippool.ledger.batch import MAX_REQUEST_BYTES, MAX_TXN_OPS
+from clippool.ledger.etcd import MAX_REQUEST_BYTES, MAX_TXN_OPS
 from clippool.model.cluster import Node, host_and_port
 from clippool.model.errors import ClippoolError
 from clippool.node import etcd_install, etcd_versions
@@ -126,6 +126,8 @@ def command(
         "max-txn-ops": MAX_TXN_OPS,
         "max-request-bytes": MAX_REQUEST_BYTES,
         "quota-backend-bytes": tuning.ledger_quota_bytes,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "1m",
         "snapshot-count": 10_000,
         "max-wals": 2,  # a start reads every segment that is kept, and needs none before the last snapshot
         "logger": "zap",

@@ -41,7 +41,6 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     position: tuple[int, int] = (0, 0)  # the term and index of its last entry
     damaged: bool = False
     failing: bool = False  # its etcd keeps ending before it serves
-    reads_pages: bool = False  # its release finds the entries that `ledger.index` has folded
 
     @property
     def sound(self) -> bool:

@@ -6,6 +6,7 @@ import logging
 import random
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 import msgspec
@@ -15,7 +16,7 @@ from clippool.ledger import admin
 from clippool.ledger.members import Member
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.node import etcd_program, etcd_versions, guard, upkeep, wal
+from clippool.node import etcd_program, etcd_versions, guard, scrub, wal
 from clippool.node.children import Backoff, relay, running
 from clippool.node.config import Config
 from clippool.node.etcd_program import Etcd
@@ -30,6 +31,7 @@ FIRST_POLL_S = 0.02
 MAX_POLL_S = 0.25
 RESTART_CHORE_S = 5
 WATCH_EVERY_S = 0.5
+SCRUB_EVERY_S = 30
 WAIVER_LASTS_S = 120
 STOP_TIMEOUT_S = 1  # etcd hands over its lead in far less, and waits for seconds if nobody can take it
 FAILING_AFTER_RUNS = 3
@@ -52,6 +54,7 @@ class Keeper:
         self._serving: Member | None = None
         self._committed_index = 0
         self._failed_runs = 0
+        self._has_rotted = False
         self._is_unfit = False  # no etcd here can open its data
         self._waived: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
@@ -65,7 +68,7 @@ class Keeper:
         if self._serving:
             status = await self._serving.status()
             if status is None or status.leader:
-                return Report(roster=self._folder.known.roster, claimed=True, led=True, reads_pages=True)
+                return Report(roster=self._folder.known.roster, claimed=True, led=True)
         own = await self._read_log()
         return Report(
             roster=self._folder.known.roster,
@@ -73,7 +76,6 @@ class Keeper:
             position=own.position,
             damaged=own.damaged,
             failing=self._failed_runs >= FAILING_AFTER_RUNS or self._is_unfit or bool(own.unknown_type),
-            reads_pages=True,
         )
 
     async def run(self) -> None:
@@ -166,9 +168,8 @@ class Keeper:
     async def _join(self) -> Launch | Wait | None:
         others = [node for node in self._folder.known.roster.voters if node.name != self._node.name]
         async with admin.connect(others, self._tls) as ledger:
-            membership, revision = await ledger.membership(self._folder.known.nodes)
-            if revision:
-                self._folder.remember(nodes=membership.nodes)
+            with contextlib.suppress(Unavailable):  # if the others differ on it, this member must settle that
+                await self._read_nodes(ledger)
             leader = await ledger.leader()
             running_at = [
                 tuple(map(int, s.version.split(".")[:2])) for s in (leader.status, *leader.followers)
@@ -182,32 +183,41 @@ class Keeper:
             if seat and not seat.learner:
                 # A leader remembers how far this member's log went, and would commit entries that it lacks.
                 await ledger.change_leader()
-                if own.damaged or own.member_id != seat.id or self._failed_runs >= FAILING_AFTER_RUNS:
+                is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
+                if is_bad or own.member_id != seat.id:
                     self._folder.set_ledger_aside(
                         "they are damaged or outdated, and the others hold everything"
                     )
             else:
+                nodes = await self._read_nodes(ledger)
                 if seat:
                     await ledger.remove(seat.id)
                 self._folder.set_ledger_aside("they belong to a member that was removed")
-                if not any(node.name == self._node.name and node.ledger for node in membership.nodes):
+                if not any(node.name == self._node.name and node.ledger for node in nodes):
                     return None
                 await ledger.add_learner(self._node)
                 seats = await ledger.seats()
         mine = admin.seat_of(self._node, seats)
         return Launch([self._node if seat is mine else seat.node for seat in seats])
 
+    async def _read_nodes(self, ledger: admin.LedgerAdmin) -> list[Node]:
+        membership, revision = await ledger.membership(self._folder.known.nodes)
+        if revision:
+            self._folder.remember(nodes=membership.nodes)
+        return membership.nodes
+
     async def _run_etcd(self, launch: Launch) -> bool:
         """True if we can vouch for the log: etcd was killed under our eyes, and its disk stayed as it was."""
         self._folder.set_waiting("this node's ledger member is catching up")
         if self._config.settings.tls and not etcd_versions.is_for_production(self._etcd.version):
             log.warning("%s is below etcd's minimum for production: run `clippool etcd`", self._etcd.path)
+        self._has_rotted = False
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
-            work = self._watch, upkeep.compact_while_leading, self._fold
-            chores = [asyncio.create_task(_keep_doing(chore, member)) for chore in work]
+            work = partial(self._watch, member), partial(self._scrub, child)
+            chores = [asyncio.create_task(_keep_doing(chore)) for chore in work]
             try:
                 await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
                 code = await child.wait()
@@ -215,13 +225,16 @@ class Keeper:
                 for chore in chores:
                     chore.cancel()
                 self._serving = None
-                member.channel.close()
+                await member.close()
         log.warning("the ledger member ended", extra={"exit_code": code})
         self._folder.set_waiting("this node's ledger member has ended, and will restart")
         settled = time.monotonic() - started_at > SETTLED_AFTER_S
         self._failed_runs = 0 if settled else self._failed_runs + (code > 0)
         own = await self._read_log()
-        return code < 0 and not own.bad_tail and own.position[1] >= max(1, self._committed_index)
+        is_whole = (
+            not self._has_rotted and not own.bad_tail and own.position[1] >= max(1, self._committed_index)
+        )
+        return code < 0 and is_whole
 
     async def _watch(self, member: Member) -> None:
         caught_up, started_at = False, time.monotonic()
@@ -241,13 +254,19 @@ class Keeper:
                         log.info("the ledger member is serving")
             await asyncio.sleep(WATCH_EVERY_S if caught_up else FIRST_POLL_S)
 
-    async def _fold(self, member: Member) -> None:
-        async with admin.connect([msgspec.structs.replace(self._node, ledger=True)], self._tls) as ledger:
-            await upkeep.fold_while_leading(member, ledger, self._all_read_pages)
-
-    async def _all_read_pages(self) -> bool:
-        nodes = self._folder.known.nodes
-        return sum(report.reads_pages for report in (await self._link.reports(nodes)).values()) == len(nodes)
+    async def _scrub(self, child: asyncio.subprocess.Process) -> None:
+        """Ends a member that differs from the rest. It then joins with a copy of theirs."""
+        node, wait_s = msgspec.structs.replace(self._node, ledger=True), WATCH_EVERY_S
+        while not self._has_rotted:
+            await asyncio.sleep(wait_s)
+            with contextlib.suppress(Unavailable):
+                if self._serving:
+                    wait_s = min(2 * wait_s, SCRUB_EVERY_S)
+                    voters = self._folder.known.roster.voters
+                    self._has_rotted = await scrub.differs_from_the_rest(node, voters, self._tls)
+        log.error("this ledger member's database differs from the others', and will be copied from them")
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
 
     async def _tend(self, member: Member, status: Any) -> None:
         own_id = status.header.member_id
@@ -277,10 +296,10 @@ class Keeper:
             return self._log[1]
 
 
-async def _keep_doing(chore: Callable[[Member], Awaitable[None]], member: Member) -> None:
+async def _keep_doing(chore: Callable[[], Awaitable[None]]) -> None:
     while True:
         try:
-            await chore(member)
+            await chore()
         except Exception:
             log.exception("a chore of the ledger member failed, and will start again")
         await asyncio.sleep(RESTART_CHORE_S)

@@ -214,7 +214,7 @@ class LocalCluster:
             members = [Member(node, self.config.tls()) for node in self.config.nodes if node.ledger]
             statuses = await asyncio.gather(*(member.status() for member in members))
             for member in members:
-                member.channel.close()
+                await member.close()
             claims = zip(members, statuses, strict=True)
             leaders = [
                 (s.raftTerm, member.name) for member, s in claims if s and s.leader == s.header.member_id
