@@ -147,7 +147,7 @@ def recover(
 
     Open jobs stop waiting for the nodes in --without, even if the ledger is running.
     """
-    gone = [name.strip() for name in without.split(",") if name.strip()]
+    gone = _split(without)
     _run(folder, lambda operator: operator.recover(gone), timeout_s)
     print("The ledger is running." + "".join(f" Now replace or remove {name}." for name in gone))
 
@@ -166,6 +166,50 @@ def restore(folder: Folder, file: Backup, as_json: AsJson = False) -> None:
     from clippool.node import backup
 
     _print_summary("Restored", _run(folder, lambda operator: backup.restore(operator, file)), as_json)
+
+
+token_verbs = typer.Typer(rich_markup_mode=None, help="Make, list and revoke named tokens.")
+verbs.add_typer(token_verbs, name="token")
+TokenName = Annotated[str, typer.Argument(metavar="NAME", help="The token's name, which owns its jobs.")]
+
+
+@token_verbs.command("add")
+def add_token(
+    folder: Folder,
+    name: TokenName,
+    roles: Annotated[str, typer.Option(help="Of submit, report, read and admin.")] = "submit,report,read",
+) -> None:
+    """Print a new token. It is stored nowhere, so it cannot be shown again."""
+    from clippool.node import tokens
+
+    print(_run(folder, lambda operator: tokens.add(operator.ledger, name, _split(roles))))
+
+
+@token_verbs.command("revoke")
+def revoke_token(folder: Folder, name: TokenName) -> None:
+    """End a token, on open connections too. Its jobs go on, and a new token of that name owns them."""
+    from clippool.node import tokens
+
+    _run(folder, lambda operator: tokens.revoke(operator.ledger, name))
+    print(f"The token {name} is revoked.")
+
+
+@token_verbs.command("list")
+def list_tokens(folder: Folder, as_json: AsJson = False) -> None:
+    """Show each named token's roles."""
+    from clippool.node import tokens
+
+    found = sorted(_run(folder, lambda operator: tokens.listed(operator.ledger)).items())
+    if as_json:
+        print_json([{"name": name, "roles": one.roles, "made_at": one.made_at} for name, one in found])
+    else:
+        print_table(
+            ["name", "roles", "made"], ([name, ",".join(one.roles), one.made_at] for name, one in found)
+        )
+
+
+def _split(names: str) -> list[str]:
+    return [name.strip() for name in names.split(",") if name.strip()]
 
 
 def _run(folder: Path, steps: Callable[["Operator"], Awaitable[T]], timeout_s: float = TIMEOUT_S) -> T:

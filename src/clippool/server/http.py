@@ -8,32 +8,52 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from clippool.model import limits
-from clippool.model.errors import Malformed, Overloaded, TooLarge
+from clippool.model.errors import Malformed, TooLarge
+from clippool.server.auth import credential_in
+from clippool.server.buffers import SLICE_BYTES
 from clippool.server.routing import Router
 
 BODY_TIMEOUT_S = 30
-MAX_ARRIVING_BYTES = 128 * 2**20  # of all the bodies that are still on their way
 KEEP_ALIVE_S = 75
 
 
 class Http:
     def __init__(self, router: Router) -> None:
-        self._router = router
-        self._arriving_bytes = 0
+        self._router, self._buffers = router, router.buffers
         self.protocol = web.Server(self._serve, access_log=None, keepalive_timeout=KEEP_ALIVE_S)
 
     async def _serve(self, request: web.BaseRequest) -> web.StreamResponse:
-        roles = self._router.roles_of(request.headers.get("Authorization", ""))
+        credential = credential_in(request.headers.get("Authorization", ""))
         method = "GET" if request.method == "HEAD" else request.method
         body = partial(self._read, request) if request.body_exists else b""
-        response = await self._router.serve(roles, method, request.raw_path, body)
+        response = await self._router.serve(credential, method, request.raw_path, body)
         headers = {"Content-Type": response.content_type, "X-Content-Type-Options": "nosniff"}
         if response.retry_after_s is not None:
             headers["Retry-After"] = str(math.ceil(response.retry_after_s))
         if response.status == 401:
             headers["WWW-Authenticate"] = "Bearer"
         headers.update(response.headers or {})
-        return web.Response(body=response.body, status=response.status, headers=headers)
+        if len(response.body) <= SLICE_BYTES or request.method == "HEAD":
+            return web.Response(body=response.body, status=response.status, headers=headers)
+        return await self._write(
+            request, web.StreamResponse(status=response.status, headers=headers), response.body
+        )
+
+    async def _write(
+        self, request: web.BaseRequest, answer: web.StreamResponse, body: bytes
+    ) -> web.StreamResponse:
+        """At the pace of the reader."""
+        answer.content_length, abort = len(body), partial(_abort, request)
+        try:
+            await answer.prepare(request)
+            for at in range(0, len(body), SLICE_BYTES):
+                self._buffers.hold(abort, len(body))
+                await answer.write(body[at : at + SLICE_BYTES])
+        except ConnectionError:
+            pass
+        finally:
+            self._buffers.release(abort)
+        return answer
 
     async def _read(self, request: web.BaseRequest) -> bytes:
         _check_size(request.content_length or 0)
@@ -43,23 +63,27 @@ class Http:
             return body
         if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        parts, size = [], 0
+        parts, size, abort = [], 0, partial(_abort, request)
         try:
             async with asyncio.timeout(BODY_TIMEOUT_S):
                 async for part in request.content.iter_any():
                     parts.append(part)
                     size += len(part)
-                    self._arriving_bytes += len(part)
                     _check_size(size)
-                    if self._arriving_bytes > MAX_ARRIVING_BYTES:
-                        raise Overloaded("too many large bodies are arriving at once")
+                    self._buffers.hold(abort, size)
+            return b"".join(parts)
         except TimeoutError:
             raise Malformed(f"the body did not arrive within {BODY_TIMEOUT_S} s") from None
         except (ConnectionError, HttpProcessingError, web.RequestPayloadError) as error:
             raise Malformed(f"the body could not be read: {error}") from None
         finally:
-            self._arriving_bytes -= size
-        return b"".join(parts)
+            self._buffers.release(abort)
+            parts.clear()  # an error's traceback would keep them until the next collection
+
+
+def _abort(request: web.BaseRequest) -> None:
+    if request.transport:
+        request.transport.abort()
 
 
 def _check_size(size: int) -> None:

@@ -19,9 +19,10 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
 from clippool.model.views import Close
+from clippool.server.auth import any_of
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
-from clippool.server.routing import Problem, Request, Response, Route, Router, any_of
+from clippool.server.routing import Problem, Request, Response, Route, Router
 
 Json = dict[str, Any]
 

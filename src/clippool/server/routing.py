@@ -1,10 +1,8 @@
 """Routes, roles and problem documents, the same over HTTP and over the SDK's stream."""
 
-import asyncio
-import hashlib
 import logging
 import re
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import AbstractAsyncContextManager, nullcontext
 from http import HTTPStatus
 from typing import NamedTuple
@@ -12,22 +10,21 @@ from urllib.parse import parse_qsl, unquote
 
 import msgspec
 
-from clippool.model.cluster import Role
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound, Unauthorized, Unavailable
-
-MAX_BULKY_CALLS = 4
+from clippool.model.errors import ClippoolError, Invalid, NotFound, Unavailable
+from clippool.model.tokens import Caller
+from clippool.server.auth import NOBODY, Auth, Needed
+from clippool.server.buffers import Buffers
 
 logger = logging.getLogger(__name__)
-
-Roles = frozenset[Role]
 
 
 class Request(NamedTuple):
     params: dict[str, str]  # the path's {names}
     query: dict[str, str]
     body: bytes
-    pairs: Sequence[tuple[str, str]] = ()  # the query, with any repeated names
+    caller: Caller = NOBODY
+    labels: tuple[str, ...] = ()  # each `label` of the query, the one parameter that may repeat
 
     def number(self, name: str, default: float, low: float, high: float) -> float:
         try:
@@ -52,9 +49,10 @@ class Route(NamedTuple):
 
     method: str
     pattern: str
-    role: Role | tuple[Role, ...] | None
+    role: Needed
     handler: Callable[[Request], Awaitable[Response]]
-    bulky: bool = False  # its answer is large and costly, so such calls take turns
+    bulky: bool = False  # its answer is large and costly, so a connection's take turns
+    query: tuple[str, ...] = ()  # under /v1/, any other parameter is an error
 
 
 class WrongMethod(Invalid):
@@ -79,30 +77,27 @@ def problem(error: ClippoolError) -> Response:
     return Response(to_json(document), error.status, "application/problem+json", retry_after_s)
 
 
-def _hashed(token: str) -> bytes:
-    return hashlib.sha256(token.encode(errors="replace")).digest()
-
-
-def any_of(needed: Role | tuple[Role, ...]) -> tuple[Role, ...]:
-    return (needed,) if isinstance(needed, str) else needed
-
-
-def require(roles: Roles | None, needed: Role | tuple[Role, ...] | None) -> None:
-    if needed is None:
-        return
-    if roles is None:
-        raise Unauthorized("send a valid token, as `Authorization: Bearer TOKEN`")
-    if "admin" not in roles and roles.isdisjoint(any_of(needed)):
-        raise Forbidden(f"this call needs a token with the role {' or '.join(any_of(needed))}")
+def _query(route: Route, text: str) -> tuple[dict[str, str], tuple[str, ...]]:
+    """A filter that was ignored would give a wrong list, and nothing would say so."""
+    if not text or not route.pattern.startswith("/v1/"):
+        return {}, ()
+    pairs, query = parse_qsl(text, keep_blank_values=True), dict[str, str]()
+    for name, value in pairs:
+        if name not in route.query:
+            takes = f"it takes {', '.join(route.query)}" if route.query else "it takes none"
+            raise Invalid(f"{route.pattern} has no query parameter {name[:40]!r}: {takes}")
+        if name in query and name != "label":
+            raise Invalid(f"the query has {name} twice")
+        if value:
+            query[name] = value
+    return query, tuple(value for name, value in pairs if name == "label" and value)
 
 
 class Router:
-    def __init__(self, tokens: Mapping[str, Iterable[Role]]) -> None:
+    def __init__(self, auth: Auth) -> None:
         self.routes: list[Route] = []
-        self._bulky_calls = asyncio.Semaphore(MAX_BULKY_CALLS)
+        self.auth, self.buffers = auth, Buffers()
         self._patterns: list[re.Pattern[str]] = []
-        # Looking up a hash takes no time that depends on how much of a guess was right.
-        self._roles = {_hashed(token): frozenset(roles) for token, roles in tokens.items()}
 
     def add(self, routes: Iterable[Route]) -> None:
         for route in routes:
@@ -110,10 +105,6 @@ class Router:
             self._patterns.append(
                 re.compile(re.sub(r"\\{(\w+)\\}", r"(?P<\1>[^/]+)", re.escape(route.pattern)))
             )
-
-    def roles_of(self, authorization: str) -> Roles | None:
-        scheme, _, token = authorization.strip().partition(" ")
-        return self._roles.get(_hashed(token.strip())) if scheme.lower() == "bearer" else None
 
     def _match(self, method: str, path: str) -> tuple[Route, dict[str, str]]:
         allowed = []
@@ -128,7 +119,7 @@ class Router:
 
     async def serve(
         self,
-        roles: Roles | None,
+        credential: bytes,
         method: str,
         target: str,
         body: bytes | Callable[[], Awaitable[bytes]],
@@ -136,18 +127,18 @@ class Router:
     ) -> Response:
         """A body that has yet to arrive is read only once the caller has proved its role.
 
-        A bulky call waits for its connection's `turn`, and then for the process's.
+        A bulky call waits for its connection's `turn`.
         """
         path, _, query = target.partition("?")
         try:
             route, params = self._match(method, path)
-            require(roles, route.role)
+            caller = self.auth.require(credential, route.role)
+            parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
-            pairs = parse_qsl(query) if query else []
-            request = Request(params, dict(pairs), content, pairs)
+            request = Request(params, parameters, content, caller, labels)
             if not route.bulky:
                 return await route.handler(request)
-            async with turn(), self._bulky_calls:
+            async with turn():
                 return await route.handler(request)
         except ClippoolError as error:
             return problem(error)

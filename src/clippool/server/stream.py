@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from functools import partial
@@ -15,9 +16,11 @@ from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.model.report import PACKED, Refusal, all_or_nothing
 from clippool.model.rows import from_version_1
 from clippool.reducer.process import Reducer
+from clippool.server.auth import credential_in
+from clippool.server.buffers import SLICE_BYTES
 from clippool.server.reports import check_packed, check_records
-from clippool.server.routing import Response, Roles, Router, problem, require
-from clippool.wire.frames import Framed
+from clippool.server.routing import Response, Router, problem
+from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.stream import (
     REQUEST_LINE,
     SWITCHED,
@@ -33,7 +36,6 @@ from clippool.wire.stream import (
 OPENING_TIMEOUT_S = 30
 MAX_OPENING_BYTES = 16 * 1024
 MAX_CALLS_PER_STREAM = 10_000
-MAX_UNREAD_BYTES = 2**20  # a client that leaves more unread is not listened to until it reads
 _UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped it
 _AUTHORIZATION = re.compile(rb"\r\nauthorization:([^\r]*)", re.IGNORECASE)
 
@@ -61,14 +63,14 @@ class Opening(asyncio.Protocol):
             self._hand_over(self._http(), self._data)
             return
         header = _AUTHORIZATION.search(head)
-        roles = self._router.roles_of(header[1].decode("latin-1") if header else "")
+        credential = credential_in(header[1].decode("latin-1") if header else "")
         try:
-            require(roles, ("read", "submit", "report"))
+            self._router.auth.require(credential, ("read", "submit", "report"))
         except ClippoolError as error:
             self._refuse(problem(error))
         else:
             self._transport.write(SWITCHED)
-            self._hand_over(Stream(self._reducer, self._router, roles or frozenset()), rest)
+            self._hand_over(Stream(self._reducer, self._router, credential), rest)
 
     def _hand_over(self, protocol: asyncio.Protocol, data: bytes) -> None:
         self._timer.cancel()
@@ -89,10 +91,11 @@ class Opening(asyncio.Protocol):
 class Stream(Framed):
     max_frame_bytes = limits.MAX_BODY_BYTES + 2**16
 
-    def __init__(self, reducer: Reducer, router: Router, roles: Roles) -> None:
+    def __init__(self, reducer: Reducer, router: Router, credential: bytes) -> None:
         super().__init__()
-        self._reducer, self._router, self._roles = reducer, router, roles
-        self._may_report = "report" in roles or "admin" in roles
+        self._reducer, self._router, self._credential = reducer, router, credential
+        self._unsent: deque[memoryview] = deque()  # what the client has not made room for
+        self._unsent_bytes = 0
         self._calls: set[asyncio.Task[None]] = set()
         self._bulky_call = asyncio.Lock()
         self._writable = asyncio.Event()
@@ -100,23 +103,68 @@ class Stream(Framed):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self.transport.set_write_buffer_limits(MAX_UNREAD_BYTES)
+        self.transport.set_write_buffer_limits(SLICE_BYTES)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._router.buffers.release(self._abort)
+        self._unsent.clear()
+        self._parts.clear()
         self._writable.set()
 
+    def _abort(self) -> None:
+        self.transport.abort()
+        self.connection_lost(None)
+
+    def _note_progress(self) -> None:
+        if not self.transport.is_closing():
+            self._router.buffers.hold(self._abort, self.partial_bytes + self._unsent_bytes)
+
+    def data_received(self, data: bytes) -> None:
+        had_part = self.partial_bytes
+        super().data_received(data)
+        if had_part or self.partial_bytes:
+            self._note_progress()
+
+    def send_frame(self, frame: bytes) -> None:
+        if len(frame) <= SLICE_BYTES and self._writable.is_set():
+            super().send_frame(frame)
+        elif not self.transport.is_closing():
+            self._unsent += memoryview(LENGTH.pack(len(frame))), memoryview(frame)
+            self._unsent_bytes += LENGTH.size + len(frame)
+            self._write_unsent()
+
+    def _write_unsent(self) -> None:
+        """In slices, since TLS would take any amount and hide it from the budget."""
+        while self._unsent and self._writable.is_set() and not self.transport.is_closing():
+            part = self._unsent.popleft()
+            if len(part) > SLICE_BYTES:
+                self._unsent.appendleft(part[SLICE_BYTES:])
+            else:
+                self._unsent_bytes -= len(cast(bytes, part.obj))
+            self.transport.write(bytes(part[:SLICE_BYTES]))
+        self._note_progress()
+
     def pause_writing(self) -> None:
+        """A client that does not read is not listened to."""
         self._writable.clear()
         self.transport.pause_reading()
 
     def resume_writing(self) -> None:
+        asyncio.get_running_loop().call_soon(self._resume)  # not from inside the transport's own write
+
+    def _resume(self) -> None:
+        if self.transport.is_closing() or self.transport.get_write_buffer_size() > SLICE_BYTES:
+            return
         self._writable.set()
-        self.transport.resume_reading()
+        self._write_unsent()
+        if self._writable.is_set():
+            self.transport.resume_reading()
 
     @asynccontextmanager
     async def _turn(self) -> AsyncIterator[None]:
         async with self._bulky_call:
-            await self._writable.wait()
+            while not self._writable.is_set():
+                await self._writable.wait()
             if self.transport.is_closing():
                 raise Unavailable("the caller has gone")
             yield
@@ -143,8 +191,7 @@ class Stream(Framed):
             self._answer(request.id, problem(error))
 
     def _save(self, batch: Records | Reports) -> None:
-        if not self._may_report:
-            require(self._roles, "report")
+        self._router.auth.require(self._credential, "report")
         if isinstance(batch, Records):
             check_records(batch)
             rows, metrics, done = batch.rows, batch.metrics, partial(self._saved, batch.id)
@@ -164,7 +211,8 @@ class Stream(Framed):
 
     async def _serve(self, call: Call) -> None:
         self._answer(
-            call.id, await self._router.serve(self._roles, call.method, call.target, call.body, self._turn)
+            call.id,
+            await self._router.serve(self._credential, call.method, call.target, call.body, self._turn),
         )
 
     def _answer(self, request_id: int, response: Response) -> None:

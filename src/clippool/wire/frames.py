@@ -20,6 +20,7 @@ class Framed(asyncio.Protocol):
     def __init__(self) -> None:
         self._parts: list[bytes] = []
         self._lacking = 0
+        self.partial_bytes = 0  # of a frame that has begun to arrive
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -35,10 +36,12 @@ class Framed(asyncio.Protocol):
         if self._parts:
             self._parts.append(data)
             self._lacking -= len(data)
+            self.partial_bytes += len(data)
             if self._lacking > 0:
                 return
             data = b"".join(self._parts)
             self._parts.clear()
+            self.partial_bytes = 0
         view, at, size = memoryview(data), 0, len(data)
         while at < size:
             end = at + 4
@@ -50,7 +53,7 @@ class Framed(asyncio.Protocol):
                 end += length
             if end > size:
                 self._parts.append(data[at:])
-                self._lacking = end - size
+                self._lacking, self.partial_bytes = end - size, size - at
                 return
             self.frame_received(view[at + 4 : end])
             at = end

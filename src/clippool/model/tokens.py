@@ -1,0 +1,41 @@
+"""Who is calling, and what they may do."""
+
+import hashlib
+import re
+from typing import NamedTuple
+
+import msgspec
+
+from clippool.model.cluster import Role
+from clippool.model.errors import Forbidden, Invalid
+
+MAX_TOKENS = 1_000
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+
+
+class NamedToken(msgspec.Struct, frozen=True):
+    """What the ledger keeps of a token that an operator has made. The token itself is stored nowhere."""
+
+    sha256: bytes
+    roles: list[Role]
+    made_at: str
+
+
+class Caller(NamedTuple):
+    roles: frozenset[Role]
+    name: str | None = None  # None for the tokens of `secrets.json`
+
+    def check_owns(self, job_id: str, owner: str | None) -> None:
+        if "admin" not in self.roles and self.name != owner:
+            whose = f"the token {owner}" if owner else "the cluster's own submit token"
+            raise Forbidden(f"job {job_id} belongs to {whose}: only that or an admin may change it")
+
+
+def digest(token: str) -> bytes:
+    """Looking this up takes no time that depends on how much of a guess was right."""
+    return hashlib.sha256(token.encode(errors="replace")).digest()
+
+
+def check_name(name: str) -> None:
+    if not _NAME.fullmatch(name):
+        raise Invalid(f"a token's name is 1 to 64 letters, digits, '.', '-' and '_', not {name[:80]!r}")
