@@ -60,10 +60,6 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True):
     """The ledger holds the current one. Until it does, the nodes of the config stand."""
 
     nodes: list[Node]
-    # Open jobs whose slots last changed before this ledger revision may go on, with two disks lost.
-    accept_loss_before: int = 0
-    # Draining nodes that are not waited for, even if they may have a job's last copy.
-    given_up: list[str] = []
 
 
 class Tls(msgspec.Struct, frozen=True):

@@ -5,24 +5,25 @@ import contextlib
 import itertools
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from functools import partial, reduce
 
 from msgspec.structs import replace
 
 from clippool.client import AsyncClient
 from clippool.ledger import admin
-from clippool.ledger.jobs import JobLedger
-from clippool.model.cluster import PORTS_PER_NODE, ClusterView, Membership, Node
+from clippool.ledger.partitions import change_map, read_map
+from clippool.model.cluster import PORTS_PER_NODE, ClusterView, Node
 from clippool.model.errors import Conflict, Invalid, NotFound, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.config import MIN_NODES, Config, check_node
 from clippool.node.link import Link, Waive
 from clippool.protocol.layout import reducers_of
+from clippool.protocol.partitions import PartitionMap, node_of
 
 POLL_EVERY_S = 0.2
 NEWS_TAKES_S = 2.5  # for every reducer to read a change of membership, and to say what follows from it
 LEDGER_PATIENCE_S = 20  # operators act while nodes fail, and a long backup should outlast an election
 MAX_LEDGER_MEMBERS = 7
-JOBS_AT_ONCE = 200
 
 Check = Callable[[], Awaitable[str | None]]
 
@@ -74,7 +75,7 @@ class Operator:
         await self._until(started)
 
     async def drain(self, name: str) -> None:
-        """Returns once the other nodes hold all of this one's open jobs and stored reports."""
+        """Returns once the other nodes hold all of this one's partitions, with their closed jobs."""
 
         def draining(nodes: list[Node]) -> list[Node]:
             changed = _with(nodes, [name], draining=True)
@@ -88,12 +89,18 @@ class Operator:
         async with AsyncClient(",".join(urls), self.config.token, ca=ca) as client:
 
             async def drained() -> str | None:
-                return _left_to_drain(await client.cluster(), name)
+                partition_map = await read_map(self.ledger)
+                if not partition_map:
+                    return "a reducer to start"
+                left = _partitions_on(partition_map, name)
+                return f"{left} partitions to move off {name}{_holdup(await client.cluster(), name)}" if left else None
 
-            await self._until(drained, holding_s=NEWS_TAKES_S)
+            await self._until(drained)
 
     async def undrain(self, name: str) -> None:
         await self._change_nodes(lambda nodes: _with(nodes, [name], draining=False))
+        reducers = list(reducers_of([find(await self.nodes(), name)]))
+        await change_map(self.ledger, lambda latest: reduce(PartitionMap.take_back, reducers, latest))
 
     async def remove(self, name: str, heir: str | None = None) -> None:
         """Drains the node and drops it. Its ledger seat goes to `heir`, or to any running node with none."""
@@ -132,17 +139,13 @@ class Operator:
         await self._unseat([node for node in leaving if node.name in running])
 
     async def accept_loss(self) -> None:
-        revision = await self.ledger.revision()
-        running = await self.link.reports(await self.nodes())
-
-        def accepting(membership: Membership) -> Membership:
-            gone = [node.name for node in membership.nodes if node.draining and node.name not in running]
-            return replace(membership, accept_loss_before=revision + 1, given_up=gone)
-
-        await self._change(accepting)
+        nodes = await self.nodes()
+        running = await self.link.reports(nodes)
+        gone = reducers_of(node for node in nodes if node.draining and node.name not in running)
+        await change_map(self.ledger, lambda latest: latest.give_up(gone).accept_loss())
 
     async def recover(self, gone: list[str]) -> None:
-        """Starts the ledger if it waits, and gives up the seats and the open jobs' slots of the `gone`."""
+        """Starts the ledger if it waits, and gives up the seats and the disks of the `gone`."""
         reports = await self.link.reports(self.config.nodes)
         if not reports:
             raise Unavailable("no node answers: start the ones that are left first")
@@ -156,7 +159,8 @@ class Operator:
             if running := await self.link.reports(leaving):
                 raise Invalid(f"--without must name only nodes that are gone, and {min(running)} answers")
             await self._remove_seats(leaving)
-        await self._vacate_slots(gone)
+        if gone:
+            await self._until(partial(self._give_up, gone))
 
     async def _start_ledger(self, reports: dict[str, guard.Report], gone: list[str]) -> None:
         """From the furthest log that is left."""
@@ -174,14 +178,10 @@ class Operator:
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
         await self._remove_seats(silent)
 
-    async def _vacate_slots(self, gone: list[str]) -> None:
-        """Until then, a replica that restarts waits for these nodes, and its open jobs cannot move."""
-        if gone:
-            jobs = JobLedger(self.ledger)
-            reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
-            keys = list(await jobs.open_revisions())
-            for at in range(0, len(keys), JOBS_AT_ONCE):
-                await asyncio.gather(*(jobs.vacate(key, reducers) for key in keys[at : at + JOBS_AT_ONCE]))
+    async def _give_up(self, gone: list[str]) -> None:
+        """Until then, a replica that restarts waits for these nodes."""
+        reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
+        await change_map(self.ledger, lambda latest: latest.give_up(reducers))
 
     async def _unseat(self, leaving: list[Node]) -> None:
         if leaving:
@@ -201,35 +201,27 @@ class Operator:
         await self.nodes()
 
     async def _change_nodes(self, change: Callable[[list[Node]], list[Node]]) -> None:
-        def changed(membership: Membership) -> Membership:
-            nodes = change(membership.nodes)
-            gone = [node.name for node in nodes if node.draining and node.name in membership.given_up]
-            return replace(membership, nodes=nodes, given_up=gone)
-
-        await self._change(changed)
-
-    async def _change(self, change: Callable[[Membership], Membership]) -> None:
-        membership = await self.ledger.change_membership(self.config.nodes, change)
+        membership = await self.ledger.change_membership(
+            self.config.nodes, lambda membership: replace(membership, nodes=change(membership.nodes))
+        )
         self.ledger.set_nodes(membership.nodes)
         self.config = self.config.save(replace(self.config.settings, nodes=membership.nodes, founded=True))
 
-    async def _until(self, check: Check, holding_s: float = 0) -> None:
-        """`check` says what is still awaited. Returns once that has been nothing for `holding_s`."""
-        said, clear_since = None, time.monotonic()
+    async def _until(self, check: Check) -> None:
+        """`check` says what is still awaited."""
+        said = None
         while True:
             try:
                 awaited = await check()
             except Unavailable as error:
                 awaited = f"the cluster ({error})"
-            now = time.monotonic()
-            if awaited is None and now - clear_since >= holding_s:
+            if awaited is None:
                 return
-            if awaited is not None:
-                if now > self._give_up_at:
-                    raise Unavailable(f"gave up waiting for {awaited}; it is safe to run this again")
-                if awaited != said:
-                    self._say(f"Waiting for {awaited}")
-                said, clear_since = awaited, now
+            if time.monotonic() > self._give_up_at:
+                raise Unavailable(f"gave up waiting for {awaited}; it is safe to run this again")
+            if awaited != said:
+                self._say(f"Waiting for {awaited}")
+            said = awaited
             await asyncio.sleep(POLL_EVERY_S)
 
 
@@ -252,11 +244,18 @@ def _with(nodes: list[Node], names: Collection[str], **changes: bool) -> list[No
     return [replace(node, **changes) if node in chosen else node for node in nodes]
 
 
-def _left_to_drain(view: ClusterView, name: str) -> str | None:
-    if not any(node.name == name and node.draining for node in view.nodes):
-        return "the reducers to hear of the change"
-    jobs = view.open_jobs_by_node.get(name)
-    left = [f"{jobs} open jobs to move off {name}"] if jobs else []
-    waiting = [reducer for reducer in view.reducers if reducer.waiting_for and (reducer.live or not jobs)]
-    left += [f"{reducer.name}, which waits for {reducer.waiting_for}" for reducer in waiting[:1]]
-    return ", and for ".join(left) or None
+def _partitions_on(partition_map: PartitionMap, node: str) -> int:
+    """Those that need its disk, or are still meant for it."""
+    return sum(
+        len(partitions)
+        for placement, partitions in partition_map.grouped
+        if node in map(node_of, [*placement.target, *placement.reducers, *(s.leaver for s in placement.slots)])
+    )
+
+
+def _holdup(view: ClusterView, leaving: str) -> str:
+    for reducer in view.reducers:
+        if reducer.node != leaving and (reducer.waiting_for or not reducer.live):
+            state = f"waits for {reducer.waiting_for}" if reducer.live else "is down"
+            return f"; {reducer.name} {state}"
+    return ""
