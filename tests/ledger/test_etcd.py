@@ -10,9 +10,9 @@ from aetcd import rpc
 from clippool.ledger import etcd
 from clippool.ledger.etcd import EtcdStore
 from clippool.ledger.membership import pack_membership, unpack_membership
-from clippool.model.codec import to_json
 from clippool.ledger.store import Txn
 from clippool.model.cluster import Membership, Node
+from clippool.model.codec import to_json
 from clippool.model.errors import Unavailable
 
 

@@ -8,11 +8,11 @@ import sqlite3
 from contextlib import closing
 
 import pytest
+from clippool.ledger.index import ACCEPTED, DONE
+from clippool.ledger.jobs import CLOSED
 
 import clippool
 from clippool.ledger import admin
-from clippool.ledger.index import ACCEPTED, DONE
-from clippool.ledger.jobs import CLOSED
 from clippool.ledger.records import Closed
 from clippool.ledger.store import PAST_ALL
 from clippool.ledger.values import load

@@ -25,8 +25,11 @@ class Caller(NamedTuple):
     roles: frozenset[Role]
     name: str | None = None  # None for the tokens of `secrets.json`
 
+    def owns(self, owner: str | None) -> bool:
+        return self.name == owner or "admin" in self.roles
+
     def check_owns(self, job_id: str, owner: str | None) -> None:
-        if "admin" not in self.roles and self.name != owner:
+        if not self.owns(owner):
             whose = f"the token {owner}" if owner else "the cluster's own submit token"
             raise Forbidden(f"job {job_id} belongs to {whose}: only that or an admin may change it")
 

@@ -93,7 +93,11 @@ class Operator:
                 if not partition_map:
                     return "a reducer to start"
                 left = _partitions_on(partition_map, name)
-                return f"{left} partitions to move off {name}{_holdup(await client.cluster(), name)}" if left else None
+                return (
+                    f"{left} partitions to move off {name}{_holdup(await client.cluster(), name)}"
+                    if left
+                    else None
+                )
 
             await self._until(drained)
 
@@ -249,7 +253,8 @@ def _partitions_on(partition_map: PartitionMap, node: str) -> int:
     return sum(
         len(partitions)
         for placement, partitions in partition_map.grouped
-        if node in map(node_of, [*placement.target, *placement.reducers, *(s.leaver for s in placement.slots)])
+        if node
+        in map(node_of, [*placement.target, *placement.reducers, *(s.leaver for s in placement.slots)])
     )
 
 

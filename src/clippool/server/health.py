@@ -1,5 +1,6 @@
 """`/healthz` and `/v1/cluster`."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
@@ -7,6 +8,7 @@ import msgspec
 
 from clippool.model.cluster import WAITING_FILE
 from clippool.model.codec import to_json
+from clippool.model.errors import Unavailable
 from clippool.protocol.partitions import node_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
@@ -39,6 +41,9 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
         return Response(to_json(Health("ok", None)))
 
     async def cluster(_: Request) -> Response:
-        return Response(to_json(reducer.view()))
+        ledger_bytes = 0
+        with suppress(Unavailable):
+            ledger_bytes = await reducer.ports.store.size_bytes()
+        return Response(to_json(msgspec.structs.replace(reducer.view(), ledger_bytes=ledger_bytes)))
 
     return [Route("GET", "/healthz", None, health), Route("GET", "/v1/cluster", "read", cluster)]

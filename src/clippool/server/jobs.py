@@ -2,24 +2,29 @@
 
 import math
 import re
+from contextlib import AbstractAsyncContextManager
 from datetime import UTC, datetime
 from typing import get_args
 
 from clippool.model import limits
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Invalid
+from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Failure, Job, Status
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.model.views import Close, Redo
 from clippool.protocol.stories import counted_reports
 from clippool.protocol.values import Closed, Entry, Reports, Search
+from clippool.reducer.jobs import owner_of, spec_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.reading import with_progress
+from clippool.server.buffers import Buffers
 from clippool.server.routing import Request, Response, Route
 
 DEFAULT_PAGE_JOBS = 50
 RENDER_AT_ONCE = 2_000  # reports; the encoder holds the interpreter's lock until it is done
+BYTES_PER_VALUE = 100  # roughly, to render or pool one metric of one report
+_FILTERS = "limit", "cursor", "label", "status", "since", "until", "search", "owner"
 _CURSOR = re.compile(r"([0-9a-f]{28})?")
 
 
@@ -49,7 +54,7 @@ def _search(request: Request) -> Search:
         raise Invalid("cursor must be the `next` of an earlier page")
     if query.get("status") not in (None, *get_args(Status)):
         raise Invalid(f"status must be one of {', '.join(get_args(Status))}")
-    labels = [value.partition("=") for name, value in request.pairs if name == "label"]
+    labels = [label.partition("=") for label in request.labels]
     if not all(sign for _, sign, _ in labels):
         raise Invalid("label must be NAME=VALUE")
     return Search(
@@ -64,12 +69,25 @@ def _search(request: Request) -> Search:
     )
 
 
-def routes(reducer: Reducer) -> list[Route]:
+def routes(reducer: Reducer, buffers: Buffers) -> list[Route]:
     jobs, reading = reducer.jobs, reducer.reading
 
-    async def submit(request: Request) -> Response:
+    async def owned(request: Request) -> str:
+        """The id of a job that the caller may change."""
         job_id = request.params["id"]
-        created, job = await jobs.submit(job_id, Submission.parse(request.body))
+        if "admin" not in request.caller.roles:
+            request.caller.check_owns(job_id, owner_of(await jobs.find(job_id)))
+        return job_id
+
+    async def room_for(request: Request) -> AbstractAsyncContextManager[None]:
+        spec = spec_of(await jobs.find(request.params["id"]))
+        return buffers.room(spec.shards * (1 + len(spec.metric_names)) * BYTES_PER_VALUE)
+
+    async def submit(request: Request) -> Response:
+        job_id, caller = request.params["id"], request.caller
+        created, job = await jobs.submit(job_id, Submission.parse(request.body), caller.name)
+        if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
+            raise Conflict(f"job {job_id} exists, and belongs to another token; choose another id")
         if created and isinstance(job, Entry) and not job.spec.from_job:
             return _job(with_progress(job, []), 201)
         return _job(job if isinstance(job, Closed) else await reading.read(job_id), 201 if created else 200)
@@ -79,16 +97,16 @@ def routes(reducer: Reducer) -> list[Route]:
         return _job(await reading.read(request.params["id"], wait_s))
 
     async def close(request: Request) -> Response:
-        await jobs.end_map(request.params["id"], from_json(request.body or b"{}", Close).expect)
+        await jobs.end_map(await owned(request), from_json(request.body or b"{}", Close).expect)
         return Response(b"{}", 202)
 
     async def cancel(request: Request) -> Response:
-        return _job(await jobs.cancel(request.params["id"]))
+        return _job(await jobs.cancel(await owned(request)))
 
     async def redo(request: Request) -> Response:
         asked = from_json(request.body, Redo)
         return Response(
-            to_json(await jobs.redo(request.params["id"], asked.shards, asked.workers, asked.request))
+            to_json(await jobs.redo(await owned(request), asked.shards, asked.workers, asked.request))
         )
 
     async def fail(request: Request) -> Response:
@@ -96,11 +114,13 @@ def routes(reducer: Reducer) -> list[Route]:
         return Response(b"{}", 202)
 
     async def counted(request: Request) -> Response:
-        spec, reports = await reading.counted(request.params["id"])
-        return Response(await reducer.ports.offload(lambda: _render(spec, reports)))
+        async with await room_for(request):
+            spec, reports = await reading.counted(request.params["id"])
+            return Response(await reducer.ports.offload(lambda: _render(spec, reports)))
 
     async def peek(request: Request) -> Response:
-        return Response(to_json(await reading.peek(request.params["id"])))
+        async with await room_for(request):
+            return Response(to_json(await reading.peek(request.params["id"])))
 
     async def explain(request: Request) -> Response:
         if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):
@@ -111,7 +131,7 @@ def routes(reducer: Reducer) -> list[Route]:
         return Response(to_json(await reading.page(_search(request))))
 
     return [
-        Route("GET", "/v1/jobs/{id}", ("read", "submit"), read),
+        Route("GET", "/v1/jobs/{id}", ("read", "submit"), read, query=("wait",)),
         Route("PUT", "/v1/jobs/{id}", "submit", submit),
         Route("POST", "/v1/jobs/{id}/close", "submit", close),
         Route("POST", "/v1/jobs/{id}/cancel", "submit", cancel),
@@ -120,5 +140,5 @@ def routes(reducer: Reducer) -> list[Route]:
         Route("GET", "/v1/jobs/{id}/reports", "read", counted, bulky=True),
         Route("GET", "/v1/jobs/{id}/peek", ("read", "submit"), peek, bulky=True),
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
-        Route("GET", "/v1/jobs", "read", page, bulky=True),
+        Route("GET", "/v1/jobs", "read", page, bulky=True, query=_FILTERS),
     ]

@@ -25,6 +25,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
 from clippool.server.assigning import Assigning
+from clippool.server.auth import Auth
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
 from clippool.server.routing import Router
@@ -69,12 +70,12 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
-    router = Router(settings.tokens)
+    router = Router(Auth(settings.tokens))
     router.add(reports.routes(reducer.ingest, settings.secret))
-    router.add(jobs.routes(reducer))
+    router.add(jobs.routes(reducer, router.buffers))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
     router.add(Assigning(reducer, settings.secret).routes())
-    router.add([*metrics.routes(reducer), *openapi.routes(router), *dashboard.routes()])
+    router.add([*metrics.routes(reducer, router.buffers), *openapi.routes(router), *dashboard.routes()])
     return router
 
 
@@ -111,8 +112,9 @@ async def _serve(settings: ReducerSettings) -> None:
     gc.collect()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
-    running = asyncio.create_task(reducer.run())
-    running.add_done_callback(lambda task: _die(1, "the reducer failed", task.exception()))
+    running = [asyncio.create_task(work) for work in (reducer.run(), router.auth.follow(store))]
+    for task in running:
+        task.add_done_callback(lambda task: _die(1, "the reducer failed", task.exception()))
     await stop.wait()
 
     clients.close()

@@ -18,6 +18,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.partitions import node_of
 from clippool.protocol.values import Closed, Decision
 from clippool.reducer.process import Reducer
+from clippool.server.buffers import Buffers
 from clippool.server.routing import Request, Response, Route
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -33,8 +34,8 @@ class _Family(NamedTuple):
 
 
 class _State(Collector):
-    def __init__(self, reducer: Reducer) -> None:
-        self._reducer = reducer
+    def __init__(self, reducer: Reducer, buffers: Buffers) -> None:
+        self._reducer, self._buffers = reducer, buffers
 
     def collect(self) -> Iterator[Metric]:
         reducer = self._reducer
@@ -44,6 +45,7 @@ class _State(Collector):
             ("reports_refused", ingest.reports_refused, "Of those, the ones refused"),
             ("jobs_admitted", admission.jobs_admitted, "New jobs let in"),
             ("jobs_refused", admission.jobs_refused, "New jobs refused as overload"),
+            ("clients_dropped", self._buffers.dropped, "Stalled connections ended to free memory"),
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)
         for name, level, meaning in (
@@ -52,14 +54,14 @@ class _State(Collector):
             ("reducers_silent", sum(not peers.is_live(r) for r in peers.everyone), "Reducers it cannot hear"),
             ("open_jobs", reducer.open_jobs(), "Open jobs in the whole cluster"),
             ("replica_jobs", len(reducer.state.jobs), "Open jobs of which it is a replica"),
-            (
-                "replica_shards",
-                reducer.state.open_shards,
-                "Planned shards of its open jobs",
-            ),
-            ("save_backlog_bytes", ingest.backlog_bytes, "Reports that wait for two replicas"),
+            ("replica_shards", reducer.state.open_shards, "Planned shards of its open jobs"),
+            ("admission_limit", admission.limit, "The weight of open jobs that it allows now, in shards"),
+            ("admission_weight", reducer.state.weight, "The weight of its open jobs, in shards"),
+            ("map_version", reducer.maps.current.version, "The version of the partition map that it has"),
+            ("client_buffer_bytes", self._buffers.held_bytes, "Requests half sent, and answers not yet read"),
+            ("save_backlog_bytes", ingest.backlog_bytes, "Reports that wait for a quorum"),
             ("log_backlog_bytes", log.backlog_bytes, "Records that wait for its disk"),
-            ("loop_lag_seconds", reducer.delay_s, "How late its timers have fired lately"),
+            ("loop_lag_seconds", reducer.delay_s, "How long work has lately waited for it"),
         ):
             yield GaugeMetricFamily(f"clippool_{name}", meaning, level)
         with suppress(OSError):
@@ -123,9 +125,9 @@ def _plain(metric: Metric) -> _Family:
     return _Family(metric.name, metric.documentation, metric.type, samples)
 
 
-def routes(reducer: Reducer) -> list[Route]:
+def routes(reducer: Reducer, buffers: Buffers) -> list[Route]:
     peers, registry = reducer.peers, CollectorRegistry()
-    registry.register(_State(reducer))
+    registry.register(_State(reducer, buffers))
     ProcessCollector(registry=registry)
     _Closings(reducer, registry)
 

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable, Mapping
 from functools import cache
 from http import HTTPStatus
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 
@@ -13,12 +13,13 @@ from clippool.dispatch.messages import Assignment, Mailbox, Order, Take, Tell, W
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
-from clippool.model.job import Failure, Job, JobPage
+from clippool.model.job import Failure, Job, JobPage, Status
 from clippool.model.report import CountedReports, Receipt
+from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
-from clippool.model.views import Close
+from clippool.model.views import Close, Explanation, Peek, Redo
 from clippool.server.auth import any_of
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
@@ -39,10 +40,10 @@ class Operation(NamedTuple):
     answers: Mapping[int, Any]
     body: Any = None
     errors: Mapping[int, str] = {}
-    query: tuple[str, ...] = ()
 
 
 _NO_JOB = {404: "No job has this id"}
+_CLOSED = {409: "The job is closed"}
 
 OPERATIONS = {
     "PUT /v1/jobs/{id}": Operation(
@@ -50,14 +51,23 @@ OPERATIONS = {
         "Submit a job: 201 if it is new, 200 for the same spec again",
         {201: Job, 200: Job},
         SpecRequest,
-        {409: "The id has another spec", 410: "The reports of `from_job` have expired"},
+        {409: "The id has another spec or owner", 410: "The reports of `from_job` have expired"},
     ),
-    "GET /v1/jobs/{id}": Operation("getJob", "Read a job", {200: Job}, errors=_NO_JOB, query=("wait",)),
+    "GET /v1/jobs/{id}": Operation("getJob", "Read a job", {200: Job}, errors=_NO_JOB),
     "POST /v1/jobs/{id}/close": Operation(
         "closeJob", "Say that the map phase has ended", {202: Empty}, Close, _NO_JOB
     ),
     "POST /v1/jobs/{id}/cancel": Operation(
         "cancelJob", "Cancel a job, and read it as it stands, which may be final", {200: Job}, errors=_NO_JOB
+    ),
+    "POST /v1/jobs/{id}/redo": Operation(
+        "redoShards", "Make some reports void, so that reruns count", {200: Redone}, Redo, _NO_JOB | _CLOSED
+    ),
+    "GET /v1/jobs/{id}/peek": Operation(
+        "peekJob", "Read a running job's provisional figures", {200: Peek}, errors=_NO_JOB | _CLOSED
+    ),
+    "GET /v1/jobs/{id}/shards/{shard}": Operation(
+        "explainShard", "Say what became of one shard", {200: Explanation}, errors=_NO_JOB
     ),
     "POST /v1/jobs/{id}/failures": Operation(
         "reportFailure", "Record why an attempt gave no report", {202: Empty}, Failure, _NO_JOB
@@ -68,9 +78,7 @@ OPERATIONS = {
         {200: CountedReports},
         errors=_NO_JOB | {409: "The job is still running", 410: "The reports have expired"},
     ),
-    "GET /v1/jobs": Operation(
-        "listJobs", "List jobs, newest first", {200: JobPage}, query=("limit", "cursor")
-    ),
+    "GET /v1/jobs": Operation("listJobs", "List jobs, newest first", {200: JobPage}),
     "POST /v1/reports": Operation(
         "saveReports",
         "Save reports of any jobs; a bad one is refused alone",
@@ -109,8 +117,18 @@ _PARAMETERS: dict[str, Json] = {
     },
     "limit": {"type": "integer", "minimum": 1, "maximum": limits.MAX_PAGE_JOBS},
     "cursor": {"type": "string", "description": "The `next` of the page before."},
+    "shard": {"type": "integer", "minimum": 0},
+    "label": {"type": "array", "items": {"type": "string"}, "description": "NAME=VALUE. All must match."},
+    "status": {"enum": list(get_args(Status))},
+    "since": {"type": "string", "format": "date-time", "description": "Accepted at or after this time."},
+    "until": {"type": "string", "format": "date-time", "description": "Accepted before this time."},
+    "search": {"type": "string", "description": "Part of the job's id, in any case."},
+    "owner": {"type": "string", "description": "The name of the token that submitted the job."},
 }
-_TOKEN_ERRORS = {401: "The token is missing or unknown", 403: "The token lacks the role"}
+_TOKEN_ERRORS = {
+    401: "The token is missing or unknown",
+    403: "The token lacks the role, or the job is another's",
+}
 _BODY_ERRORS = {400: "The body is not JSON", 413: "The body is past a limit"}
 _API_ERRORS = {422: "A value is invalid", 429: "Overloaded", 503: "No quorum can answer now"}
 _RETRY_AFTER = {"Retry-After": {"description": "Seconds until a retry", "schema": {"type": "integer"}}}
@@ -155,7 +173,7 @@ def _responses(route: Route, operation: Operation, schemas: dict[Any, Json]) -> 
 
 def _describe(route: Route, operation: Operation, schemas: dict[Any, Json]) -> Json:
     places = dict.fromkeys(re.findall(r"{(\w+)}", route.pattern), "path") | dict.fromkeys(
-        operation.query, "query"
+        route.query, "query"
     )
     described = {
         "operationId": operation.name,
