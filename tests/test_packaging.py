@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tomllib
 import zipfile
 from pathlib import Path
 
@@ -12,11 +13,11 @@ import pytest
 ROOT = Path(__file__).parent.parent
 
 
-def run(*command, cwd):
+def run(*command, cwd, code=0, **extra_env):
     env = {name: value for name, value in os.environ.items() if name not in ("PYTHONPATH", "CLIPPOOL_URL")}
-    done = subprocess.run(command, cwd=cwd, env=env, capture_output=True, text=True)
-    assert done.returncode == 0, (done.stdout + done.stderr)[-4000:]
-    return done.stdout
+    done = subprocess.run(command, cwd=cwd, env=env | extra_env, capture_output=True, text=True)
+    assert done.returncode == code, (done.stdout + done.stderr)[-4000:]
+    return done.stdout + (done.stderr if code else "")
 
 
 @pytest.fixture
@@ -29,12 +30,19 @@ def source(tmp_path):
     for path in ROOT.iterdir():
         if path.is_file():
             shutil.copy(path, source)
+    (source / "client").mkdir()
+    shutil.copy(ROOT / "client/pyproject.toml", source / "client")
+    (source / "client/src").symlink_to(os.readlink(ROOT / "client/src"))
     return source
 
 
-def install_and_run_the_demo(requirement, tmp_path):
+def project(folder):
+    return tomllib.loads((ROOT / folder / "pyproject.toml").read_text())["project"]
+
+
+def install_and_run_the_demo(requirement, tmp_path, *options):
     run(sys.executable, "-m", "venv", "venv", cwd=tmp_path)
-    run(tmp_path / "venv/bin/pip", "install", "--quiet", requirement, cwd=tmp_path)
+    run(tmp_path / "venv/bin/pip", "install", "--quiet", *options, requirement, cwd=tmp_path)
     assert list(tmp_path.glob("venv/lib/*/site-packages/clippool/py.typed"))
     (elsewhere := tmp_path / "elsewhere").mkdir()
     assert "truth" in run(tmp_path / "venv/bin/clippool", "demo", cwd=elsewhere).lower()
@@ -55,9 +63,62 @@ def test_a_wheel_holds_every_file_and_runs_the_demo(source, tmp_path):
     install_and_run_the_demo(wheel, tmp_path)
 
 
-def test_an_install_from_git_runs_the_demo(source, tmp_path):
+def commit(source):
     run("git", "init", "--quiet", cwd=source)
     run("git", "add", ".", cwd=source)
     identity = ("-c", "user.name=test", "-c", "user.email=test@example.invalid", "-c", "commit.gpgsign=false")
     run("git", *identity, "commit", "--quiet", "--message", "test", cwd=source)
-    install_and_run_the_demo(f"git+{source.as_uri()}", tmp_path)
+    return f"git+{source.as_uri()}"
+
+
+def test_an_install_from_git_runs_the_demo(source, tmp_path):
+    install_and_run_the_demo(commit(source), tmp_path)
+
+
+EVERY_MODULE = """
+import pkgutil, sys, clippool
+from importlib import import_module
+for module in pkgutil.walk_packages(clippool.__path__, "clippool."):
+    if not module.name.endswith(("__main__", *sys.argv[1:])):
+        import_module(module.name)
+"""
+TASK = "def run(shard):\n    yield from [0, 1] * 10\n"
+
+
+def use_the_clients_verbs(tmp_path, cluster, name):
+    def clippool(*arguments):
+        return run(tmp_path / "venv/bin/clippool", *arguments, cwd=tmp_path, **cluster.env())
+
+    (tmp_path / "a.csv").write_text("shard,estimate,precision,n\n0,0.3,80,20\n1,0.4,80,20\n2,0.5,80,20\n")
+    (tmp_path / "light_task.py").write_text(TASK)
+    for verb in ("submit", "jobs", "worker", "explain", "pool"):
+        assert "--help" in clippool(verb, "--help")
+    assert "0.4" in clippool("pool", "a.csv")
+    spec = ("--shards", "3", "--deadline", "600", "--rollouts-per-shard", "20")
+    clippool("submit", name, *spec, "--value-range", "0", "1", "--label", "a=b")
+    clippool("report", "a.csv", "--job", name)
+    assert "final" in clippool("result", name)
+    clippool("verify", name)
+    command = [tmp_path / "venv/bin/clippool", "worker", "--task", "light_task:run"]
+    with subprocess.Popen(command, cwd=tmp_path, env=os.environ | cluster.env()) as worker:
+        try:
+            clippool("submit", f"{name}-2", *spec, "--task", "light_task:run", "--wait", "--timeout", "120")
+        finally:
+            worker.terminate()
+    assert "difference" in clippool("compare", name, f"{name}-2")
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 13), reason="the lowest versions have no wheels for this Python")
+def test_the_lowest_versions_that_are_allowed_work(source, tmp_path, cluster, name):
+    bounds = project(".")["dependencies"]
+    assert all(">=" in bound for bound in bounds)
+    (tmp_path / "lowest.txt").write_text("\n".join(bound.replace(">=", "==") for bound in bounds))
+    install_and_run_the_demo(source, tmp_path, "--constraint", "lowest.txt")
+    run(tmp_path / "venv/bin/python", "-c", EVERY_MODULE, ".inspect", cwd=tmp_path)
+    use_the_clients_verbs(tmp_path, cluster, name)
+
+
+def test_the_light_client_has_the_bounds_of_the_full_install():
+    light = project("client")
+    bounds = {*light["dependencies"], *light["optional-dependencies"]["parity"]}
+    assert bounds < set(project(".")["dependencies"])

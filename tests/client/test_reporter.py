@@ -1,4 +1,5 @@
 import asyncio
+import json
 import math
 import multiprocessing
 import pickle
@@ -438,3 +439,13 @@ async def test_refused_reports_are_kept_until_they_are_saved(nodes, tmp_path):
     sent = [(batch.worker, *row[:4]) for batch in nodes[0].batches for row in rows_in(batch)]
     assert sent == [("a", key_of("new"), 0, 0, 0), ("a", key_of("other"), 2, 0, 0)]
     assert not list(tmp_path.iterdir())
+
+
+@on_fakes(1)
+async def test_a_burst_of_failures_keeps_every_reason_and_a_long_ones_end(nodes):
+    async with AsyncClient(nodes[0].url, TOKEN) as client, client.reporter() as reporter:
+        for shard in range(3000):
+            reporter.fail("j", shard, "Traceback " + "frame " * 300 + "KeyError: 'x'")
+    failures = [json.loads(call.body) for call in nodes[0].calls]
+    assert [one["shard"] for one in failures] == list(range(3000))
+    assert failures[0]["error"].startswith("Traceback") and failures[0]["error"].endswith("KeyError: 'x'")

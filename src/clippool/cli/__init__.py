@@ -13,6 +13,8 @@ from clippool.cli.options import EXIT_ERROR, EXIT_INCOMPLETE
 from clippool.cli.render import say
 from clippool.model.errors import ClippoolError, Incomplete
 
+_SERVER_PACKAGES = ("clippool.node", "clippool.simulate")
+
 # Plain tracebacks: the pretty ones print local variables, and those may hold a token.
 app = typer.Typer(
     no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False, rich_markup_mode=None
@@ -49,3 +51,8 @@ def main() -> None:
     except (ClippoolError, OSError) as error:
         say(f"error: {error}")
         sys.exit(EXIT_INCOMPLETE if isinstance(error, Incomplete) else EXIT_ERROR)
+    except ModuleNotFoundError as error:
+        if error.name not in _SERVER_PACKAGES:
+            raise
+        say("error: this verb needs the server, and this is the light client: install clippool in its place")
+        sys.exit(EXIT_ERROR)

@@ -108,6 +108,7 @@ class Channel:
         self._returning = False
         self._home_at = time.monotonic()  # when it last used or tried its first node
         self._slow_ping_s, self._slow_ping_at = 0.0, 0.0
+        self.due = 0.0
         self.closed = False
 
     def send(self, request: Request, done: Callable[[Outcome], None]) -> None:
@@ -117,6 +118,8 @@ class Channel:
         loop = asyncio.get_running_loop()
         if loop is not self._loop:
             self._bind(loop)
+        if not self._requests and self._current is self._nodes[0]:  # most are answered before any tick
+            self.due, self._home_at = self._ticker.now + OVERDUE_S, time.monotonic()
         request.done = done
         request.message.id = self._last_id = self._last_id + 1
         self._requests[self._last_id] = request
@@ -152,7 +155,7 @@ class Channel:
     def _bind(self, loop: asyncio.AbstractEventLoop) -> None:
         if self._loop is not None and not self._loop.is_closed():
             raise ClippoolError("an AsyncClient serves one event loop at a time; use Client from threads")
-        self._loop, self._ticker = loop, ticker_of(loop)
+        self._loop, self._ticker, self.due = loop, ticker_of(loop), 0
         self._requests.clear()
         for node in self._nodes:
             node.link = None

@@ -140,17 +140,18 @@ class Outbox:
                 self._sending = batch is not None
             return batch
 
-    def settle(self, batch: Batch, to_retry: bytes = b"") -> None:
-        """The batch was answered. All of it is done with, but for `to_retry`."""
+    def settle(self, batch: Batch, to_retry: bytes = b"") -> int:
+        """The batch was answered. Returns how many are done with: all but those of `to_retry`."""
         with self.lock:
             self.in_flight.remove(batch)
             if to_retry:
                 self.to_retry.add(batch.source, to_retry, batch.start)
             size = len(batch.records) - len(to_retry)
             self._bytes -= size
-            self.settled += size // record_bytes(batch.source.metrics)
+            self.settled += (count := size // record_bytes(batch.source.metrics))
             if self.spool:
                 self.spool.release(self._settled_before())
+            return count
 
     def is_settled_to(self, position: int) -> bool:
         with self.lock:

@@ -297,7 +297,7 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
             self._sender.send_next()
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
-        self._sender.send_failure(job, failure)
+        self._sender.failures.add(job, failure)
 
     async def flush(self, timeout: float | None = None) -> None:
         """Wait until the service has answered for every report so far, or for the client's `timeout`.

@@ -17,18 +17,16 @@ from itertools import islice
 
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
+from clippool.client.failures import Failures
 from clippool.client.names import job_name
 from clippool.client.outbox import Batch, Outbox
 from clippool.client.plain import SLOWEST_BYTES_PER_S
 from clippool.client.records import Metrics, pick, record_bytes
-from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
-from clippool.model.job import Failure
 from clippool.model.report import Refusal, packed
-from clippool.wire.stream import Answer, Call, Records, Saved
+from clippool.wire.stream import Answer, Records, Saved
 
 MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
-MAX_FAILURES_IN_FLIGHT = 1000
 MAX_BATCHES_IN_FLIGHT = 64
 BATCH_GAP_S = 0.05  # the wait for an answer before the next batch goes too, for each batch in flight
 MAX_BATCH_GAP_S = 0.25
@@ -78,8 +76,7 @@ class Sender:
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
         self._refused_count = 0
-        self._failures: set[int] = set()
-        self._failures_made = 0
+        self.failures = Failures(channel, timeout_s, self._wake)
         self._changed: asyncio.Event | None = None
         self._stopped = False
 
@@ -119,8 +116,7 @@ class Sender:
         if refused:
             records, refused = self._settle_in_part(batch, request, refused)
         else:
-            self.outbox.settle(batch)
-        self.saved += len(records) // record_bytes(batch.source.metrics) - len(refused)
+            self.saved += self.outbox.settle(batch)
         if self._error and not self._retry_timer and not self._requests:
             self._error, self._retry_s = None, 0
             self._unknown_since.clear()
@@ -141,7 +137,7 @@ class Sender:
         again = {one.index: one for one in refusals if self._is_worth_repeating(batch, one)}
         final = [one for one in refusals if one.index not in again]
         self._note_refusals(batch, final)
-        self.outbox.settle(batch, to_retry=pick(batch.records, metrics, again))
+        self.saved += self.outbox.settle(batch, to_retry=pick(batch.records, metrics, again)) - len(final)
         if not again:
             return batch.records, final
         first = next(iter(again.values()))
@@ -198,35 +194,16 @@ class Sender:
             self.outbox.spool.keep_refused(batch.source, key, bytes(records))
         return f". To send them again: clippool resend {self.outbox.spool.folder}"
 
-    def send_failure(self, job: str, failure: Failure) -> None:
-        """A failure only explains a missing shard, so one that cannot be delivered is just logged."""
-        if self._stopped or len(self._failures) >= MAX_FAILURES_IN_FLIGHT:
-            log.warning("did not record that %s shard %d failed: %s", job, failure.shard, failure.error)
-            return
-        self._failures_made += 1
-        self._failures.add(self._failures_made)
-        call = Call(0, "POST", f"/v1/jobs/{job}/failures", to_json(failure))
-        done = partial(self._failure_answered, self._failures_made, job, failure)
-        self._channel.send(Request(call, time.monotonic() + self._timeout_s), done)
-
-    def _failure_answered(self, number: int, job: str, failure: Failure, outcome: Outcome) -> None:
-        if isinstance(outcome, Answer) and outcome.status >= 300:
-            outcome = error_of(outcome)
-        if isinstance(outcome, ClippoolError):
-            log.warning("did not record that %s shard %d failed: %s", job, failure.shard, outcome)
-        self._failures.discard(number)
-        self._wake()
-
     def _wake(self) -> None:
         if self._changed:
             self._changed.set()
             self._changed = None
 
     async def flush(self, timeout_s: float | None) -> None:
-        position, failures = self.outbox.added, set(self._failures)
+        position, failures = self.outbox.added, self.failures.added
         with suppress(TimeoutError):
             async with asyncio.timeout(self._timeout_s if timeout_s is None else timeout_s):
-                while not self.outbox.is_settled_to(position) or failures & self._failures:
+                while not (self.outbox.is_settled_to(position) and self.failures.are_done_to(failures)):
                     if self._stopped or isinstance(self._error, Unauthorized | Invalid):
                         break  # waiting will not help
                     self._changed = self._changed or asyncio.Event()
@@ -245,6 +222,7 @@ class Sender:
             raise
         finally:
             self._stopped = True
+            self.failures.stop()
             self.on_close(self)
             self._wake()
             for request in self._requests.values():

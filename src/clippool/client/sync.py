@@ -220,7 +220,7 @@ class Reporter(Reporting, ClosesOnExit):
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
         sender = self._sender
-        self._loop.call_soon_threadsafe(sender.send_failure, job, failure)
+        self._loop.call_soon_threadsafe(sender.failures.add, job, failure)
 
     def flush(self, timeout: float | None = None) -> None:
         """As `AsyncReporter.flush`."""

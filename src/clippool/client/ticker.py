@@ -10,6 +10,8 @@ MAX_STEP_S = 0.025  # of `now` in one tick
 
 
 class Watched(Protocol):
+    due: float  # on `Ticker.now`; it needs no tick before then
+
     def tick(self) -> None: ...
 
 
@@ -39,7 +41,7 @@ class Ticker:
         self._armed_at = None
         if self.watched:
             self._arm()
-        for member in list(self.watched):
+        for member in [member for member in self.watched if member.due <= self.now]:
             member.tick()
 
 
