@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.model.spec import Spec
-from clippool.reducer.closing import Arrivals
+from clippool.protocol.closing import Arrivals
 from clippool.simulate import schedule, workload
 
 ROLLOUTS, TRUTH, SLOWDOWN = 20, 0.3, 20
@@ -22,7 +22,7 @@ ROLLOUTS, TRUTH, SLOWDOWN = 20, 0.3, 20
 class Silence:
     """Ends after `patience_s()` with no arrival. Subclasses differ only in that."""
 
-    def __init__(self, shards, now):
+    def __init__(self, shards, now, min_shards):
         self.started = self.last = now
         self.count, self.longest = 0, 0.0
 
@@ -69,12 +69,18 @@ class FixedDrain(Silence):
         return map_ended_at + 0.15
 
 
+class NoExtension(Arrivals):
+    def _may_resume(self):
+        return False
+
+
 END_RULES = {
     "at minimum": AtMinimum,
     "2 s silence": Silence,
     "elapsed / 10": TenthOfElapsed,
     "longest gap": LongestGap,
     "10 mean gaps": MeanGap,
+    "no extension": NoExtension,
     "chosen": Arrivals,
 }
 DRAIN_RULES = {
@@ -95,6 +101,8 @@ class Shape(NamedTuple):
     min_coverage: float = 0.98
     clump_s: float = 0  # all reports are held until the next multiple of this
     in_flight_s: float = 0.005  # the mean of an exponential delay
+    pause_s: float = 0  # of the whole fleet, once it has done 60 to 95% of the shards
+    slowdown: float = SLOWDOWN
 
 
 SHAPES = {
@@ -118,6 +126,11 @@ SHAPES = {
     "10 s, clumps each 1 s": Shape(clump_s=1),
     "1 h, clumps each 60 s": Shape(map_s=3600, clump_s=60),
     "10 s, 5% slow, minimum 0.9": Shape(slow_share=0.05, min_coverage=0.9),
+    "10 s, equal waves, 5% slow, minimum 0.9": Shape(sigma=0.02, slow_share=0.05, min_coverage=0.9),
+    "10 s, 5% dead, minimum 0.9": Shape(slow_share=0.05, min_coverage=0.9, slowdown=1e6),
+    "2 s, a 3 s pause, minimum 0.5": Shape(map_s=2, min_coverage=0.5, pause_s=3),
+    "2 s, an 8 s pause, minimum 0.5": Shape(map_s=2, min_coverage=0.5, pause_s=8),
+    "10 s, an 8 s pause, minimum 0.5": Shape(min_coverage=0.5, pause_s=8),
     "loop, 0.5 s a shard": Shape(200, 100, workers=1, slow_share=0, min_coverage=0.8),
     "loop, 3 s a shard": Shape(100, 300, workers=1, slow_share=0),
     "by hand, 10 s a shard": Shape(10, 100, workers=1, sigma=0.5, slow_share=0, min_coverage=0.5),
@@ -152,15 +165,18 @@ def run_map(shape, rng):
     healthy = worker >= slow_workers
     done = np.zeros(shards)
     for slow in range(slow_workers):
-        done[worker == slow] = np.cumsum(took[worker == slow]) * SLOWDOWN
+        done[worker == slow] = np.cumsum(took[worker == slow]) * shape.slowdown
     free_at, finished = [0.0] * (shape.workers - slow_workers), []
     for duration in took[healthy].tolist():
         finished.append(free_at[0] + duration)
         heapq.heapreplace(free_at, finished[-1])
     done[healthy] = finished
     done *= shape.map_s / max(finished, default=1)
+    map_s = shape.map_s + shape.pause_s
+    if shape.pause_s:
+        done[done > np.quantile(done, rng.uniform(0.6, 0.95))] += shape.pause_s
     min_shards = Spec(shards, 1, shape.min_coverage).min_shards
-    ended_at = max(shape.map_s * healthy.any(), np.sort(done)[min_shards - 1])
+    ended_at = max(map_s * healthy.any(), np.sort(done)[min_shards - 1])
     sent = np.ceil(done / shape.clump_s) * shape.clump_s if shape.clump_s else done
     arrived_at = np.ceil((sent + rng.exponential(shape.in_flight_s, shards)) * 500) / 500
     order = np.argsort(arrived_at)
@@ -189,7 +205,7 @@ def draw_maps(shape, jobs, seed):
 
 def close(rule, job, team_closes):
     """When the job closes, and with how many shards."""
-    arrivals, counted, ends_at = rule(len(job.healthy), 0.0), 0, math.inf
+    arrivals, counted, ends_at = rule(len(job.healthy), 0.0, job.min_shards), 0, math.inf
     covered_at = math.inf
     times, counts = np.unique(job.arrived_at, return_counts=True)
     for now, new_shards in zip(times.tolist(), counts.tolist(), strict=True):

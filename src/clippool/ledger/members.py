@@ -29,7 +29,7 @@ _OPTIONS = {
 _SERVICES = {
     **dict.fromkeys(["Txn", "Range", "DeleteRange", "Compact"], "KV"),
     **dict.fromkeys(["MemberList", "MemberAdd", "MemberPromote", "MemberRemove"], "Cluster"),
-    **dict.fromkeys(["Status", "MoveLeader", "Alarm"], "Maintenance"),
+    **dict.fromkeys(["Status", "MoveLeader", "Alarm", "Defragment"], "Maintenance"),
 }
 
 os.environ.setdefault("GRPC_VERBOSITY", "NONE")  # a node's log is all JSON, and has the errors anyway
