@@ -71,6 +71,16 @@ def test_the_spool_keeps_late_and_misdirected_reports_to_be_sent_again(cluster, 
     assert not list(tmp_path.iterdir())
 
 
+def test_a_job_that_only_waits_for_close_says_so(client, name):
+    job = client.submit(name, shards=100, deadline_s=600)
+    with client.reporter() as reporter:
+        reporter.report_many(name, range(99), 0.5, 10, 20)
+    with pytest.raises(clippool.StillRunning, match=r"waits for .*`close`"):
+        job.result(timeout=4)
+    job.close(expect=99)
+    assert job.result(60).closed_by == "map_ended"
+
+
 @pytest.mark.parametrize("expect", [np.int64(99), range(99), np.arange(99), {*range(99)}, [[0, 98]]])
 def test_close_takes_a_count_or_any_iterable_of_ids(client, name, expect):
     job = client.submit(name, shards=100, deadline_s=600)

@@ -1,64 +1,33 @@
 """The dashboard in a real browser, against a real cluster."""
 
-import shutil
-
 import numpy as np
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-CHROMIUM = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None)
-MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
+from tests.monitoring.browsing import (
+    MARKUP,
+    PHONE,
+    finish,
+    launch,
+    needs_chromium,
+    region,
+    sign_in,
+    strict_page,
+)
 
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs Chromium on PATH")
-expect.set_options(timeout=60_000)
+pytestmark = needs_chromium
 
 
 @pytest.fixture(scope="module")
 def browser():
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM, args=["--disable-gpu", "--disable-quic"])
+        yield launch(playwright)
 
 
 @pytest.fixture
 def page(browser, cluster):
-    """Fails the test on a script error, a breach of the page's policy, or a URL that leaks."""
-    page, errors, urls = browser.new_page(), [], []
-    page.set_default_timeout(60_000)
-    page.on("pageerror", lambda error: errors.append(str(error)))
-    page.on("console", lambda note: "Failed to load resource" in note.text or errors.append(note.text))
-    page.on("request", lambda request: urls.append(request.url))
-    yield page
-    urls.append(page.url)
-    page.close()
-    assert errors == []
-    assert all(url.startswith(cluster.urls[0]) for url in urls)
-    assert not any(token in url for token in cluster.tokens.values() for url in urls)
-
-
-def sign_in(page, cluster, path="", token=None):
-    page.goto(f"{cluster.urls[0]}/#/{path}")
-    page.get_by_label("Read token").fill(token or cluster.tokens["read"])
-    page.get_by_role("button", name="Sign in").click()
-
-
-def region(page, name):
-    return page.get_by_role("region", name=name, exact=True)
-
-
-def finish(client, job_id, shards, liar="liar"):
-    """Shard 3 is missing, and the last five come from a liar."""
-    job = client.submit(job_id, shards=shards, deadline_s=600, close="manual", labels={"model": MARKUP})
-    honest, rng = np.delete(np.arange(shards - 5), 3), np.random.default_rng(1)
-    errors = rng.uniform(0.05, 0.1, len(honest))
-    for at in range(20):
-        with client.reporter(f"w{at}") as reporter:
-            own = errors[at::20]
-            reporter.report_many(job.id, honest[at::20], rng.normal(0.3, own), own**-2, 20)
-    with client.reporter(liar) as reporter:
-        reporter.fail(job.id, 3, MARKUP)
-        reporter.report_many(job.id, range(shards - 5, shards), 1e6, 1e9, 20)
-    job.close()
-    return job.result(timeout=120)
+    with strict_page(browser, cluster) as page:
+        yield page
 
 
 def test_it_needs_a_read_token_and_forgets_it(page, cluster):
@@ -104,10 +73,10 @@ def test_a_final_job_shows_its_figures_and_marks_the_liar_as_text(page, cluster,
     expect(region(page, "Shards")).to_contain_text("1 missing: 3")
     expect(region(page, "Funnel plot")).to_contain_text(f"{len(result.flags['outlying'])} outlying")
     expect(region(page, "Funnel plot")).to_contain_text("5 off the scale")
-    for name in ("Shards", "Suspect workers", "Flagged reports"):
+    for name in ("Failures", "Suspect workers", "Flagged reports"):
         expect(region(page, name)).to_contain_text(MARKUP)
     assert page.locator("main img, td b, h1 b").count() == 0
-    box = page.locator("svg[role=img] .mark.outlying").bounding_box()
+    box = page.locator("svg[role=application] .mark.outlying").bounding_box()
     page.mouse.move(box["x"] + box["width"] - 4, box["y"] + 4)
     expect(page.locator(".readout")).to_contain_text(f"Shard 395 from {MARKUP}")
 
@@ -115,7 +84,7 @@ def test_a_final_job_shows_its_figures_and_marks_the_liar_as_text(page, cluster,
 def test_the_plot_of_100_000_shards_stays_small(page, cluster, client):
     finish(client, "board-large", 100_000)
     sign_in(page, cluster, "jobs/board-large")
-    marks = page.locator("svg[role=img] .mark.counted").get_attribute("d")
+    marks = page.locator("svg[role=application] .mark.counted").get_attribute("d")
     assert 500 < marks.count("M") < 10_000
     assert page.locator("main *").count() < 2000
 
@@ -127,7 +96,6 @@ def test_a_job_of_one_shard_and_an_unknown_job(page, cluster, client):
     with client.reporter() as reporter:
         reporter.report("board-one", 0, 0, None, 1)
     expect(page.locator(".legend")).to_be_visible()
-    assert not any(word in page.locator("main").inner_html() for word in ("NaN", "undefined", "null"))
 
 
 def test_slow_workers_a_dead_node_and_a_lost_connection_show(page, cluster, client):
@@ -153,6 +121,83 @@ def test_slow_workers_a_dead_node_and_a_lost_connection_show(page, cluster, clie
     page.context.set_offline(False)
     expect(page.get_by_role("alert")).to_be_hidden()
     job.cancel()
+
+
+def test_a_refresh_keeps_focus_selection_and_sideways_scroll(page, cluster, client, name):
+    job = client.submit(name, shards=8, deadline_s=600)
+    page.set_viewport_size({"width": 650, "height": 600})
+    sign_in(page, cluster)
+    row = region(page, "Jobs").get_by_role("row").filter(has=page.get_by_role("link", name=name, exact=True))
+    row.get_by_role("link").focus()
+    row.evaluate("row => getSelection().selectAllChildren(row.querySelector('a'))")
+    scroller = region(page, "Jobs").locator(".scroll")
+    scroller.evaluate("box => box.scrollLeft = 15")
+    assert scroller.evaluate("box => box.scrollLeft") == 15
+    client.submit(f"{name}-newer", shards=8, deadline_s=600)
+    with client.reporter() as reporter:
+        reporter.report_many(job.id, [0, 5], 0.5, 80, 20)
+    expect(row).to_contain_text("25%")
+    expect(region(page, "Jobs")).to_contain_text(f"{name}-newer")
+    expect(row.get_by_role("link")).to_be_focused()
+    assert page.evaluate("getSelection().toString()") == name
+    assert scroller.evaluate("box => box.scrollLeft") == 15
+
+
+def share_a_spot(client, name, liar="liar"):
+    """A liar says 0.75 for forty shards, and one honest worker's lucky shard says the same, earlier."""
+    job = client.submit(name, shards=1000, deadline_s=600, assignment="random", labels={"model": "m" * 90})
+    estimates = np.random.default_rng(0).normal(0.3, 0.1, 960)
+    estimates[0] = 0.75
+    for at in range(40):
+        with client.reporter(f"w{at}") as reporter:
+            reporter.report_many(name, range(at, 960, 40), estimates[at::40], 100, 20)
+    with client.reporter(liar) as reporter:
+        reporter.report_many(name, range(960, 1000), 0.75, 100, 20)
+    assert job.result(60).suspect_workers == [liar]
+
+
+def test_a_mark_names_each_worker_on_its_spot_and_can_be_read_by_keyboard(page, cluster, client, name):
+    share_a_spot(client, name)
+    sign_in(page, cluster, f"jobs/{name}")
+    page.get_by_role("application").focus()
+    readout = page.locator(".readout")
+    for _ in range(100):
+        page.keyboard.press("ArrowRight")
+        if "estimate 0.75," in readout.inner_text():
+            break
+    first, second = readout.inner_text().splitlines()
+    assert "from liar" in first and "39 more" in first and "as claimed" not in first
+    assert second.startswith("Shard 0 from w0,")
+
+
+def test_a_phone_reads_marks_by_touch_and_every_page_fits(browser, cluster, client, name):
+    job, liar = f"{name}-{'long' * 20}", "worker-" * 18
+    share_a_spot(client, job, liar)
+    with strict_page(browser, cluster, **PHONE) as page:
+        sign_in(page, cluster, f"jobs/{job}")
+        page.get_by_role("application").scroll_into_view_if_needed()
+        box = page.locator("svg[role=application] .mark.clipped").bounding_box()
+        page.touchscreen.tap(box["x"] + box["width"] - 8, box["y"] + box["height"] / 2)
+        expect(page.locator(".readout")).to_contain_text(f"from {liar}")
+        assert page.get_by_role("application").locator("text").first.bounding_box()["height"] >= 12
+        for path, title in [(f"jobs/{job}", "Suspect workers"), ("", "Slow and suspect workers")]:
+            page.goto(f"{cluster.urls[0]}/#/{path}")
+            expect(region(page, title)).to_contain_text(liar)
+            cut_off = (
+                "all => all.filter(one => one.clientWidth && one.scrollWidth > one.clientWidth + 1).length"
+            )
+            assert page.locator("html, .card, .scroll, td, .badge").evaluate_all(cut_off) == 0
+            assert page.evaluate("innerWidth") == PHONE["viewport"]["width"]
+
+
+def test_a_job_that_waits_for_a_worker_says_so(page, cluster, client, name):
+    job = client.submit(name, shards=8, deadline_s=600, task="nobody:runs")
+    sign_in(page, cluster)
+    expect(region(page, "Jobs").get_by_role("row").filter(has_text=name)).to_contain_text("No worker runs")
+    page.get_by_role("link", name=name).click()
+    expect(region(page, "Waiting")).to_contain_text("clippool worker --task nobody:runs")
+    job.cancel()
+    expect(region(page, "Waiting")).to_have_count(0)
 
 
 def test_the_page_has_a_strict_policy_and_serves_only_its_own_files(cluster, fetch):

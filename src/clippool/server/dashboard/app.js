@@ -1,40 +1,42 @@
 // Sign-in, the page that the address names, and its refresh.
+//
+// A page is {load, draw}. `load` fetches into the page's own state, and `draw` makes elements of it, which are
+// patched into the document. Both get a `view`: the cluster as last seen, and what the reader has opened.
 
 import { Problem, forgetToken, get, hasToken, setToken } from "./api.js";
-import { present } from "./dom.js";
+import { html, present } from "./dom.js";
 import { jobPage } from "./job.js";
-import { healthBadge, overviewPage } from "./overview.js";
+import { healthBadge, otherNodeLinks } from "./nodes.js";
+import { overviewPage } from "./overview.js";
+import { patch } from "./patch.js";
+import { workersPage } from "./workers.js";
 
 const REFRESH_MS = 2000;
+const CLUSTER_TIMEOUT_MS = 3000;
 
 const main = document.querySelector("main");
 const byId = (id) => document.getElementById(id);
+const filters = byId("filters");
 let leave = () => {};
+let redraw = () => {};
 
-function say(problem) {
+function say(problem, ...links) {
   byId("problem").hidden = !problem;
-  byId("problem").textContent = problem;
-}
-
-// A part that has not changed keeps its element, and with it the reader's selection and focus.
-function update(parent, children) {
-  children.forEach((child, at) => {
-    const old = parent.children[at];
-    if (!old) parent.append(child);
-    else if (old === child || old.isEqualNode(child)) return;
-    else if (old.className === "columns" && child.className === "columns") update(old, [...child.children]);
-    else old.replaceWith(child);
-  });
-  while (parent.children.length > children.length) parent.lastChild.remove();
+  patch(byId("problem"), problem ? [html("span", {}, problem), ...present(links)] : []);
 }
 
 function pageOf(hash) {
-  const [, kind, name] = hash.match(/^#\/(jobs|before)\/(.+)$/) ?? [];
-  document.title = kind === "jobs" ? `${name} · clippool` : "clippool";
-  return kind === "jobs" ? jobPage(name) : overviewPage(name);
+  const [, kind, name] = hash.match(/^#\/(jobs|workers|before)(?:\/(.+))?$/) ?? [];
+  document.title = kind === "jobs" && name ? `${name} · clippool` : "clippool";
+  if (kind === "jobs" && name) return jobPage(name);
+  if (kind === "workers") return workersPage();
+  const query = new URLSearchParams(kind === "before" ? `cursor=${name}` : hash.split("?")[1]);
+  filters.hidden = false;
+  for (const field of filters.elements) if (field.name) field.value = query.get(field.name) ?? "";
+  return overviewPage(query);
 }
 
-function explain(error) {
+function explain(error, view) {
   if (!(error instanceof Problem)) throw error;
   if (error.status === 401 || error.status === 403) {
     forgetToken();
@@ -43,7 +45,7 @@ function explain(error) {
   } else if (error.status >= 400 && error.status < 429) {
     say(error.message);
   } else {
-    say(`Out of date: ${error.message}. Trying again.`);
+    say(`Out of date: ${error.message}. Trying again.`, view.isLost && otherNodeLinks(view.cluster));
   }
 }
 
@@ -53,34 +55,53 @@ function open() {
   main.replaceChildren();
   byId("health").replaceChildren();
   byId("sign-in").hidden = hasToken();
-  byId("sign-out").hidden = byId("find").hidden = !hasToken();
+  byId("sign-out").hidden = byId("find").hidden = byId("pages").hidden = !hasToken();
+  if (!hasToken() || !/^(#\/?(\?.*)?)?$/.test(location.hash)) filters.hidden = true;
   if (!hasToken()) return byId("token").focus();
 
   const page = pageOf(location.hash);
-  let timer, left;
-  leave = () => {
-    left = true;
-    clearTimeout(timer);
+  let left = false;
+  leave = () => (left = true);
+  const view = {
+    cluster: null,
+    isLost: false,
+    shown: new Map(),
+    redraw: () => left || patch(main, present(page.draw(view))),
   };
-  async function refresh() {
-    try {
-      const cluster = await get("cluster");
+  redraw = view.redraw;
+
+  // Each has a loop of its own, so that a call that hangs never leaves the nodes' health standing.
+  const errors = new Map();
+  async function keepFresh(load) {
+    while (!left) {
+      try {
+        if (!document.hidden) await load().then(() => errors.delete(load));
+      } catch (error) {
+        errors.set(load, error);
+      }
       if (left) return;
-      update(byId("health"), [healthBadge(cluster)]);
-      const parts = await page(cluster);
-      if (left) return;
-      update(main, present(parts));
-      say("");
-    } catch (error) {
-      if (!left) explain(error);
-    } finally {
-      if (!left) refreshLater();
+      const error = errors.get(loadCluster) ?? errors.get(loadPage);
+      if (error) explain(error, view);
+      else say("");
+      await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
     }
   }
-  function refreshLater() {
-    timer = setTimeout(() => (document.hidden ? refreshLater() : refresh()), REFRESH_MS);
+  async function loadCluster() {
+    try {
+      Object.assign(view, { cluster: await get("cluster", CLUSTER_TIMEOUT_MS), isLost: false });
+    } catch (error) {
+      view.isLost = true;
+      throw error;
+    } finally {
+      if (!left) patch(byId("health"), [healthBadge(view)]);
+      if (page.showsNodes) view.redraw();
+    }
   }
-  refresh();
+  async function loadPage() {
+    if (await page.load(view)) view.redraw();
+  }
+  keepFresh(loadCluster);
+  keepFresh(loadPage);
 }
 
 function onSubmit(id, action) {
@@ -91,14 +112,26 @@ function onSubmit(id, action) {
   });
 }
 
+function search(event) {
+  event.preventDefault();
+  const given = [...new FormData(filters)].map(([name, value]) => [name, value.trim()]).filter(([, value]) => value);
+  location.hash = `#/?${new URLSearchParams(given)}`;
+}
+
 onSubmit("sign-in", (token) => {
   setToken(token);
   open();
 });
 onSubmit("find", (id) => (location.hash = `#/jobs/${id}`));
+filters.addEventListener("submit", search);
+for (const select of filters.querySelectorAll("select")) select.addEventListener("change", search);
 byId("sign-out").addEventListener("click", () => {
   forgetToken();
   open();
 });
 addEventListener("hashchange", open);
+let width = innerWidth;
+addEventListener("resize", () => {
+  if (width !== (width = innerWidth)) redraw();
+});
 open();

@@ -1,14 +1,19 @@
 // One job's page.
 
 import { get, getJob } from "./api.js";
-import { badge, card, count, figure, html, labelBadges, listRanges, percent, quiet } from "./dom.js";
-import { short, sizeOf, table, time, whole } from "./dom.js";
+import { badge, button, card, count, html, idsIn, inParts, labelBadges, notice, quiet } from "./dom.js";
+import { short, sizeOf, table, time, withCode } from "./dom.js";
+import { doubtCard, groupsCard, metricsCard, provisionalCards, tiles } from "./figures.js";
 import { funnelPlot } from "./funnel.js";
-import { coverageStrip, intervalPlot } from "./plots.js";
+import { intervalPlot } from "./plots.js";
+import { shardsPart } from "./shards.js";
 
 const MAX_REPORTS_LOADED_UNASKED = 200_000;
 const REPORTS_TIMEOUT_MS = 120_000;
-const MAX_LISTED_REPORTS = 100;
+const FIRST_REPORTS = 20;
+const FIRST_WORKERS = 30;
+// A peek pools the whole job, so it gets at most this share of the time that the page is open.
+const PEEK_SHARE = 0.02;
 
 const CLOSED_BY = {
   all_shards: "every shard reported",
@@ -18,129 +23,178 @@ const CLOSED_BY = {
   cancelled: "it was cancelled",
 };
 
-function heading({ id, status, spec, accepted_at, result, progress }) {
+function heading({ id, status, spec, accepted_at, owner, result, progress }) {
   const story = result
     ? `Closed ${time(result.closed_at)}: ${CLOSED_BY[result.closed_by]}.`
     : `Deadline ${time(Date.parse(accepted_at) + 1000 * spec.deadline_s)}.`;
   return html(
     "div",
-    { class: "heading" },
+    { class: "heading", "data-key": "heading" },
     html("h1", {}, id, badge(status), labelBadges(spec.labels)),
-    quiet(`Accepted ${time(accepted_at)}. ${story}`, progress?.map_ended && " The map phase has ended."),
+    quiet(
+      `Accepted ${time(accepted_at)}${owner ? ` from ${owner}` : ""}. ${story}`,
+      progress?.map_ended && " The map phase has ended.",
+    ),
   );
 }
 
-function tile(name, value, detail) {
-  const parts = [html("h2", {}, name), html("strong", {}, value), quiet(detail)];
-  return html("section", { class: "card tile", "aria-label": name }, parts);
-}
+const waitingCard = ({ progress }) =>
+  progress?.waiting_for && notice("Waiting", html("p", {}, withCode(progress.waiting_for)));
 
-function tiles({ status, spec, result, progress }) {
-  const { coverage, counted } = result ?? progress;
-  const covered = tile("Coverage", percent(coverage), `${whole(sizeOf(counted))} of ${count(spec.shards, "shard")}`);
-  if (status !== "final") {
-    const why = status === "cancelled" ? "The job was cancelled" : `Needs ${percent(spec.min_coverage)} coverage`;
-    return [tile("Estimate", result ? "None" : "Not yet", why), covered];
-  }
-  const { estimate, stderr, interval, plain_mean, clip_bound } = result;
-  const span = interval?.map((end) => figure(end, stderr)).join(" to ");
-  return [
-    tile("Estimate", figure(estimate, stderr), span ? `95% interval ${span}` : "Too few shards for an interval"),
-    tile("Plain mean", figure(plain_mean, stderr), "With no report clipped"),
-    tile("Clip bound", clip_bound === null ? "None" : short(clip_bound, 2), "The most that one report can move it"),
-    covered,
-  ];
-}
-
-function shardsCard({ spec, result, progress }) {
-  const { missing, failures } = result ?? progress;
-  const rows = failures.map(({ shard, attempt, worker, error }) => [`${shard}`, `${attempt}`, worker, error]);
-  return card(
-    "Shards",
-    coverageStrip(missing, spec.shards, result ? "missing" : "awaited"),
-    missing.length
-      ? html("p", {}, html("b", {}, `${whole(sizeOf(missing))} missing: `), listRanges(missing))
-      : quiet("None is missing."),
-    rows.length && table(["Shard", "Attempt", "Worker", "Failure"], rows),
-  );
-}
-
-function workersCard({ result, progress }) {
-  const [kind, names] = result ? ["suspect", result.suspect_workers] : ["slow", progress.slow_workers];
-  const listed = names.length ? html("p", { class: "names" }, names.map((name) => badge(name, kind))) : quiet("None.");
-  return card(result ? "Suspect workers" : "Slow workers", listed);
+function workersCard(view, { result, progress }, peek) {
+  const lists = result
+    ? [
+        ["suspect", "bad", result.suspect_workers, "Its reports are unlike the others':"],
+        ["convicted", "bad", result.convicted_workers, "Convicted on the evidence of many jobs:"],
+        ["unvouched", "warn", result.unvouched_workers, "Took more than its share of the job:"],
+        ...Object.entries(result.task_code ?? {}).map(([code, names]) => [
+          code,
+          "warn",
+          names,
+          `Ran the task's code ${code}:`,
+        ]),
+      ]
+    : [
+        ["slow", "warn", progress.slow_workers, "Slow:"],
+        ["suspect", "bad", peek?.suspect_workers, "Suspect so far:"],
+      ];
+  const parts = lists
+    .filter(([, , names]) => names?.length)
+    .map(([key, kind, names, why]) => {
+      const draw = (some) =>
+        html(
+          "p",
+          { class: "names" },
+          some.map((name) => badge(name, `name ${kind}`)),
+        );
+      return [quiet(why), inParts(view, `workers ${key}`, names, FIRST_WORKERS, draw)];
+    });
+  const live =
+    typeof progress?.workers === "number" && quiet(`Live for this task: ${count(progress.workers, "worker")}.`);
+  return card(result ? "Suspect workers" : "Slow and suspect workers", parts.length ? parts : quiet("None."), live);
 }
 
 function flagsByShard(flags) {
   const found = new Map();
   for (const [flag, ranges] of Object.entries(flags)) {
-    for (const [first, last] of ranges) {
-      for (let shard = first; shard <= last; shard++) found.set(shard, [...(found.get(shard) ?? []), flag]);
-    }
+    for (const shard of idsIn(ranges)) found.set(shard, [...(found.get(shard) ?? []), flag]);
   }
   return found;
 }
 
-function flaggedCard(reports, flags, center) {
+function flaggedCard(view, reports, flags, center) {
   const distance = (report) => Math.abs(report.estimate - center);
   const flagged = reports.filter(({ shard }) => flags.has(shard)).sort((a, b) => distance(b) - distance(a));
-  const rows = flagged.slice(0, MAX_LISTED_REPORTS).map(({ shard, worker, estimate, precision, n }) => [
+  const row = ({ shard, worker, estimate, precision, n }) => [
     `${shard}`,
     worker,
     short(estimate),
     precision === null ? "no spread" : short(precision),
     short(n, 9),
     flags.get(shard).map((flag) => badge(flag.replace("_", " "), flag === "outlying" ? "bad" : "warn")),
-  ]);
+  ];
+  const draw = (some) => table(["Shard", "Worker", "Estimate", "Precision", "n", "Flags"], some.map(row));
   return card(
     "Flagged reports",
-    rows.length ? table(["Shard", "Worker", "Estimate", "Precision", "n", "Flags"], rows) : quiet("None."),
-    flagged.length > rows.length && quiet(`The ${rows.length} farthest from the estimate, of ${whole(flagged.length)}.`),
+    flagged.length
+      ? [quiet("The farthest from the estimate come first."), inParts(view, "flagged", flagged, FIRST_REPORTS, draw)]
+      : quiet("None."),
   );
 }
 
-// Both cards fill themselves in, so that the rest of the page does not wait for a large job's reports.
-function reportCards({ id, result }) {
-  const title = "Funnel plot";
-  const funnel = card(title);
-  const flagged = html("div", {});
-  const show = (...children) => funnel.replaceChildren(...card(title, children).children);
-  function offer(text, label) {
-    const button = html("button", {}, label);
-    button.addEventListener("click", load);
-    show(quiet(text), button);
-  }
-  async function load() {
-    show(quiet("Loading the reports…"));
-    let reports;
+const ofMetric = (reports, metric) =>
+  reports.flatMap((report) => (report.metrics[metric] ? [{ ...report, ...report.metrics[metric] }] : []));
+
+export function jobPage(id) {
+  const shardCards = shardsPart(id);
+  let job, peek, metric, reports, reportsNote;
+  let peekAt = 0;
+
+  // The rest of the page does not wait for a large job's reports.
+  async function loadReports(view) {
+    reportsNote = () => quiet("Loading the reports…");
+    view.redraw();
     try {
       ({ reports } = await get(`jobs/${id}/reports`, REPORTS_TIMEOUT_MS));
     } catch (error) {
-      return offer(`The reports cannot be shown: ${error.message}.`, "Try again");
+      offerReports(view, `The reports cannot be shown: ${error.message}.`, "Try again");
     }
-    const flags = flagsByShard(result.flags);
-    show(funnelPlot(reports, flags, result.estimate));
-    flagged.replaceChildren(flaggedCard(reports, flags, result.estimate));
+    view.redraw();
   }
-  const size = sizeOf(result.counted);
-  if (size <= MAX_REPORTS_LOADED_UNASKED) load();
-  else offer(`${count(size, "report")} are a large download.`, "Load them");
-  return [funnel, flagged];
-}
+  function offerReports(view, text, label) {
+    reportsNote = () => [quiet(text), button(label, () => loadReports(view))];
+  }
 
-function parts(job) {
-  const top = [heading(job), html("div", { class: "tiles" }, tiles(job))];
-  if (job.status !== "final") return [top, shardsCard(job), job.progress && workersCard(job)];
-  const [funnel, flagged] = reportCards(job);
-  const side = [card("Estimate and plain mean", intervalPlot(job.result)), workersCard(job), shardsCard(job)];
-  return [top, html("div", { class: "split" }, funnel, html("div", { class: "stack" }, side)), flagged];
-}
+  async function loadPeek(view) {
+    const started = performance.now();
+    peekAt = Infinity;
+    peek = await get(`jobs/${id}/peek`).catch(() => null);
+    peekAt = started + (performance.now() - started) / PEEK_SHARE;
+    if (job.progress) view.redraw();
+  }
 
-export function jobPage(id) {
-  let closed;
-  return async () => {
-    if (closed) return closed;
-    const job = await getJob(id);
-    return job.result ? (closed = parts(job)) : parts(job);
-  };
+  async function load(view) {
+    if (job?.result) return false;
+    job = await getJob(id);
+    if (job.progress && performance.now() >= peekAt) loadPeek(view);
+    if (job.status === "final") {
+      [metric] = Object.keys(job.spec.metrics ?? {});
+      const size = sizeOf(job.result.counted);
+      if (size <= MAX_REPORTS_LOADED_UNASKED) loadReports(view);
+      else offerReports(view, `${count(size, "report")} are a large download.`, "Load them");
+    }
+    return true;
+  }
+
+  function metricChoice(view) {
+    const choice = (name) => button(name, () => ((metric = name), view.redraw()), { "aria-pressed": name === metric });
+    const attributes = {
+      class: "choices",
+      role: "group",
+      "aria-label": "The metric shown below",
+      "data-key": "metric",
+    };
+    return metric !== undefined && html("div", attributes, Object.keys(job.spec.metrics).map(choice));
+  }
+
+  function finalParts(view) {
+    const figures = metric === undefined ? job.result : job.result.metrics[metric];
+    const own = reports && (metric === undefined ? reports : ofMetric(reports, metric));
+    const flags = flagsByShard(figures.flags);
+    const hasFigures = figures.estimate !== null;
+    const funnel = !hasFigures
+      ? quiet("No report scored this metric.")
+      : own
+        ? funnelPlot(own, flags, figures.estimate)
+        : reportsNote();
+    const [shards, failures] = shardCards(view, job);
+    const side = [hasFigures && card("Estimate and plain mean", intervalPlot(figures)), workersCard(view, job), shards];
+    return [
+      metricsCard(job.result),
+      metricChoice(view),
+      doubtCard(figures),
+      groupsCard(view, figures),
+      html(
+        "div",
+        { class: "split", "data-key": "split" },
+        card("Funnel plot", funnel),
+        html("div", { class: "stack" }, side),
+      ),
+      failures,
+      own && hasFigures && flaggedCard(view, own, flags, figures.estimate),
+    ];
+  }
+
+  function draw(view) {
+    if (!job) return [];
+    const seen = job.progress && peek;
+    const top = [
+      heading(job),
+      waitingCard(job),
+      html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, seen)),
+    ];
+    if (job.status === "final") return [top, finalParts(view)];
+    return [top, provisionalCards(view, seen), shardCards(view, job), job.progress && workersCard(view, job, seen)];
+  }
+  return { load, draw };
 }

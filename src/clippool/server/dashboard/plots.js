@@ -1,6 +1,6 @@
 // Scales and axes, and the two small plots.
 
-import { figure, html, short, svg, whole } from "./dom.js";
+import { figure, html, short, svg, time, whole } from "./dom.js";
 
 const STRIP_CELLS = 400;
 
@@ -29,14 +29,20 @@ export function xAxis(x, top, bottom, most) {
   ]);
 }
 
-export function intervalPlot({ estimate, stderr, interval, interval_with_missing, plain_mean, missing }) {
+// Plots are drawn for their real width, so that their text is as large on a phone as the rest.
+export const plotWidth = (most) => Math.min(most, document.documentElement.clientWidth - 50);
+
+export function intervalPlot({ estimate, stderr, interval, interval_with_missing, other_reading, plain_mean }) {
+  const isWider = interval_with_missing && String(interval_with_missing) !== String(interval);
   const rows = [
     ["Estimate, 95%", estimate, interval, "ours"],
-    missing.length && interval_with_missing && ["With missing", null, interval_with_missing, "ours faint"],
+    isWider && ["With missing", null, interval_with_missing, "ours faint"],
+    typeof other_reading === "number" && ["Other reading", other_reading, null, "ours faint"],
     ["Plain mean", plain_mean, null, "plain"],
   ].filter((row) => row);
   const values = rows.flatMap(([, point, ends]) => [point ?? estimate, ...(ends ?? [])]);
-  const x = scale(Math.min(...values), Math.max(...values), 104, 384, 0.1);
+  const width = plotWidth(400);
+  const x = scale(Math.min(...values), Math.max(...values), 104, width - 16, 0.1);
   const bottom = 28 * rows.length + 4;
   const marks = rows.map(([name, point, ends, kind], at) => {
     const y = 28 * at + 16;
@@ -45,8 +51,64 @@ export function intervalPlot({ estimate, stderr, interval, interval_with_missing
     const dot = point !== null && svg("circle", { cx: x(point), cy: y, r: 5.5 });
     return [text(0, y + 4, name, "start"), svg("g", { class: kind }, title, bar, dot)];
   });
-  const attributes = { viewBox: `0 0 400 ${bottom + 20}`, role: "img", "aria-label": "The interval and the plain mean" };
-  return svg("svg", attributes, xAxis(x, 0, bottom, 5), marks);
+  const attributes = {
+    viewBox: `0 0 ${width} ${bottom + 20}`,
+    role: "img",
+    "aria-label": "The interval and the plain mean",
+  };
+  return svg("svg", attributes, xAxis(x, 0, bottom, 4), marks);
+}
+
+const endsOf = ({ estimate, interval }) => interval ?? (estimate === null ? [] : [estimate]);
+
+// A table's cells, all on one scale.
+export function intervalBars(figures) {
+  const ends = figures.flatMap(endsOf);
+  const x = scale(Math.min(...ends), Math.max(...ends), 4, 156);
+  return figures.map(
+    ({ estimate, interval }) =>
+      estimate !== null &&
+      svg(
+        "svg",
+        { viewBox: "0 0 160 12", class: "ours in-cell", "aria-hidden": true },
+        line(0, 6, 160, 6, "grid"),
+        interval && line(x(interval[0]), 6, x(interval[1]), 6, "bar"),
+        svg("circle", { cx: x(estimate), cy: 6, r: 4.5 }),
+      ),
+  );
+}
+
+// Final jobs, oldest first. Each mark is a link to its job.
+export function historyPlot(jobs) {
+  const [width, left, bottom] = [plotWidth(1200), 52, 200];
+  const times = jobs.map((job) => Date.parse(job.accepted_at));
+  const x = jobs.length > 1 ? scale(times[0], times.at(-1), left, width - 8, 0.03) : () => (left + width) / 2;
+  const ends = jobs.flatMap(endsOf);
+  const y = scale(Math.min(...ends), Math.max(...ends), bottom, 8);
+  const marks = jobs.map(({ id, estimate, interval }, at) => {
+    const [px, label] = [x(times[at]), `${id}: ${short(estimate)}`];
+    const bar = interval && line(px, y(interval[0]), px, y(interval[1]), "bar thin");
+    const dot = svg("circle", { cx: px, cy: y(estimate), r: 5 });
+    return svg(
+      "a",
+      { href: `#/jobs/${id}`, "aria-label": label, "data-key": id, class: "ours" },
+      svg("title", {}, label),
+      bar,
+      dot,
+    );
+  });
+  return svg(
+    "svg",
+    { viewBox: `0 0 ${width} ${bottom + 24}`, role: "group", "aria-label": "Estimates by the time of their jobs" },
+    ticks(y, 5).map((value) => [
+      line(left, y(value), width, y(value), "grid"),
+      text(left - 8, y(value) + 4, short(value, 12), "end"),
+    ]),
+    svg("polyline", { points: jobs.map((job, at) => `${x(times[at])},${y(job.estimate)}`).join(" "), class: "trend" }),
+    marks,
+    text(left, bottom + 18, time(times[0]).slice(0, -3), "begin"),
+    jobs.length > 1 && text(width, bottom + 18, time(times.at(-1)).slice(0, -3), "end"),
+  );
 }
 
 // A cell shows a gap if any of its shards is missing, so one shard in a million is still seen.

@@ -1,0 +1,111 @@
+// A job's figures: the headline, each metric and group, and both readings where there is doubt.
+
+import { card, count, duration, figure, html, inParts, percent, quiet, scaleOf, short, sizeOf, span } from "./dom.js";
+import { notice, table, whole } from "./dom.js";
+import { intervalBars } from "./plots.js";
+
+const FIRST_GROUPS = 30;
+const DOUBTS = {
+  workers_cut:
+    "Workers unlike the rest were cut, but may have been dealt the hard shards. Declare groups, or a random assignment.",
+  workers_counted:
+    "Workers unlike the rest were counted, as a suite perhaps, but may be broken. Declare groups, or run their shards again.",
+  outvoted: "A worker or two sent much of the job, and disagree with the rest. Run their shards again.",
+  far_cut: "A few far reports were cut, but may be honest. Run those shards again, or declare a value range.",
+  far_counted: "A set of far reports was counted, but may be lies. Declare groups, or run those shards again.",
+  n_clipped: "A few reports claim far more rollouts than the rest, perhaps truly. Declare rollouts_per_shard.",
+  precision: "The mean by precision differs from the mean by n.",
+  missing: "Some shards or rollouts gave no score. Run them again.",
+};
+
+function tile(name, value, detail) {
+  const parts = [html("h2", {}, name), html("strong", {}, value), quiet(detail)];
+  return html("section", { class: "card tile", "aria-label": name, "data-key": name }, parts);
+}
+
+function coverageTile({ spec, result, progress }) {
+  const { coverage, counted, rollout_coverage } = result ?? progress;
+  const scored = (rollout_coverage ?? coverage) < coverage ? `; ${percent(rollout_coverage)} of rollouts` : "";
+  return tile("Coverage", percent(coverage), `${whole(sizeOf(counted))} of ${count(spec.shards, "shard")}${scored}`);
+}
+
+export function tiles(job, peek) {
+  const { status, spec, result } = job;
+  if (status !== "final") {
+    const why = status === "cancelled" ? "The job was cancelled" : `Needs ${percent(spec.min_coverage)} coverage`;
+    const left = peek?.time_left_s && tile("Time left", `About ${duration(peek.time_left_s)}`, "At the pace so far");
+    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), left];
+  }
+  const { estimate, stderr, interval, plain_mean, clip_bound, other_reading } = result;
+  const [first] = Object.keys(spec.metrics ?? {});
+  const within = interval ? `95% interval ${span(interval, stderr)}` : "Too few shards for an interval";
+  return [
+    tile("Estimate", figure(estimate, stderr), first ? `${first}: ${within}` : within),
+    typeof other_reading === "number" &&
+      tile("Other reading", figure(other_reading, stderr), "If the undecided shards were judged the other way"),
+    tile("Plain mean", figure(plain_mean, stderr), "With no report clipped"),
+    tile("Clip bound", clip_bound === null ? "None" : short(clip_bound, 2), "The most that one report can move it"),
+    coverageTile(job),
+  ];
+}
+
+// Only doubts that add more than a standard error to the interval are worth a reader's time.
+export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags }) {
+  const large = doubts.filter(
+    ({ below, above }, at) => Math.max(below, above) > stderr || (!at && other_reading !== null),
+  );
+  if (!large.length) return null;
+  const readings =
+    other_reading !== null &&
+    `The likelier reading is ${figure(estimate, stderr)}, and the other is ${figure(other_reading, stderr)}: ` +
+      `they differ on ${count(sizeOf(flags.undecided ?? []), "undecided shard")}. The interval holds both.`;
+  return notice(
+    "Why the interval is wide",
+    readings && html("p", {}, readings),
+    large.map(({ cause }) => html("p", {}, DOUBTS[cause] ?? cause)),
+  );
+}
+
+const shown = ({ estimate, stderr, interval }) =>
+  estimate === null ? "none" : figure(estimate, stderr ?? scaleOf(interval));
+
+function figureCells(name, one) {
+  return [name, shown(one), span(one.interval, one.stderr), percent(one.rollout_coverage)];
+}
+
+export function metricsCard({ metrics = {} }, title = "Metrics") {
+  const hasDoubt = Object.values(metrics).some((one) => typeof one.other_reading === "number");
+  const rows = Object.entries(metrics).map(([name, one]) => [
+    ...figureCells(name, one),
+    ...(hasDoubt ? [one.other_reading === null ? "" : figure(one.other_reading, one.stderr)] : []),
+  ]);
+  const headings = ["Metric", "Estimate", "95% interval", "Coverage", ...(hasDoubt ? ["Other reading"] : [])];
+  return rows.length && card(title, table(headings, rows));
+}
+
+export function groupsCard(view, { by_group = {} }, title = "Groups") {
+  const groups = Object.entries(by_group);
+  const bars = intervalBars(groups.map(([, one]) => one));
+  const rows = groups.map(([name, one], at) => [...figureCells(name, one), bars[at]]);
+  const draw = (some) => table(["Group", "Estimate", "95% interval", "Coverage", ""], some);
+  return rows.length && card(title, inParts(view, "groups", rows, FIRST_GROUPS, draw));
+}
+
+const mapValues = (object, change) =>
+  Object.fromEntries(Object.entries(object).map(([name, one]) => [name, change(one)]));
+const asFigures = (one) => ({ ...one, estimate: one.provisional_estimate, interval: one.provisional_interval });
+
+export function provisionalCards(view, peek) {
+  if (!peek || peek.provisional_estimate === null) return null;
+  const soFar = asFigures(peek);
+  const within = soFar.interval ? `, within ${span(soFar.interval)}` : "";
+  return [
+    card(
+      "Provisional",
+      html("p", {}, `About ${shown(soFar)} so far${within}.`),
+      quiet("This is no result: later reports will change it."),
+    ),
+    metricsCard({ metrics: mapValues(peek.metrics, asFigures) }, "Metrics, provisional"),
+    groupsCard(view, { by_group: mapValues(peek.by_group, asFigures) }, "Groups, provisional"),
+  ];
+}

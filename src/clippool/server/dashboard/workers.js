@@ -1,0 +1,71 @@
+// The workers that `clippool worker` runs, and their standing across jobs.
+
+import { get } from "./api.js";
+import { badge, card, count, html, inParts, jobLink, quiet, short, table, whole } from "./dom.js";
+
+const FIRST_ROWS = 100;
+const FIRST_JOBS = 3;
+// Worst first.
+const STANDINGS = {
+  convicted: "bad",
+  banned: "bad",
+  probation: "warn",
+  suspect: "warn",
+  failing: "warn",
+  hasty: "warn",
+  slow: "warn",
+  new: "",
+  good: "good",
+};
+
+const rankOf = ({ standing }) => Object.keys(STANDINGS).indexOf(standing);
+export const isTroubled = ({ standing }) => ["bad", "warn"].includes(STANDINGS[standing]);
+export const standingBadge = ({ standing }) => badge(standing, STANDINGS[standing]);
+
+export async function getWorkers() {
+  const fleet = await get("workers");
+  fleet.workers.sort((a, b) => rankOf(a) - rankOf(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
+  return fleet;
+}
+
+function row(view, worker) {
+  const { name, task, task_version, live, slots, shards, failures, speed, reason, closed_jobs } = worker;
+  const key = `${name} ${task}`;
+  const jobs = inParts(view, key, closed_jobs, FIRST_JOBS, (ids) => html("span", { class: "names" }, ids.map(jobLink)));
+  const cells = [
+    name,
+    standingBadge(worker),
+    [task, task_version && ` (${task_version})`],
+    live ? whole(slots) : "gone",
+    whole(shards),
+    whole(failures),
+    speed === null ? "" : `${short(speed, 2)}×`,
+    (reason || closed_jobs.length) && [reason, closed_jobs.length && [quiet("Closed jobs that counted it:"), jobs]],
+  ];
+  return { key, cells };
+}
+
+export function workersPage() {
+  let fleet;
+  const headings = ["Worker", "Standing", "Task", "Slots", "Shards", "Failures", "Speed", "Why"];
+  const draw = (view) => [
+    fleet &&
+      card(
+        "Workers",
+        fleet.workers.length
+          ? quiet(
+              `${count(fleet.workers.filter((worker) => worker.live).length, "worker")} live. The worst standing comes first.`,
+            )
+          : quiet("None. Start one with ", html("code", {}, "clippool worker"), "."),
+        fleet.partial && quiet("Part of the cluster did not answer, so some may be left out."),
+        fleet.workers.length &&
+          inParts(view, "workers", fleet.workers, FIRST_ROWS, (some) =>
+            table(
+              headings,
+              some.map((one) => row(view, one)),
+            ),
+          ),
+      ),
+  ];
+  return { load: async () => (fleet = await getWorkers()), draw };
+}
