@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-LIGHT = ["--reducers", "1", "--shards", "200", "--workers", "9", "--rate", "6"]
+LIGHT = ["--light", "--reducers", "1", "--shards", "200", "--workers", "9", "--rate", "6"]
+LOST_REPORT = {"saved_is_counted", "lowest_attempt_counts", "conflicts_are_flagged"}
 
 
 def chaos(*args, faults=(), env=None):
@@ -61,10 +62,10 @@ def test_a_node_killed_at_the_peak_loses_nothing():
 @pytest.mark.parametrize(
     ("bug", "fault", "count", "caught_as"),
     [
-        ("no_dedup", "pause-reducer", 1, {"wrong result"}),
-        ("result_before_commit", "kill-all", 2, {"changed result", "running after closed"}),
-        ("saved_before_write", "kill-all", 2, {"lost report"}),
-        ("no_catch_up", "wipe-disk", 3, {"lost report"}),
+        ("no_dedup", "pause-reducer", 1, {"figures_follow_from_reports"}),
+        ("result_before_commit", "kill-all", 2, {"same_bytes", "never_running_again"}),
+        ("saved_before_write", "kill-all", 2, LOST_REPORT),
+        ("no_catch_up", "wipe-disk", 3, LOST_REPORT),
     ],
 )
 def test_the_checker_catches_a_planted_bug(bug, fault, count, caught_as):

@@ -1,104 +1,144 @@
-"""The checker passes a right story, and names the promise that each wrong one breaks."""
+"""The checker passes a right story, and names the rule that each wrong one breaks."""
+
+import json
+from dataclasses import replace as edit
 
 import pytest
 from msgspec.structs import replace
 
-from clippool import Result, ShardSet
+from clippool import Invalid, Result, ShardSet
 from clippool.client.audit import pool_reports
 from clippool.model.codec import to_json
-from clippool.model.job import Job
-from clippool.model.report import PACKED, CountedReport, Refusal
-from clippool.model.spec import Spec, key_of
-from clippool.simulate.chaos.checker import check
-from clippool.simulate.chaos.history import Answered, Called, Recorder, Sent, events_in, stories_of
+from clippool.model.job import Job, Progress
+from clippool.model.report import CountedReport
+from clippool.model.spec import Spec
+from clippool.simulate.checker import forgeries, rules
+from clippool.simulate.checker.history import Call, History, read_calls
+from clippool.simulate.checker.recorder import Record
 
-SPEC = Spec(shards=10, deadline_s=60, min_coverage=0.8, rollouts_per_shard=20, seed=1)
+ASKED = {"shards": 10, "deadline_s": 60, "min_coverage": 0.8, "rollouts_per_shard": 20}
+SPEC = Spec(**ASKED, close="auto", seed=1)
 REPORTS = [CountedReport(shard, 1, 0.3 + shard / 100, 50, 20, "w") for shard in range(9)]
-RUNNING = Job(id="j", status="running", spec=SPEC, accepted_at="then")
-RESULT = replace(pool_reports(SPEC, REPORTS), closed_by="map_ended", closed_at="later")
-SEVEN = Result(coverage=0.7, counted=ShardSet([[0, 6]]), missing=ShardSet([[7, 9]]), closed_by="deadline")
+LAST = CountedReport(9, 0, 0.5, 50, 20, "w")
+PROGRESS = Progress(coverage=1, counted=ShardSet([[0, 9]]), missing=ShardSet())
+RUNNING = Job(id="j", status="running", spec=SPEC, accepted_at="then", progress=PROGRESS)
+RESULT = replace(pool_reports(SPEC, REPORTS), closed_by="map_ended", closed_at="later", rollout_coverage=0.9)
+SEVEN = Result(
+    coverage=0.7,
+    rollout_coverage=0.7,
+    counted=ShardSet([[0, 6]]),
+    missing=ShardSet([[7, 9]]),
+    closed_by="deadline",
+)
 
 
 def closed(status="final", result=RESULT, **changes):
-    return replace(RUNNING, status=status, result=replace(result, **changes))
+    return replace(RUNNING, status=status, progress=None, result=replace(result, **changes))
 
 
-def call(verb, at, status, job=None, spec=SPEC):
-    return Called(verb, "j", "n1", at, at + 0.5, status, to_json(job), to_json(spec))
+def call(op, at, status, body=None, sent=None):
+    sent = sent or (ASKED if op == "put" else None)
+    return Call(op, "j", "n1", at, at + 0.5, status, to_json(body).decode(), sent, retry_after="1")
 
 
-def report(at, one, refused=None):
-    rows = PACKED.pack(key_of("j"), one.shard, one.attempt, one.estimate, one.precision, one.n)
-    refusals = [Refusal(0, refused, "")] if refused else []
-    return [Sent("w", at, rows), Answered("w", at, at + 0.5, rows, refusals)]
+def report(at, one, refused=None, status=200):
+    receipt = (
+        {"saved": 0, "refused": [{"index": 0, "code": refused}]} if refused else {"saved": 1, "refused": []}
+    )
+    return call(
+        "report", at, status, receipt, {"worker": "w", "reports": [json.loads(to_json(one)) | {"job": "j"}]}
+    )
 
 
 def broken(*more, end=None, at=10, sent=REPORTS, counted=REPORTS):
-    events = [call("submit", 0, 201, RUNNING), call("read", 5, 200, RUNNING), call("close", 6, 202)]
-    events += [event for one in sent for event in report(2, one)]
-    (story,) = stories_of([*events, call("read", at, 200, end or closed()), *more])
-    story.reports = counted
-    return {violation.promise for violation in check(story)}
-
-
-LAST = CountedReport(9, 0, 0.5, 50, 20, "w")
+    calls = [call("put", 0, 201, RUNNING), call("get", 5, 200, RUNNING), call("close", 6, 202)]
+    calls += [report(2, one) for one in sent] + [call("get", at, 200, end or closed()), *more]
+    calls += [call("counted", 100, 200, {"reports": counted})] if counted else []
+    calls += [
+        edit(
+            call("sweep", 200, 0, sent={"nodes": "abc", "jobs": [], "listed": [], "partial": False}), job=None
+        )
+    ]
+    return {violation.rule for violation in rules.violations(History(calls))}
 
 
 def test_right_stories_pass():
     assert broken() == set()
-    assert broken(call("read", 10.2, 200, RUNNING), call("read", 0.2, 404), call("cancel", 7, 0)) == set()
-    assert broken(*report(0.2, LAST, "unknown_job"), *report(11, LAST, "closed")) == set()
-    assert broken(*report(11, replace(REPORTS[0], attempt=0, estimate=0.9))) == set()
+    assert broken(call("get", 10.2, 200, RUNNING), call("get", 0.2, 404), call("cancel", 7, 0)) == set()
+    assert broken(report(0.2, LAST, "unknown_job"), report(11, LAST, "closed")) == set()
+    assert broken(report(11, replace(REPORTS[0], attempt=0, estimate=0.9))) == set()
+    assert broken(report(3, LAST, "unavailable", 503)) == set()
     assert broken(end=closed("incomplete", SEVEN), at=60, sent=REPORTS[:7], counted=REPORTS[:7]) == set()
 
 
 @pytest.mark.parametrize(
-    ("events", "promise"),
+    ("wrong", "rule"),
     [
-        ([call("read", 11, 200, closed(closed_at="another time"))], "changed result"),
-        ([call("read", 11, 200, RUNNING)], "running after closed"),
-        (report(3, LAST, "closed"), "running after closed"),
-        ([call("read", 1, 404)], "lost job"),
-        ([call("submit", 1, 429)], "lost job"),
-        (report(1, LAST, "unknown_job"), "lost job"),
-        ([call("submit", 1, 200, RUNNING, replace(SPEC, shards=11))], "changed job"),
-        ([call("read", 1, 200, replace(RUNNING, accepted_at="again"))], "changed job"),
-        (report(7, LAST), "lost report"),
-        (report(3, replace(REPORTS[0], attempt=0)), "lost report"),
-        (report(3, replace(REPORTS[0], estimate=0.9)), "lost report"),
-        (report(11, REPORTS[0], "closed"), "wrong answer"),
-        (report(3, LAST, "invalid"), "wrong answer"),
-        ([call("read", 1, 500)], "wrong answer"),
+        (call("get", 11, 200, closed(closed_at="another time")), "same_bytes"),
+        (call("get", 11, 200, RUNNING), "never_running_again"),
+        (call("counted", 11, 409), "never_running_again"),
+        (report(3, LAST, "closed"), "never_running_again"),
+        (call("get", 1, 404), "never_lost"),
+        (call("put", 1, 429), "never_lost"),
+        (report(1, LAST, "unknown_job"), "refusals_are_right"),
+        (call("put", 1, 200, RUNNING, ASKED | {"shards": 11}), "one_spec"),
+        (call("put", 1, 409, sent=ASKED), "one_spec"),
+        (call("get", 1, 200, replace(RUNNING, accepted_at="again")), "one_spec"),
+        (report(7, LAST), "saved_is_counted"),
+        (report(7, LAST, status=503), {"saved_is_counted", "receipts_add_up"}),
+        (report(3, LAST, "unavailable"), "receipts_add_up"),
+        (report(3, replace(REPORTS[0], attempt=0)), "lowest_attempt_counts"),
+        (report(3, replace(REPORTS[0], estimate=0.9)), "conflicts_are_flagged"),
+        (report(11, REPORTS[0], "closed"), "saved_is_counted"),
+        (report(3, LAST, "invalid"), "refusals_are_right"),
+        (call("get", 1, 500), "answers_are_documented"),
     ],
 )
-def test_one_wrong_answer_is_caught(events, promise):
-    assert broken(*events) == {promise}
+def test_one_wrong_answer_is_caught(wrong, rule):
+    assert broken(wrong) == ({rule} if isinstance(rule, str) else rule)
 
 
 @pytest.mark.parametrize(
-    ("story", "promise"),
+    ("story", "rule"),
     [
-        ({"end": RUNNING}, "lost job"),
-        ({"counted": None}, "lost reports"),
-        ({"counted": [*REPORTS, REPORTS[0]]}, "double count"),
-        ({"sent": REPORTS[1:]}, "made-up report"),
-        ({"end": closed(estimate=RESULT.estimate + 1e-12)}, "wrong result"),
-        ({"end": closed(clip_bound=1e-9)}, "broken bound"),
-        ({"end": closed(closed_by="deadline")}, "wrong status"),
-        ({"end": closed(closed_by="all_shards")}, "wrong status"),
-        ({"end": closed("cancelled", closed_by="cancelled", estimate=None)}, "wrong status"),
-        ({"end": closed("incomplete", closed_by="deadline", estimate=None), "at": 60}, "wrong status"),
-        ({"end": closed("final", SEVEN, estimate=0.3), "at": 60, "sent": REPORTS[:7]}, "wrong status"),
+        ({"end": RUNNING}, "closes_in_the_end"),
+        ({"counted": None}, "one_report_a_shard"),
+        ({"counted": [*REPORTS, REPORTS[0]]}, "one_report_a_shard"),
+        ({"sent": REPORTS[1:]}, "counted_was_sent"),
+        ({"end": closed(estimate=RESULT.estimate + 1e-12)}, "figures_follow_from_reports"),
+        ({"end": closed(clip_bound=1e-9)}, "bound_holds"),
+        ({"end": closed(closed_by="deadline")}, "closed_for_a_reason"),
+        ({"end": closed(closed_by="all_shards")}, "closed_for_a_reason"),
+        ({"end": closed("cancelled", closed_by="cancelled", estimate=None)}, "closed_for_a_reason"),
+        (
+            {"end": closed("incomplete", closed_by="deadline", estimate=None), "at": 60},
+            "status_fits_coverage",
+        ),
+        (
+            {"end": closed("final", SEVEN, estimate=0.3), "at": 60, "sent": REPORTS[:7]},
+            "status_fits_coverage",
+        ),
     ],
 )
-def test_a_wrong_ending_is_caught(story, promise):
-    assert promise in broken(**story)
+def test_a_wrong_ending_is_caught(story, rule):
+    assert rule in broken(**story)
 
 
-def test_a_history_cut_short_by_a_kill_keeps_its_whole_events(tmp_path):
-    recorder, events = Recorder(tmp_path), [call("read", 1, 404), *report(2, LAST)]
-    for event in events:
-        recorder.note(event)
-    (path,) = tmp_path.iterdir()
-    path.write_bytes(path.read_bytes()[:-3])
-    assert list(events_in(tmp_path)) == events[:-1]
+def test_counted_reports_that_read_differently_are_caught():
+    assert "same_bytes" in broken(call("counted", 101, 200, {"reports": REPORTS[::-1]}))
+
+
+def test_every_rule_has_a_forgery():
+    assert {name for name, _, _ in forgeries.FORGERIES} == set(rules.NAMES)
+
+
+def test_a_record_reads_back_whole_and_one_cut_short_is_refused(tmp_path):
+    path, calls = tmp_path / "load.gz", [call("get", 1, 404), report(2, LAST), report(3, LAST)]
+    record = Record(path)
+    for one in calls:
+        record.write(one)
+    record.close()
+    assert list(read_calls([path])) == calls
+    path.write_bytes(path.read_bytes()[:-12])
+    with pytest.raises(Invalid, match="not the whole record"):
+        list(read_calls([path]))

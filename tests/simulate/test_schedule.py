@@ -74,7 +74,7 @@ def test_with_no_slow_workers_a_jobs_reports_are_ready_together():
     load = rounds_of("staggered", 7, slow_share=0)[0]
     sends = sends_of(load, np.arange(30))
     assert (sends["ready_s"] == sends["job"] / 20).all()
-    assert map_phase(load, 10) == (0.5, 0.5)
+    assert map_phase(load, 10)[:2] == (0.5, 0.5)
 
 
 def test_the_map_phase_waits_for_slow_workers_only_to_reach_the_minimum():

@@ -30,6 +30,7 @@ def output_of(process):
         (["burst", "--rounds", "2"], 12),
         (["staggered", "--slow-share", "0", "--transport", "json", "--duration", "1"], 20),
         (["skewed", "--slow-share", "0", "--map-s", "0.5", "--close", "inferred"], 6),
+        (["staggered", "--map-s", "0.5", "--close", "expect"], 6),
     ],
 )
 def test_a_workload_passes_its_gates(cluster, args, jobs):
@@ -37,6 +38,30 @@ def test_a_workload_passes_its_gates(cluster, args, jobs):
     assert summary["valid"]
     assert summary["jobs"] == len(summary["per_job"]) == jobs
     assert summary["latency"]["max_s"] == max(job["latency_s"] for job in summary["per_job"])
+
+
+def test_a_surge_and_a_search_print_their_figures(cluster):
+    small = ["--shards", "100", "--workers", "10", "--processes", "1", "--json"]
+    surge = start(
+        "simulate", "surge", "--capacity", "2", "--surge-s", "2", "--calm-s", "1", *small, cluster=cluster
+    )
+    search = start(
+        "simulate",
+        "capacity",
+        "--rate",
+        "3",
+        "--most",
+        "3",
+        "--within",
+        "9",
+        "--hold-s",
+        "1",
+        *small,
+        cluster=cluster,
+    )
+    assert output_of(surge)["surge"]["offered_per_s"] == 4
+    first = output_of(search)["holds"][0]
+    assert (first["rate"], first["jobs"], first["valid"]) == (3, 3, True)
 
 
 def test_parts_share_a_run_by_arguments_alone(cluster, tmp_path):
@@ -62,6 +87,8 @@ def test_parts_share_a_run_by_arguments_alone(cluster, tmp_path):
     [
         (["burst", "--part", "2/2"], "--part must be I/N"),
         (["burst", "--part", "1/2"], "same --seed and --start-at"),
+        (["trials", "--only", "meteor"], "there is no trial 'meteor'"),
+        (["check", "nowhere"], "has no records"),
         (["chaos", "--fault", "meteor"], "there is no fault 'meteor'"),
     ],
 )

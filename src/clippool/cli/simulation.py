@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 class Close(StrEnum):
     team = "team"
+    expect = "expect"
     inferred = "inferred"
 
 
@@ -36,13 +37,21 @@ SlowShare = Annotated[
     float | None, Option(min=0, max=0.5, help="Workers 20x slow. At 0, a job's reports are ready together.")
 ]
 MapSeconds = Annotated[float | None, Option(min=0, max=86_400, help="A healthy map phase, in seconds.")]
-Closing = Annotated[Close, Option(help="Whether the team calls close, or the service infers the end.")]
+Closing = Annotated[
+    Close, Option(help="The team calls close, plainly or with expect, or the end is inferred.")
+]
 Sending = Annotated[Transport, Option(help="The SDK's stream, or plain JSON over HTTP.")]
 Nodes = Annotated[int | None, Option(min=3, max=12, help="Nodes of its own cluster.", show_default="3")]
 Reducers = Annotated[int | None, Option(min=1, help="Reducers a node.", show_default="by cores")]
 Processes = Annotated[
     int | None, Option(min=1, help="Processes that hold the workers.", show_default="up to 6")
 ]
+Older = Annotated[str | None, Option(metavar="PYTHONPATH", help="Where an older release is installed.")]
+Cpus = Annotated[str | None, Option(metavar="LIST", help="The cores of its own cluster, such as 0-11.")]
+Teams = Annotated[
+    int | None, Option(min=1, max=64, help="Processes that submit and wait.", show_default="by rate")
+]
+AuditShare = Annotated[float, Option(min=0.001, max=1, help="The share of final jobs to audit.")]
 PerJob = Annotated[bool, Option("--per-job", help="With --json, add each job's latency.")]
 
 WORKLOADS = {
@@ -50,15 +59,20 @@ WORKLOADS = {
     "skewed": "The same, with jobs of 1 to 100,000 shards and a few very busy workers.",
     "burst": "All 400,000 reports become ready in one instant.",
     "tenfold": "2,000 jobs in flight, ending at 200 a second, from 1,000 workers.",
+    "crowded": "Small jobs beside million-shard jobs, their readers and stalled clients.",
 }
 
 
 def register(app: typer.Typer) -> None:
+    from clippool.cli.simulation_capacity import capacity, surge
+    from clippool.cli.simulation_faults import chaos, check, record, trials
+
     app.command()(demo)
     group = typer.Typer(rich_markup_mode=None, invoke_without_command=True, callback=_by_default)
     for name, shape in WORKLOADS.items():
         group.command(name, help=shape)(load)
-    group.command()(chaos)
+    for verb in (capacity, surge, chaos, record, check, trials):
+        group.command()(verb)
     group.command()(stragglers)
     group.command()(combine)
     app.add_typer(group, name="simulate")
@@ -78,7 +92,7 @@ def demo(seed: Seed = None, as_json: AsJson = False) -> None:
     from clippool.cli.simulation_text import print_demo
     from clippool.simulate.demo import run_demo
 
-    evaluations = run_demo(_or_fresh(seed), say)
+    evaluations = run_demo(or_fresh(seed), say)
     print_json([one._asdict() for one in evaluations]) if as_json else print_demo(evaluations)
 
 
@@ -101,7 +115,10 @@ def load(
     nodes: Nodes = None,
     reducers: Reducers = None,
     processes: Processes = None,
-    teams: Annotated[int, Option(min=1, max=64, help="Processes that submit jobs and wait for them.")] = 1,
+    older: Older = None,
+    cluster_cpus: Cpus = None,
+    teams: Teams = None,
+    audit_share: AuditShare = 1,
     part: Annotated[str, Option(metavar="I/N", help="This machine's share. Part 0 plays the teams.")] = "0/1",
     start_at: Annotated[float | None, Option(help="The Unix time at which all parts start.")] = None,
     progress_s: Annotated[float, Option(min=0.1, help="Seconds between lines of progress.")] = 10,
@@ -118,12 +135,17 @@ def load(
     given |= {"liars": liars, "map_s": map_s, "linger_s": linger_s}
     name = context.info_name if context.info_name in WORKLOADS else "staggered"
     loads = workload.rounds_of(
-        name, _or_fresh(seed), rounds, duration, close=close.value, transport=transport.value, **given
+        name, or_fresh(seed), rounds, duration, close=close.value, transport=transport.value, **given
     )
     where = run.Placement.parse(
-        part, processes=processes, teams=teams, start_at=start_at, progress_every_s=progress_s
+        part,
+        processes=processes,
+        teams=teams,
+        start_at=start_at,
+        progress_every_s=progress_s,
+        audit_share=audit_share,
     )
-    own = bool(nodes or reducers or not os.environ.get("CLIPPOOL_URL"))
+    own = bool(nodes or reducers or older or cluster_cpus or not os.environ.get("CLIPPOOL_URL"))
     if where.parts > 1 and (own or seed is None or start_at is None):
         raise Invalid(
             "--part needs one cluster in CLIPPOOL_URL, and the same --seed and --start-at everywhere"
@@ -131,62 +153,12 @@ def load(
     if start_at is not None and len(loads) > 1:
         raise Invalid("--start-at times one run: give --duration or more --jobs in place of --rounds")
     say(f"{name}, seed {loads[0].seed}, on {'its own cluster' if own else 'the cluster in CLIPPOOL_URL'}")
-    with run.own_cluster(nodes or 3, reducers) if own else contextlib.nullcontext() as cluster:
-        _finish([run.run_round(one, where, cluster, say) for one in loads], per_job, as_json)
-
-
-def chaos(
-    faults: Annotated[
-        int | None, Option(min=1, max=10**5, help="Mix this many faults, and check all that clients saw.")
-    ] = None,
-    fault: Annotated[
-        list[str] | None,
-        Option(help="The fault to time, or those to mix (repeatable).", show_default="kill-node, or all"),
-    ] = None,
-    jobs: Jobs = None,
-    shards: Shards = None,
-    workers: Workers = None,
-    rate: Rate = None,
-    rounds: Rounds = 1,
-    slow_share: SlowShare = None,
-    close: Closing = Close.team,
-    transport: Sending = Transport.stream,
-    nodes: Nodes = None,
-    reducers: Reducers = None,
-    processes: Processes = None,
-    keep: Annotated[
-        Path | None, Option(metavar="DIR", help="Keep the logs and history in a new folder.")
-    ] = None,
-    seed: Seed = None,
-    per_job: PerJob = False,
-    as_json: AsJson = False,
-) -> None:
-    """Time staggered through a fault at its peak; or, with --faults, check every promise through many.
-
-    It always starts its own cluster. Cut-offs and full disks need root, iproute2 and nftables.
-    """
-    from clippool.cli.simulation_text import print_mixed
-    from clippool.simulate import run, workload
-    from clippool.simulate.chaos import runs
-
-    seed = _or_fresh(seed)
-    given: dict[str, Any] = {"shards": shards, "workers": workers, "rate": rate}
-    say(f"chaos, seed {seed}")
-    if faults:
-        if jobs or rounds > 1 or slow_share or close != Close.team or transport != Transport.stream:
-            raise Invalid("--faults has a load of its own, which takes only --shards, --workers and --rate")
-        mixed = runs.mixed_load(seed, faults, **given)
-        with runs.staged(keep, nodes or 3, reducers, seed, fault, runs.MIXED_TUNING, say) as (stage, kinds):
-            summary = runs.run_mixed(stage, mixed, kinds, faults, say)
-        print_json(summary) if as_json else print_mixed(summary)
-        raise typer.Exit(EXIT_ERROR if summary["violations"] else 0)
-    if fault and len(fault) > 1:
-        raise Invalid("a timed run has one --fault; to mix several, give --faults N")
-    given |= {"jobs": jobs, "slow_share": slow_share}
-    loads = workload.rounds_of("chaos", seed, rounds, close=close.value, transport=transport.value, **given)
-    where = run.Placement(processes=processes)
-    with runs.staged(keep, nodes or 3, reducers, seed, fault or ["kill-node"], None, say) as (stage, kinds):
-        _finish([runs.run_timed(stage, kinds[0], one, where, say) for one in loads], per_job, as_json)
+    with (
+        run.own_cluster(nodes or 3, reducers, older=older, cpus=cluster_cpus)
+        if own
+        else contextlib.nullcontext() as cluster
+    ):
+        finish([run.run_round(one, where, cluster, say) for one in loads], per_job, as_json)
 
 
 def stragglers(
@@ -213,7 +185,7 @@ def stragglers(
     given: dict[str, Any] = {"jobs": jobs, "shards": shards, "workers": workers, "redundancy": redundancy}
     given |= {"fault": fault, "share": share, "follow_seeds": not ignore_seeds}
     given["shard_s"] = (2.0 if jobs <= 10 else 0.2) if shard_s is None else shard_s
-    scenario = Scenario(seed=_or_fresh(seed), **given)
+    scenario = Scenario(seed=or_fresh(seed), **given)
     say(f"stragglers, seed {scenario.seed}")
     figures = run_stragglers(scenario, rounds, reducers, say)
     print_json(figures) if as_json else print("\n".join(figures.lines()))
@@ -226,20 +198,20 @@ def combine(
     """Sum up a run from several machines, and check every part's saved reports against the results."""
     from clippool.simulate import parts
 
-    _show(parts.combine(files), as_json)
+    show(parts.combine(files), as_json)
 
 
-def _or_fresh(seed: int | None) -> int:
+def or_fresh(seed: int | None) -> int:
     return secrets.randbelow(10**9) if seed is None else seed
 
 
-def _finish(rounds: "list[Round]", per_job: bool, as_json: bool) -> None:
+def finish(rounds: "list[Round]", per_job: bool, as_json: bool) -> None:
     from clippool.simulate.run import summarize
 
-    _show(summarize(rounds, per_job=per_job), as_json)
+    show(summarize(rounds, per_job=per_job), as_json)
 
 
-def _show(summary: dict[str, Any], as_json: bool) -> None:
+def show(summary: dict[str, Any], as_json: bool) -> None:
     from clippool.cli.simulation_text import print_load
 
     print_json(summary) if as_json else print_load(summary)

@@ -7,8 +7,8 @@ from clippool.simulate.demo import Evaluation
 from clippool.simulate.run import span_of
 
 MIN_JOBS_FOR_P99 = 2000
-MAX_SHOWN_VIOLATIONS = 10
-MAX_SHOWN_DETAIL_CHARS = 300
+MAX_SHOWN_VIOLATIONS = 3  # of each rule
+MAX_SHOWN_DETAIL_CHARS = 700
 
 
 def _times(percentiles: dict[str, float]) -> str:
@@ -24,6 +24,7 @@ def print_load(summary: dict[str, Any]) -> None:
     fields = [
         ("load", f"{count(summary['reports'], 'report')} from {workers}, {summary['load_cpu_s']:.1f} CPU s"),
         ("sent late by", _times(summary["lateness"])),
+        ("receipts after", _times(summary["receipts"])),
         ("not saved", _tally(summary["not_saved"])),
     ]
     if latest := summary.get("latest_part"):
@@ -41,6 +42,22 @@ def print_load(summary: dict[str, Any]) -> None:
                 f"a fault-free run {error['fault_free']:.2f}",
             ),
         ]
+    if "submits" in summary:
+        fields.append(("submits took", _times(summary["submits"])))
+    if "neighbours" in summary:
+        fields.append(("neighbours", _tally(summary["neighbours"])))
+    if surge := summary.get("surge"):
+        rates = ", ".join(
+            f"{surge[f'{name}_per_s']:,.0f} {name}" for name in ("offered", "accepted", "finished")
+        )
+        fields += [
+            ("surge", f"jobs a second: {rates} ({surge['finished_share_of_capacity']:.0%} of capacity)"),
+            ("accepted jobs", _times(surge["accepted_latency"])),
+            (
+                "normal after",
+                f"{surge['normal_after_s']:.1f} s; the target is {'met' if surge['met'] else 'MISSED'}",
+            ),
+        ]
     if fates := summary.get("not_final"):
         fields.append(("not final", _tally(fates)))
     if "service_cpu_s" in summary:
@@ -52,18 +69,21 @@ def print_load(summary: dict[str, Any]) -> None:
     print_fields(f"{summary['workload'].name}, seed {summary['seeds'][0]}", fields)
 
 
-def print_mixed(summary: dict[str, Any]) -> None:
-    fields = [
-        ("faults", _tally(summary["faults"])),
-        ("jobs", _tally(summary["endings"])),
-        ("reports", _tally(summary["reports"])),
-        ("calls", ", ".join(f"{status}: {number:,}" for status, number in summary["calls"].items())),
-        ("nodes' logs", count(summary["tracebacks_in_logs"], "traceback")),
-        ("broken promises", _tally(summary["broken"])),
-    ]
-    print_fields(f"chaos, seed {summary['seed']}", fields)
-    for one in summary["violations"][:MAX_SHOWN_VIOLATIONS]:
-        print(printable(f"{one['promise']}: {one['job']}: {one['detail'][:MAX_SHOWN_DETAIL_CHARS]}"))
+def print_check(title: str, summary: dict[str, Any]) -> None:
+    fields = [(name, _tally(summary[name])) for name in ("faults", "endings", "reports", "seen")]
+    fields.append(
+        ("calls", ", ".join(f"{status}: {number:,}" for status, number in summary["calls"].items()))
+    )
+    if summary["release_lacks"]:
+        fields.append(("not checked", f"{', '.join(summary['release_lacks'])}, which the release lacks"))
+    if "tracebacks_in_logs" in summary:
+        fields.append(("nodes' logs", count(summary["tracebacks_in_logs"], "traceback")))
+    if "forgeries_not_caught" in summary:
+        fields.append(("forgeries missed", ", ".join(summary["forgeries_not_caught"]) or "none"))
+    print_fields(title, [*fields, (f"broken, of {summary['rules']} rules", _tally(summary["broken"]))])
+    for rule in summary["broken"]:
+        for one in [one for one in summary["violations"] if one["rule"] == rule][:MAX_SHOWN_VIOLATIONS]:
+            print(printable(f"{rule}: {one['job']}: {one['detail'][:MAX_SHOWN_DETAIL_CHARS]}"))
 
 
 def print_demo(evaluations: list[Evaluation]) -> None:

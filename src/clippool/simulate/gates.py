@@ -1,5 +1,6 @@
 """Whether a run counts. Closing early or losing reports would win on latency, so each result is audited."""
 
+import bisect
 import math
 from multiprocessing.connection import Connection
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from clippool.model.report import CountedReport
 from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.pooling import pool
+from clippool.pooling import ESTIMATOR_VERSION, pool
 from clippool.simulate.generator import Handed
 from clippool.simulate.rollouts import Floats
 from clippool.simulate.schedule import Sends, due_s, honest_rows, rows_of, sends_of
@@ -29,6 +30,15 @@ MIN_NODES = 3
 CLOCK_SLACK_S = 1.0  # parts on other machines start by their own clocks
 MAX_SHOWN_FAULTS = 3
 MAX_QUOTED_CHARS = 100
+HISTORY = (
+    "closed_by",
+    "closed_at",
+    "failures",
+    "redone",
+    "task_code",
+    "convicted_workers",
+    "unvouched_workers",
+)
 
 
 class Audit(NamedTuple):
@@ -44,6 +54,7 @@ class Audit(NamedTuple):
     fault_free_error: float = 0
     job: int = 0
     missing: ShardSet | None = None
+    pooled_again: bool = True
 
 
 class Gate(msgspec.Struct):
@@ -70,15 +81,16 @@ def audit(load: Workload, outcome: Outcome, job: Job, reports: list[CountedRepor
     sends = sends_of(load, np.array([outcome.job]))
     due = due_s(load, sends)
     in_time = sends[due <= outcome.seen_s + CLOCK_SLACK_S]
-    wrong = why_not_sent(reports, _as_sent(load, in_time)) or why_not_pooled(job.result, job.spec, reports)
-    if wrong:
+    honest = honest_rows(load, np.full(job.spec.shards, outcome.job), np.arange(job.spec.shards))
+    if wrong := why_not_sent(reports, _as_sent(load, in_time, honest)) or why_not_pooled(
+        job.result, job.spec, reports
+    ):
         return Audit(f"{job.id}: {wrong}")
     counted = np.zeros(job.spec.shards, bool)
     counted[[report.shard for report in reports]] = True
     healthy = sends["shard"][sends["healthy"]]
 
     # The result equals `pool` of its reports, so this is what the service gives when those shards are honest.
-    honest = honest_rows(load, np.full(job.spec.shards, outcome.job), np.arange(job.spec.shards))
     metric = load.metric(outcome.job)
     estimates = [job.result.estimate, job.result.plain_mean]
     estimates += [_estimate(honest[counted], job.spec), _estimate(honest, job.spec)]
@@ -86,17 +98,18 @@ def audit(load: Workload, outcome: Outcome, job: Job, reports: list[CountedRepor
     errors = (np.array(estimates, float) - metric.truth) / stderr
     lost = saved_but_missing(job, counted, sends, due, handed)
     found = Audit(None, len(healthy), int(counted[healthy].sum()), lost, *errors.tolist())
-    return found._replace(job=outcome.job, missing=job.result.missing)
+    return found._replace(job=outcome.job, missing=job.result.missing, pooled_again=_can_pool(job.result))
 
 
 def saved_but_missing(job: Job, counted: NDArray[np.bool_], sends: Sends, due: Floats, handed: Handed) -> int:
     offered = sends["shard"][np.isin(sends["sender"], handed.workers) & (due <= handed.until_s)]
-    refused = handed.refused["shard"][handed.refused["job"] == key_of(job.id)]
+    keys, key = handed.refused["job"], key_of(job.id)
+    refused = handed.refused["shard"][bisect.bisect_left(keys, key) : bisect.bisect_right(keys, key)]
     return len(np.setdiff1d(offered[~counted[offered]], refused))
 
 
-def _as_sent(load: Workload, sends: Sends) -> set[CountedReport]:
-    rows = zip(rows_of(load, sends).tolist(), sends["sender"].tolist(), strict=True)
+def _as_sent(load: Workload, sends: Sends, honest: Rows) -> set[CountedReport]:
+    rows = zip(rows_of(load, sends, honest).tolist(), sends["sender"].tolist(), strict=True)
     return {
         CountedReport(shard, attempt, x, None if precision == math.inf else precision, n, worker_name(sender))
         for (_, shard, attempt, x, precision, n), sender in rows
@@ -107,15 +120,22 @@ def why_not_sent(reports: list[CountedReport], sent: set[CountedReport]) -> str 
     return next((f"nobody had sent {report}" for report in reports if report not in sent), None)
 
 
+def _can_pool(result: Result) -> bool:
+    """Only the release that made a result has its formulas."""
+    return result.estimator_version == ESTIMATOR_VERSION
+
+
 def why_not_pooled(result: Result, spec: Spec, reports: list[CountedReport]) -> str | None:
     """None if a final result is exactly `pool` of these reports, and they are one for each counted shard."""
     if sorted(report.shard for report in reports) != list(result.counted):
         return "its reports are not one for each counted shard"
+    if not _can_pool(result):
+        return None
     expected = pool_reports(spec, reports)
     # Only the service knows how the job closed, and of the reports that did not count.
     flags = expected.flags | {"conflicting": result.flags.get("conflicting", expected.flags["conflicting"])}
     found, wanted = msgspec.structs.asdict(result) | result.flags, msgspec.structs.asdict(expected) | flags
-    for field in sorted((found.keys() | wanted.keys()) - {"flags", "closed_by", "closed_at", "failures"}):
+    for field in sorted((found.keys() | wanted.keys()) - {"flags", *HISTORY}):
         if found.get(field) != wanted.get(field):
             got, want = (str(value)[:MAX_QUOTED_CHARS] for value in (found.get(field), wanted.get(field)))
             return f"{field} is {got}, but its reports pool to {want}"
@@ -136,15 +156,19 @@ def saved_gate(lost: int) -> Gate:
     return Gate("saved", not lost, f"{lost:,} saved reports are missing from results")
 
 
-def judge(audits: list[Audit], jobs: int, nodes: int) -> list[Gate]:
+def judge(audits: list[Audit], jobs: int, nodes: int, final: int | None = None) -> list[Gate]:
+    """`final` is how many of the jobs are, if not all of those were audited."""
+    final = len(audits) if final is None else final
     wrong = [one.wrong for one in audits if one.wrong]
     healthy, lost = sum(one.healthy for one in audits), sum(one.saved_but_missing for one in audits)
     share = sum(one.healthy_counted for one in audits) / healthy if healthy else 1
     error, fault_free = rms(audits, "error_without_lies"), rms(audits, "fault_free_error")
     ratio = error / fault_free if fault_free else 1
     exact = f"{len(audits) - len(wrong):,} of {len(audits):,} results equal the pool of reports really sent"
+    if others := sum(not one.pooled_again for one in audits):
+        exact += f", but {others:,} are another estimator's, so only their reports were checked"
     return [
-        Gate("final", len(audits) == jobs, f"{len(audits):,} of {jobs:,} jobs are final"),
+        Gate("final", final == jobs, f"{final:,} of {jobs:,} jobs are final"),
         Gate("exact", not wrong, "; ".join([exact, *wrong[:MAX_SHOWN_FAULTS]])),
         Gate("coverage", share >= MIN_HEALTHY_COUNTED, f"{share:.3%} of healthy workers' shards are counted"),
         saved_gate(lost),

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import random
+import sys
 import time
 from collections import Counter, deque
 from collections.abc import Iterator, Sequence
@@ -12,20 +13,33 @@ from typing import NamedTuple
 
 import numpy as np
 
-from clippool.model.report import PACKED, Refusal
-from clippool.model.rows import REPORT, Rows
+from clippool.model.rows import REPORT, Rows, from_version_1
 from clippool.model.spec import key_of
+from clippool.simulate.acceptance import Acceptance
 from clippool.simulate.processes import receive, sleep_until, wait_for_start
 from clippool.simulate.rollouts import Floats
 from clippool.simulate.schedule import Block, blocks_of
-from clippool.simulate.senders import JsonSender, StreamSender
+from clippool.simulate.senders import FirstStreamSender, JsonSender, Receipts, SdkSender, Sender
 from clippool.simulate.workload import PATIENCE_S, Ints, Workload, worker_name
 
 MAX_PREPARED_BYTES = 96 * 2**20  # a longer run makes the rest as it goes, in a thread
+BLOCKS_AHEAD = 2  # no more, so that the reports of refused jobs need not be made at all
+SWITCH_INTERVAL_S = 0.0005  # the longest that this thread keeps the event loop waiting
 MAX_BATCHES_PER_TURN = 200  # then the event loop gets a turn, to read answers
 DRAIN_S = 5.0
 POLL_S = 0.05
 LATENESS_EDGES_S = np.geomspace(1e-5, 1e3, 401)
+
+
+def histogram(times_s: Floats | Sequence[float]) -> Ints:
+    return np.bincount(np.searchsorted(LATENESS_EDGES_S, times_s), minlength=len(LATENESS_EDGES_S) + 1)
+
+
+def percentiles_in(counts: Ints) -> dict[str, float]:
+    """Each is rounded up by at most 5%."""
+    shares = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 1}
+    at = np.searchsorted(np.cumsum(counts), np.array(list(shares.values())) * counts.sum())
+    return dict(zip(shares, LATENESS_EDGES_S.take(at, mode="clip").tolist(), strict=True))
 
 
 class Handed(NamedTuple):
@@ -33,41 +47,42 @@ class Handed(NamedTuple):
 
     workers: Ints
     until_s: float
-    refused: Rows
+    refused: Rows  # in the order of their jobs' keys
     refusals: Counter[str]
     reports: int
     lateness: Ints  # batches, counted between LATENESS_EDGES_S
+    receipts: Ints  # the same, by the time from when a batch was due to its receipt
     cpu_s: float
 
     @classmethod
     def nothing(cls) -> "Handed":
-        lateness = np.zeros(len(LATENESS_EDGES_S) + 1, np.int64)
-        return cls(np.zeros(0, np.int64), math.inf, np.zeros(0, REPORT), Counter(), 0, lateness, 0)
+        refused = np.zeros(0, REPORT)
+        return cls(np.zeros(0, np.int64), math.inf, refused, Counter(), 0, histogram([]), histogram([]), 0)
 
     @classmethod
     def join(cls, parts: Sequence["Handed"]) -> "Handed":
-        workers, until_s, refused, refusals, reports, lateness, cpu_s = zip(*parts, strict=True)
+        workers, until_s, refused, refusals, reports, lateness, receipts, cpu_s = zip(*parts, strict=True)
+        rows = np.concatenate(refused)
         return cls(
             np.concatenate(workers),
             min(until_s),
-            np.concatenate(refused),
+            rows[np.argsort(rows["job"])],
             sum(refusals, Counter()),
             sum(reports),
             np.sum(lateness, axis=0),
+            np.sum(receipts, axis=0),
             sum(cpu_s),
         )
 
     def lateness_percentiles(self) -> dict[str, float]:
-        """Each is rounded up by at most 5%."""
-        shares = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 1}
-        at = np.searchsorted(np.cumsum(self.lateness), np.array(list(shares.values())) * self.lateness.sum())
-        return dict(zip(shares, LATENESS_EDGES_S.take(at, mode="clip").tolist(), strict=True))
+        return percentiles_in(self.lateness)
 
 
-async def run_workers(parent: Connection, load: Workload, workers: Ints) -> Handed:
+async def run_workers(parent: Connection, load: Workload, workers: Ints, acceptance: Acceptance) -> Handed:
     """Says "sent" when the schedule is done, and ends when the parent says anything."""
     logging.getLogger("clippool.reporter").disabled = True  # refusals are counted here
-    generator = _Generator(load, workers)
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    generator = _Generator(load, workers, acceptance)
     await generator.connect()
     start_at = await wait_for_start(parent)
     cpu_s = time.process_time()
@@ -87,33 +102,35 @@ async def run_workers(parent: Connection, load: Workload, workers: Ints) -> Hand
 
 
 class _Generator:
-    def __init__(self, load: Workload, workers: Ints) -> None:
-        self._load, self._workers = load, workers
-        self._refused, self._refusals = bytearray(), Counter[str]()
-        self._lateness = Handed.nothing().lateness
-        self._until_s, self._sent_bytes = -math.inf, 0
+    def __init__(self, load: Workload, workers: Ints, acceptance: Acceptance) -> None:
+        self._load, self._workers, self._acceptance = load, workers, acceptance
+        self._receipts, self._lateness, self._waits = Receipts(), histogram([]), histogram([])
+        self._until_s, self._sent = -math.inf, 0
         self._senders = dict(zip(workers.tolist(), self._make_senders(), strict=True))
-        self._blocks = blocks_of(load, workers)
+        self._blocks = blocks_of(load, workers, acceptance.given_up)
         self._prepared, self._more, size = deque[Block](), True, 0
         while self._more and size < MAX_PREPARED_BYTES:
             size += self._keep(next(self._blocks, None))
 
-    def _make_senders(self) -> Iterator[StreamSender | JsonSender]:
+    def _make_senders(self) -> Iterator[Sender]:
         names = map(worker_name, self._workers.tolist())
-        if self._load.transport == "stream":
-            return (StreamSender(name, self._note_refused) for name in names)
+        if self._load.transport != "json":
+            kind = SdkSender if self._load.transport == "stream" else FirstStreamSender
+            return (kind(name, self._receipts) for name in names)
         job_ids = {key_of(id): id for id in map(self._load.job_id, range(self._load.total_jobs))}
-        return (JsonSender(name, self._note_refused, job_ids) for name in names)
+        return (JsonSender(name, self._receipts, job_ids) for name in names)
 
     async def connect(self) -> None:
         await asyncio.gather(*(sender.connect() for sender in self._senders.values()))
 
     async def send_all(self, start_at: float) -> None:
         while self._prepared:
-            following = (
-                asyncio.create_task(asyncio.to_thread(next, self._blocks, None)) if self._more else None
-            )
-            await self._send_block(self._prepared.popleft(), start_at)
+            wanted = self._more and len(self._prepared) <= BLOCKS_AHEAD
+            following = asyncio.create_task(asyncio.to_thread(next, self._blocks, None)) if wanted else None
+            block = self._prepared.popleft()
+            await asyncio.sleep(start_at + block.start_s - time.monotonic())
+            if len((block := block.without(self._acceptance.given_up(block.jobs))).due_s):
+                await self._send_block(block, start_at)
             if following:
                 self._keep(await following)
         self._until_s = math.inf
@@ -123,12 +140,14 @@ class _Generator:
         if block is None:
             return 0
         self._prepared.append(block)
-        return len(block.rows) + 3 * block.due_s.nbytes
+        return len(block.rows) + block.jobs.nbytes + 3 * block.due_s.nbytes
 
     async def _send_block(self, block: Block, start_at: float) -> None:
         due_at: list[float] = (block.due_s + start_at).tolist()
-        cuts, rows, clock = block.cuts.tolist(), block.rows, time.monotonic
-        senders = [self._senders[worker] for worker in block.senders.tolist()]
+        senders, clock = [self._senders[worker] for worker in block.senders.tolist()], time.monotonic
+        width = senders[0].row_bytes
+        rows = block.rows if width == REPORT.itemsize else from_version_1(block.rows).tobytes()
+        cuts = (block.cuts // REPORT.itemsize * width).tolist()
         sent_at: list[float] = []
         in_turn, now = 0, clock()
         try:
@@ -137,23 +156,18 @@ class _Generator:
                 if at > now or in_turn > MAX_BATCHES_PER_TURN:
                     await (sleep_until(at) if at > now else asyncio.sleep(0))
                     in_turn = 0
-                senders[index].send(rows[cuts[index] : cuts[index + 1]])
+                senders[index].send(rows[cuts[index] : cuts[index + 1]], at)
                 sent_at.append(now := clock())
         finally:
             done = len(sent_at)
-            self._note_lateness(np.subtract(sent_at, due_at[:done]))
-            self._sent_bytes += cuts[done]
+            self._lateness += histogram(np.subtract(sent_at, due_at[:done]))
+            self._count_receipts()
+            self._sent += cuts[done] // width
             self._until_s = block.due_s[-1] if done == len(due_at) else block.due_s[done] - 1e-6
 
-    def _note_lateness(self, late_s: Floats) -> None:
-        self._lateness += np.bincount(
-            np.searchsorted(LATENESS_EDGES_S, late_s), minlength=len(self._lateness)
-        )
-
-    def _note_refused(self, rows: bytes, refused: list[Refusal]) -> None:
-        for refusal in refused:
-            self._refused += rows[refusal.index * PACKED.size : (refusal.index + 1) * PACKED.size]
-            self._refusals[refusal.code] += 1
+    def _count_receipts(self) -> None:
+        self._waits += histogram(self._receipts.waits_s)
+        self._receipts.waits_s.clear()
 
     async def restart_workers(self) -> None:
         rate = self._load.restarts_per_s * len(self._workers) / self._load.workers
@@ -168,8 +182,15 @@ class _Generator:
             await asyncio.sleep(POLL_S)
 
     def summary(self, cpu_s: float) -> Handed:
-        unanswered = b"".join(sender.unanswered for sender in self._senders.values())
-        refusals = self._refusals + Counter(unanswered=len(unanswered) // PACKED.size)
-        refused = np.frombuffer(self._refused + unanswered, REPORT)
-        reports = self._sent_bytes // PACKED.size
-        return Handed(self._workers, self._until_s, refused, refusals, reports, self._lateness, cpu_s)
+        for sender in self._senders.values():
+            for rows, _ in sender.unanswered:
+                self._receipts.waits_s.append(math.inf)
+                for row in sender.split(rows):
+                    self._receipts.note_refused("unanswered", row)
+        self._count_receipts()
+        by_code = self._receipts.refused
+        refusals = Counter({code: len(rows) // REPORT.itemsize for code, rows in by_code.items()})
+        refused = np.frombuffer(b"".join(by_code.values()), REPORT)
+        return Handed(
+            self._workers, self._until_s, refused, refusals, self._sent, self._lateness, self._waits, cpu_s
+        )

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from pathlib import Path
 
 import psutil
@@ -33,12 +34,12 @@ class Meter:
     def sample(self) -> None:
         self.reducer_rss_bytes = 0
         for pid, process in self._processes.items():
-            with contextlib.suppress(psutil.Error):
+            with contextlib.suppress(psutil.Error, OSError):
                 times = process.cpu_times()
                 self._cpu_s[pid] = times.user + times.system
                 if pid in self._reducers:
                     self.reducer_rss_bytes = max(self.reducer_rss_bytes, process.memory_info().rss)
-        self.peak_reducer_rss_bytes = max(self.peak_reducer_rss_bytes, self.reducer_rss_bytes)
+                    self.peak_reducer_rss_bytes = max(self.peak_reducer_rss_bytes, _peak_rss_bytes(pid))
 
     def cpu_s(self, *, reducers_only: bool = False) -> float:
         pids = self._reducers & self._cpu_s.keys() if reducers_only else self._cpu_s
@@ -47,6 +48,12 @@ class Meter:
     def disk_bytes(self) -> int:
         """Of the fullest node."""
         return max(_folder_bytes(self._cluster.data_dir(name)) for name in self._cluster.names)
+
+
+def _peak_rss_bytes(pid: int) -> int:
+    """The kernel's own high-water mark, which no spike between two samples escapes."""
+    found = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    return int(found[1]) * 1024 if found else 0
 
 
 def _folder_bytes(folder: Path) -> int:

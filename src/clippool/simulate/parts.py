@@ -14,7 +14,7 @@ from clippool.model.errors import Invalid
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
 from clippool.simulate.gates import Audit, Gate, saved_gate
-from clippool.simulate.generator import LATENESS_EDGES_S, Handed
+from clippool.simulate.generator import LATENESS_EDGES_S, Handed, percentiles_in
 from clippool.simulate.schedule import due_s, sends_of
 from clippool.simulate.workload import Workload
 
@@ -33,6 +33,7 @@ class Record(msgspec.Struct):
     until_s: float | None  # None if it sent all
     refused: dict[int, list[int]]
     lateness: dict[int, int]  # as in `Handed`, without the zeros
+    receipts: dict[int, int]
     missing: dict[int, ShardSet]  # part 0's: the shards that each result lacks
 
     @classmethod
@@ -43,10 +44,15 @@ class Record(msgspec.Struct):
         refused: dict[int, list[int]] = {}
         for key, shard in handed.refused[["job", "shard"]].tolist():
             refused.setdefault(numbers[key], []).append(shard)
-        lateness = {at: batches for at, batches in enumerate(handed.lateness.tolist()) if batches}
+        lateness, receipts = (
+            {at: n for at, n in enumerate(counts.tolist()) if n}
+            for counts in (handed.lateness, handed.receipts)
+        )
         until_s = None if handed.until_s == math.inf else max(float(handed.until_s), -1)
         missing = {one.job: one.missing for one in audits if one.missing}
-        return cls(part, parts, start_at, handed.workers.tolist(), until_s, refused, lateness, missing)
+        return cls(
+            part, parts, start_at, handed.workers.tolist(), until_s, refused, lateness, receipts, missing
+        )
 
 
 class _Summary(msgspec.Struct):
@@ -75,8 +81,6 @@ def combine(paths: Sequence[Path]) -> dict[str, Any]:
     missing = _pairs(parts[0].record.missing)
     saved = saved_gate(sum(_saved_but_missing(load, part.record, missing) for part in parts))
     verdicts = [saved if gate.name == saved.name else gate for gate in parts[0].gates]
-    lateness = sum((Counter(part.record.lateness) for part in parts), Counter[int]())
-    batches = np.array([lateness[at] for at in range(len(LATENESS_EDGES_S) + 1)])
     latest = max(parts, key=lambda part: part.lateness["p99_s"])
     del whole["record"]
     return whole | {
@@ -86,13 +90,19 @@ def combine(paths: Sequence[Path]) -> dict[str, Any]:
         "load_processes": sum(part.load_processes for part in parts),
         "reports": sum(part.reports for part in parts),
         "not_saved": dict(sum((Counter(part.not_saved) for part in parts), Counter[str]())),
-        "lateness": Handed.nothing()._replace(lateness=batches).lateness_percentiles(),
+        "lateness": _percentiles([part.record.lateness for part in parts]),
+        "receipts": _percentiles([part.record.receipts for part in parts]),
         "latest_part": {"part": latest.record.part, "lateness": latest.lateness},
         "load_cpu_s": sum(part.load_cpu_s for part in parts),
         "latency": {name: math.inf if s is None else s for name, s in whole["latency"].items()},
         "gates": verdicts,
         "valid": saved.passed and all(part.valid for part in parts),
     }
+
+
+def _percentiles(histograms: list[dict[int, int]]) -> dict[str, float]:
+    batches = sum(map(Counter, histograms), Counter[int]())
+    return percentiles_in(np.array([batches[at] for at in range(len(LATENESS_EDGES_S) + 1)]))
 
 
 def _read(path: Path) -> tuple[_Summary, dict[str, Any]]:

@@ -25,12 +25,14 @@ YOUNG_OBJECTS_PER_COLLECTION = 100_000
 
 
 class Child:
-    """Runs `main(parent, *args)` and sends what it returns."""
+    """Runs `main(parent, *args)` and sends what it returns. A daemon may start no children of its own."""
 
-    def __init__(self, main: Callable[..., Coroutine[Any, Any, Any]], *args: Any) -> None:
+    def __init__(
+        self, main: Callable[..., Coroutine[Any, Any, Any]], *args: Any, daemon: bool = True
+    ) -> None:
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
         self.pipe, theirs = SPAWN.Pipe()
-        self.process = SPAWN.Process(target=_run, args=(main, theirs, args), daemon=True)
+        self.process = SPAWN.Process(target=_run, args=(main, theirs, args), daemon=daemon)
         self.process.start()
         theirs.close()
 

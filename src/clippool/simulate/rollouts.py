@@ -43,6 +43,19 @@ def lognormal(sigma: float, keys: ArrayLike) -> Floats:
     return draws
 
 
+def kind_of(job: int) -> Kind:
+    """The kinds take turns."""
+    return KINDS[job % len(KINDS)]
+
+
+def truths_of(seed: int, jobs: ArrayLike) -> Floats:
+    return 0.15 + 0.6 * uniform(seed, jobs)
+
+
+def value_range_of(kind: Kind) -> tuple[float, float] | None:
+    return None if kind == "cost" else (0.0, 1.0)
+
+
 class Metric(NamedTuple):
     """What an evaluation measures. `truth` is the mean score over all seeds, between 0 and 1 for every kind.
 
@@ -57,12 +70,11 @@ class Metric(NamedTuple):
 
     @classmethod
     def draw(cls, seed: int, job: int) -> "Metric":
-        """The kinds take turns."""
-        return cls(KINDS[job % len(KINDS)], 0.15 + 0.6 * float(uniform(seed, job)[0]))
+        return cls(kind_of(job), float(truths_of(seed, job)[0]))
 
     @property
     def value_range(self) -> tuple[float, float] | None:
-        return None if self.kind == "cost" else (0.0, 1.0)
+        return value_range_of(self.kind)
 
     @property
     def spread(self) -> float:

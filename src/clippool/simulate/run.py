@@ -4,23 +4,33 @@ import contextlib
 import math
 import multiprocessing.connection
 import os
+import random
 import re
+import ssl
+import subprocess
 import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any, NamedTuple, cast
+from urllib.request import HTTPSHandler, build_opener
 
 import numpy as np
 
 from clippool.client import Client
+from clippool.client.address import Access
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.node.local import LocalCluster
+from clippool.node.ports import reserve_free_block
+from clippool.node.tether import CLIPPOOL
 from clippool.simulate import gates
-from clippool.simulate.generator import Handed, run_workers
+from clippool.simulate.acceptance import Acceptance
+from clippool.simulate.generator import Handed, percentiles_in, run_workers
 from clippool.simulate.meter import Meter
+from clippool.simulate.neighbours import run_neighbours
 from clippool.simulate.parts import Record
 from clippool.simulate.processes import Child, allow_many_connections
 from clippool.simulate.team import Outcome, run_team
@@ -28,6 +38,8 @@ from clippool.simulate.unfinished import Fate, find_fates
 from clippool.simulate.workload import PATIENCE_S, SLOWDOWN, Ints, Workload
 
 DEFAULT_PROCESSES = 6
+JOBS_PER_TEAM_S, REFUSALS_PER_TEAM_S = 200, 600
+MAX_AUDITORS = 12
 START_DELAY_S = 0.3
 SAMPLE_EVERY_S = 0.5
 
@@ -42,7 +54,8 @@ class Placement:
     part: int = 0
     parts: int = 1
     processes: int | None = None
-    teams: int = 1  # processes, which take the jobs in turn
+    teams: int | None = None  # processes, which take the jobs in turn
+    audit_share: float = 1  # of the final jobs
     start_at: float | None = None  # Unix time
     progress_every_s: float = 10
 
@@ -59,6 +72,10 @@ class Placement:
         count = min(self.most_processes, len(mine))
         return [mine[first::count] for first in range(count)]
 
+    def teams_for(self, load: Workload) -> int:
+        rate = load.rate if load.rate < math.inf else 0
+        return self.teams or math.ceil(max(rate / JOBS_PER_TEAM_S, load.surge_rate / REFUSALS_PER_TEAM_S, 1))
+
     @property
     def most_processes(self) -> int:
         return self.processes or max(1, min(DEFAULT_PROCESSES, len(os.sched_getaffinity(0)) // 2))
@@ -74,6 +91,7 @@ class Round(NamedTuple):
     fates: Counter[Fate]
     usage: dict[str, float]
     progress: list[dict[str, float]]
+    neighbours: Counter[str]
 
 
 @contextlib.contextmanager
@@ -90,14 +108,26 @@ def pointing_at(cluster: LocalCluster) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def own_cluster(nodes: int = 3, reducers: int | None = None) -> Iterator[LocalCluster]:
+def own_cluster(
+    nodes: int = 3, reducers: int | None = None, *, older: str | None = None, cpus: str | None = None
+) -> Iterator[LocalCluster]:
+    """`older` is the PYTHONPATH of another release to run. `cpus` lists cores, as `taskset` takes them."""
     allow_many_connections()
-    with (
-        tempfile.TemporaryDirectory(prefix="clippool-") as folder,
-        LocalCluster(folder, nodes, reducers) as cluster,
-        pointing_at(cluster),
-    ):
-        yield cluster
+    prefix = [*(["taskset", "-c", cpus] if cpus else []), *(["env", f"PYTHONPATH={older}"] if older else [])]
+    with tempfile.TemporaryDirectory(prefix="clippool-") as folder:
+        if prefix:
+            found(Path(folder), prefix, "--nodes", nodes, *(["--reducers", reducers] if reducers else []))
+        with LocalCluster(folder, nodes, reducers, prefix=lambda _: prefix) as cluster, pointing_at(cluster):
+            yield cluster
+
+
+def found(folder: Path, prefix: Sequence[str], *options: object) -> None:
+    """`clippool init` as the nodes will be run, so that its config and its defaults are theirs."""
+    port, reservation = reserve_free_block()
+    with reservation:
+        command = [*prefix, *CLIPPOOL, "init", str(folder), "--port", str(port), *map(str, options)]
+        if (done := subprocess.run(command, capture_output=True, text=True)).returncode:
+            raise Invalid(f"cannot make a cluster with `{' '.join(prefix)}`: {done.stderr.strip()[-300:]}")
 
 
 def run_round(
@@ -114,26 +144,55 @@ def run_round(
 
         if where.part == 0:
             _check_unused(load)
-        shares = [range(first, load.total_jobs, where.teams) for first in range(where.teams)]
-        team = [spawn(run_team, load, jobs, where.progress_every_s) for jobs in shares if where.part == 0]
-        generators = [spawn(run_workers, load, workers) for workers in where.workers(load)]
+        load, acceptance = _as_the_cluster_takes(load), Acceptance(load.total_jobs)
+        neighbours = [spawn(run_neighbours, load)] if load.neighbours and where.part == 0 else []
+        for child in neighbours:
+            child.receive()
+        teams, heeded = where.teams_for(load), acceptance if where.parts == 1 and load.map_s else None
+        shares = [range(first, load.total_jobs, teams) for first in range(teams) if where.part == 0]
+        team = [spawn(run_team, load, jobs, where.progress_every_s, heeded) for jobs in shares]
+        generators = [spawn(run_workers, load, workers, acceptance) for workers in where.workers(load)]
         for child in (*team, *generators):
             child.receive()
         watch = _Watch(
             Meter(cluster) if cluster else None, where, tell, sorted(timetable, key=lambda e: e[0])
         )
-        for child in (*team, *generators):
+        for child in (*team, *generators, *neighbours):
             child.pipe.send(watch.start_at)
         outcomes = watch.until_results(team) if team else _until_sent(load, generators, watch.start_at)
         usage = watch.usage()
         handed = Handed.join([_stop(child) for child in generators] or [Handed.nothing()])
+        next_door = Counter[str]()
+        for child in neighbours:
+            child.pipe.send("stop")
+            next_door += child.receive()
         final = [outcome for outcome in outcomes if outcome.status == "final"]
-        count = min(where.most_processes, math.ceil(len(final) / 20))
+        final = random.sample(final, math.ceil(where.audit_share * len(final)))
+        count = min(
+            where.processes or len(os.sched_getaffinity(0)), MAX_AUDITORS, math.ceil(len(final) / 100)
+        )
         auditors = [spawn(gates.audit_jobs, load, final[first::count], handed) for first in range(count)]
         audits = [audit for child in auditors for audit in child.receive()]
         unfinished = [outcome for outcome in outcomes if outcome.status != "final"]
         fates = spawn(find_fates, load, unfinished, handed).receive() if unfinished else Counter()
-    return Round(load, where, len(generators), handed, outcomes, audits, fates, usage, watch.progress)
+    return Round(
+        load, where, len(generators), handed, outcomes, audits, fates, usage, watch.progress, next_door
+    )
+
+
+def _as_the_cluster_takes(load: Workload) -> Workload:
+    """Release 0.3.0 has an older stream, and no `expect`."""
+    url, _, ca = Access.of(None, None, None)
+    opener = build_opener(HTTPSHandler(context=ssl.create_default_context(cafile=ca)))
+    with (
+        contextlib.suppress(OSError),
+        opener.open(f"{url[0].rstrip('/')}/openapi.json", timeout=10) as schema,
+    ):
+        if b'"expect"' not in schema.read():
+            if load.close == "expect":
+                raise Invalid("this cluster's release has no close(expect=): give another --close")
+            return replace(load, transport="json" if load.transport == "json" else "stream-0.3")
+    return load
 
 
 def _check_unused(load: Workload) -> None:
@@ -182,13 +241,15 @@ class _Watch:
         line = {
             "at_s": time.monotonic() - self.start_at,
             "jobs": len(latencies_s),
+            "final": sum(latency_s < math.inf for latency_s in latencies_s),
             **percentiles(latencies_s),
         }
         if self._meter:
+            self._meter.sample()
             line |= {"reducer_rss_mb": self._meter.reducer_rss_bytes / 1e6}
             line |= {"node_disk_mb": self._meter.disk_bytes() / 1e6}
         self.progress.append(line)
-        text = f"{line['at_s']:6.0f} s  {len(latencies_s):,} jobs"
+        text = f"{line['at_s']:6.0f} s  {line['final']:,} of {len(latencies_s):,} jobs final"
         text += "".join(f"  {name} {span_of(line[f'{name}_s'])}" for name in ("p50", "p99", "max"))
         if self._meter:
             text += f"  reducer {line['reducer_rss_mb']:.0f} MB  disk {line['node_disk_mb']:,.0f} MB"
@@ -257,6 +318,7 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
         "reports": handed.reports,
         "not_saved": dict(handed.refusals),
         "lateness": handed.lateness_percentiles(),
+        "receipts": percentiles_in(handed.receipts),
         "load_cpu_s": handed.cpu_s,
     }
     outcomes = [outcome for one in rounds for outcome in one.outcomes]
@@ -266,10 +328,25 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
     if not outcomes:
         return summary | {"valid": handed.refusals.keys() <= {"closed"}}
     with Client() as client:
-        verdicts = gates.judge(audits, len(outcomes), len(client.cluster().nodes))
+        nodes = len(client.cluster().nodes)
+    # A surge is meant to be refused in part.
+    owed = [one for one in outcomes if not (rounds[0].load.surge_s and one.status == "overloaded")]
+    verdicts = gates.judge(audits, len(owed), nodes, sum(one.status == "final" for one in owed))
+    submits_s = [
+        o.accepted_s - one.load.submit_s(o.job)
+        for one in rounds
+        for o in one.outcomes
+        if math.isfinite(o.accepted_s)
+    ]
     summary |= {
         "jobs": len(outcomes),
         "latency": percentiles([outcome.latency_s for outcome in outcomes]),
+        **({"submits": percentiles(submits_s)} if submits_s else {}),
+        **(
+            {"neighbours": dict(sum((one.neighbours for one in rounds), Counter[str]()))}
+            if rounds[0].neighbours
+            else {}
+        ),
         "p99_s_by_round": [percentiles([o.latency_s for o in one.outcomes])["p99_s"] for one in rounds],
         "closed_by": dict(Counter(outcome.closed_by or outcome.status for outcome in outcomes)),
         "not_final": dict(sum((one.fates for one in rounds), Counter[Fate]())),

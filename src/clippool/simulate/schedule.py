@@ -5,17 +5,28 @@ sends that lane's duplicates, and retries what a crash there left undone. So a w
 its own lanes alone, at a cost that does not grow with the number of other workers.
 """
 
-import math
 from collections import defaultdict
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.rows import REPORT, Rows
+from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
-from clippool.simulate.rollouts import KINDS, Floats, lognormal, mix, scores_of, summarize_each, uniform
+from clippool.simulate.rollouts import (
+    KINDS,
+    Floats,
+    kind_of,
+    lognormal,
+    mix,
+    scores_of,
+    summarize_each,
+    truths_of,
+    uniform,
+    value_range_of,
+)
 from clippool.simulate.workload import ROLLOUTS_PER_SHARD, SLOWDOWN, Ints, Workload
 
 SEND = np.dtype(
@@ -38,6 +49,8 @@ SCRAMBLE = 2_654_435_761  # a prime above any job's size, so multiplying by it p
 BLOCK_S = 1.0
 SCORES_CHUNK_SHARDS = 2048  # keeps the arrays of scores inside the processor's cache
 
+_OPAQUE = np.dtype((np.void, REPORT.itemsize))  # numpy moves these several times faster than rows with fields
+_NO_ROWS = np.zeros(0), np.zeros(0, np.int64), np.zeros(0, np.int64), np.zeros(0, _OPAQUE)
 _DEAL, _BACKUP, _TIME, _CRASH, _DUPLICATE, _DELAY, _ROLLOUT, _PHASE = range(100, 108)
 
 
@@ -88,6 +101,7 @@ def _first_attempts(load: Workload, jobs: Ints, lanes: Ints) -> tuple[Sends, NDA
 class MapPhase(NamedTuple):
     healthy_end_s: float  # when the last healthy worker finishes its first attempts
     end_s: float  # that, or when the minimum coverage has been computed, if later
+    computed: ShardSet | None = None  # by `healthy_end_s`, for a team that says what to expect
 
 
 def map_phase(load: Workload, job: int) -> MapPhase:
@@ -99,20 +113,20 @@ def map_phase(load: Workload, job: int) -> MapPhase:
     computed_s = np.full(spec.shards, np.inf)
     np.minimum.at(computed_s, sends["shard"], sends["ready_s"])
     enough_s = float(np.partition(computed_s, spec.min_shards - 1)[spec.min_shards - 1])
-    return MapPhase(healthy_end_s, max(healthy_end_s, enough_s))
+    computed = ShardSet.of(np.flatnonzero(computed_s <= healthy_end_s)) if load.close == "expect" else None
+    return MapPhase(healthy_end_s, max(healthy_end_s, enough_s), computed)
 
 
 def honest_rows(load: Workload, job: Ints, shard: Ints) -> Rows:
     """Runs each shard's rollouts and summarizes them."""
     jobs, at = np.unique(job, return_inverse=True)
-    metrics = [load.metric(index) for index in jobs.tolist()]
-    truth = np.array([metric.truth for metric in metrics])[at]
+    truth = truths_of(load.seed, jobs)[at]
     rows = np.zeros(len(job), REPORT)
     rows["job"] = np.array([key_of(load.job_id(index)) for index in jobs.tolist()], np.uint64)[at]
     rows["shard"], rows["n"] = shard, ROLLOUTS_PER_SHARD
     first_seed, offsets = mix(load.seed, _ROLLOUT, job, shard), np.arange(ROLLOUTS_PER_SHARD, dtype=np.uint64)
     for kind in KINDS:
-        of_kind = np.flatnonzero(np.array([metric.kind == kind for metric in metrics], bool)[at])
+        of_kind = np.flatnonzero(np.array([kind_of(index) == kind for index in jobs.tolist()], bool)[at])
         for start in range(0, len(of_kind), SCORES_CHUNK_SHARDS):
             some = of_kind[start : start + SCORES_CHUNK_SHARDS]
             scores = scores_of(kind, truth[some, None], first_seed[some, None] + offsets)
@@ -120,13 +134,16 @@ def honest_rows(load: Workload, job: Ints, shard: Ints) -> Rows:
     return rows
 
 
-def rows_of(load: Workload, sends: Sends) -> Rows:
-    """The reports as sent. Every lie is valid input, so only the estimator stands in its way."""
-    rows = honest_rows(load, sends["job"], sends["shard"])
+def rows_of(load: Workload, sends: Sends, honest: Rows | None = None) -> Rows:
+    """The reports as sent. Every lie is valid input, so only the estimator stands in its way.
+
+    A caller that has one job's `honest` rows, by shard, saves their being made again.
+    """
+    rows = honest_rows(load, sends["job"], sends["shard"]) if honest is None else honest[sends["shard"]]
     rows["attempt"] = sends["attempt"]
     lie = load.lie[sends["author"]]
     lying = np.flatnonzero(lie)
-    bounded = [load.metric(job).value_range is not None for job in sends["job"][lying].tolist()]
+    bounded = [value_range_of(kind_of(job)) is not None for job in sends["job"][lying].tolist()]
     rows["estimate"][lying] = np.where(bounded, 0.99, 50)
     rows["precision"][lie % 3 == 1] = 1e9
     rows["n"][lie % 3 == 2] = 1e6
@@ -145,31 +162,49 @@ def due_s(load: Workload, sends: Sends) -> Floats:
 class Block(NamedTuple):
     """Batches in the order they fall due. Batch i is `rows[cuts[i] : cuts[i + 1]]`, all one worker's."""
 
+    start_s: float
     due_s: Floats
     senders: Ints
     cuts: Ints
     rows: bytes
+    jobs: Ints  # of each row
+
+    def without(self, dropped: NDArray[np.bool_]) -> "Block":
+        if not dropped.any():
+            return self
+        kept_before = np.r_[0, np.cumsum(~dropped)][self.cuts // REPORT.itemsize]
+        batches, cuts = np.diff(kept_before) > 0, np.unique(kept_before) * REPORT.itemsize
+        rows = np.frombuffer(self.rows, _OPAQUE)[~dropped].tobytes()
+        return Block(
+            self.start_s, self.due_s[batches], self.senders[batches], cuts, rows, self.jobs[~dropped]
+        )
 
 
-def blocks_of(load: Workload, workers: Ints) -> Iterator[Block]:
+def blocks_of(
+    load: Workload, workers: Ints, left_out: Callable[[Ints], NDArray[np.bool_]] = lambda jobs: jobs < 0
+) -> Iterator[Block]:
     """These workers' whole schedule, in order. It holds only the jobs in flight in memory."""
-    waiting: dict[int, list[tuple[Floats, Ints, Rows]]] = defaultdict(list)
-    step = load.total_jobs if load.rate == math.inf else math.ceil(load.rate * BLOCK_S)
-    for first in range(0, load.total_jobs, step):
-        sends = sends_of(load, np.arange(first, min(first + step, load.total_jobs)), workers)
-        due, rows = due_s(load, sends), rows_of(load, sends)
-        blocks = (due // BLOCK_S).astype(np.int64)
-        for block in np.unique(blocks).tolist():
-            inside = np.flatnonzero(blocks == block)
-            waiting[block].append((due[inside], sends["sender"][inside], rows[inside]))
-        settled = load.start_s(first + step) // BLOCK_S if first + step < load.total_jobs else math.inf
-        for block in sorted(block for block in waiting if block < settled):
-            yield _in_batches(*map(np.concatenate, zip(*waiting.pop(block), strict=True)))
+    waiting: dict[int, list[tuple[Any, ...]]] = defaultdict(list)
+    first, number = 0, 0
+    while first < load.total_jobs or waiting:
+        jobs, first = np.arange(first, last := load.jobs_by((number + 1) * BLOCK_S)), last
+        if len(jobs := jobs[~left_out(jobs)]):
+            sends = sends_of(load, jobs, workers)
+            due = due_s(load, sends)
+            blocks = np.maximum((due / BLOCK_S).astype(np.int32), number)
+            order = np.argsort(blocks, kind="stable")
+            numbers, starts = np.unique(blocks[order], return_index=True)
+            columns = due, sends["sender"], sends["job"], rows_of(load, sends).view(_OPAQUE)
+            for block, inside in zip(numbers.tolist(), np.split(order, starts[1:]), strict=False):
+                waiting[block].append(tuple(column[inside] for column in columns))
+        # Even an empty block comes out, so that this gets no further ahead than its caller wants.
+        yield _in_batches(number, *map(np.concatenate, zip(*waiting.pop(number, [_NO_ROWS]), strict=True)))
+        number += 1
 
 
-def _in_batches(due: Floats, senders: Ints, rows: Rows) -> Block:
-    order = np.lexsort((rows["shard"], rows["job"], senders, due))
+def _in_batches(number: int, due: Floats, senders: Ints, jobs: Ints, rows: Rows) -> Block:
+    order = np.lexsort((senders, due))
     due, senders = due[order], senders[order]
-    starts = np.flatnonzero(np.r_[True, (np.diff(due) != 0) | (np.diff(senders) != 0)])
+    starts = np.flatnonzero((np.diff(due, prepend=-1) != 0) | (np.diff(senders, prepend=-1) != 0))
     cuts = np.r_[starts, len(rows)] * REPORT.itemsize
-    return Block(due[starts], senders[starts], cuts, rows[order].tobytes())
+    return Block(number * BLOCK_S, due[starts], senders[starts], cuts, rows[order].tobytes(), jobs[order])

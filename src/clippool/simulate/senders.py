@@ -1,59 +1,201 @@
-"""A simulated worker's connection: the SDK's stream, or plain JSON over HTTP as other languages send it."""
+"""A simulated worker's connection: the SDK's, plain JSON as other languages send it, or that of 0.3.0."""
 
 import asyncio
 import contextlib
 import re
-from collections.abc import Callable, Mapping
+import time
+from collections import deque
+from collections.abc import Mapping
 from typing import cast
 
 import msgspec
 
 from clippool.client import AsyncClient, AsyncReporter, Undelivered
-from clippool.client.address import Access
+from clippool.client.address import Access, Address
 from clippool.model.errors import Unavailable
-from clippool.model.report import PACKED, Receipt, Refusal
+from clippool.model.report import PACKED, Receipt, Refusal, packed
+from clippool.wire import stream
+from clippool.wire.frames import LENGTH, with_length
 
-MAX_JSON_BATCH_REPORTS = 10_000
-JSON_TIMEOUT_S = 2.0
-JSON_RETRY_S = 0.05
-
-OnRefused = Callable[[bytes, list[Refusal]], None]
+MAX_BATCH_BYTES = 10_000 * PACKED.size
+TIMEOUT_S = 2.0
+RETRY_S = 0.05
+NAMING_BYTES = 16  # the job, shard and attempt, with which both layouts begin
 
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 _decode_receipt = msgspec.json.Decoder(Receipt).decode
 
 
-class StreamSender:
-    def __init__(self, worker: str, on_refused: OnRefused) -> None:
-        self._worker, self._on_refused = worker, on_refused
-        self.unanswered = bytearray()
+class Receipts:
+    """What the senders of one process were told, and how long after each batch was due."""
+
+    def __init__(self) -> None:
+        self.waits_s: list[float] = []
+        self.refused: dict[str, bytearray] = {}  # by code, as `PACKED` without their values
+
+    def note_refused(self, code: str, row: bytes) -> None:
+        self.refused.setdefault(code, bytearray()).extend(row[:NAMING_BYTES].ljust(PACKED.size, b"\0"))
+
+
+class Sender:
+    row_bytes = PACKED.size
+
+    def __init__(self, worker: str, receipts: Receipts) -> None:
+        self._worker, self._receipts = worker, receipts
+        self.unanswered = deque[tuple[bytes, float]]()  # batches, each with the time at which it was due
+
+    async def connect(self) -> None:
+        raise NotImplementedError
+
+    def send(self, rows: bytes, due_at: float) -> None:
+        raise NotImplementedError
+
+    async def restart(self) -> None:
+        """Drops the connection, and sends what had no answer again on a new one."""
+        raise NotImplementedError
+
+    def split(self, rows: bytes) -> list[bytes]:
+        return [rows[at : at + self.row_bytes] for at in range(0, len(rows), self.row_bytes)]
+
+    def _settle(self, rows: bytes, refused: list[Refusal]) -> None:
+        for one in refused:
+            self._receipts.note_refused(one.code, rows[one.index * self.row_bytes :][:NAMING_BYTES])
+        now, at, unanswered = time.monotonic(), 0, self.unanswered
+        while unanswered and rows.startswith(unanswered[0][0], at):
+            batch, due_at = unanswered.popleft()
+            self._receipts.waits_s.append(now - due_at)
+            at += len(batch)
+        if at < len(rows):
+            self._settle_out_of_order(rows[at:], now)
+
+    def _settle_out_of_order(self, rows: bytes, now: float) -> None:
+        settled, left = set(self.split(rows)), []
+        while settled and self.unanswered:
+            batch, due_at = self.unanswered.popleft()
+            if not settled.isdisjoint(its := self.split(batch)):
+                batch = b"".join(row for row in its if row not in settled)
+                settled.difference_update(its)
+            if batch:
+                left.append((batch, due_at))
+            else:
+                self._receipts.waits_s.append(now - due_at)
+        self.unanswered.extendleft(reversed(left))
+
+
+class SdkSender(Sender):
+    row_bytes = packed(1).size
+
+    def __init__(self, worker: str, receipts: Receipts) -> None:
+        super().__init__(worker, receipts)
         self._client, self._reporter = self._open()
 
     def _open(self) -> tuple[AsyncClient, AsyncReporter]:
-        def answered(rows: bytes, refused: list[Refusal]) -> None:
+        def answered(records: bytes, _: object, refused: list[Refusal]) -> None:
             if client is self._client:
-                del self.unanswered[: len(rows)]
-                if refused:
-                    self._on_refused(rows, refused)
+                self._settle(records, refused)
 
         client = AsyncClient()
-        return client, client.reporter(self._worker, on_receipt=answered)
+        return client, client.reporter(self._worker, on_records=answered)
 
     async def connect(self) -> None:
         await self._client.connect()
 
-    def send(self, rows: bytes) -> None:
-        self.unanswered += rows
-        self._reporter.report_rows(rows)
+    def send(self, rows: bytes, due_at: float) -> None:
+        self.unanswered.append((rows, due_at))
+        self._reporter.report_records(rows)
 
     async def restart(self) -> None:
-        """Drops the connection, and sends what had no answer again on a new one."""
         old = self._client
         self._client, self._reporter = self._open()
-        if self.unanswered:
-            self._reporter.report_rows(self.unanswered)
+        self._reporter.report_records(b"".join(rows for rows, _ in self.unanswered))
         with contextlib.suppress(Undelivered):
             await old.close(0)
+
+
+class _SocketSender(Sender, asyncio.Protocol):
+    """One request in flight on a kept-alive connection. After any failure it tries the next node.
+
+    A general HTTP client would cost more processor time per request than the service that is being measured.
+    """
+
+    timeout_s = TIMEOUT_S
+
+    def __init__(self, worker: str, receipts: Receipts) -> None:
+        super().__init__(worker, receipts)
+        self._access = Access.of(None, None, None)
+        self._addresses = self._access.addresses()
+        self._transport: asyncio.Transport | None = None
+        self._timer: asyncio.TimerHandle | None = None
+        self._reconnecting: asyncio.Task[None] | None = None
+        self._batch = self._received = b""
+
+    def _opening(self, address: Address) -> bytes:
+        raise NotImplementedError
+
+    def _request(self, rows: bytes) -> bytes:
+        raise NotImplementedError
+
+    async def connect(self) -> None:
+        for _ in self._addresses:
+            self._addresses.append(address := self._addresses.pop(0))
+            with contextlib.suppress(OSError):
+                async with asyncio.timeout(TIMEOUT_S):
+                    loop = asyncio.get_running_loop()
+                    await loop.create_connection(lambda: self, address.host, address.port, ssl=address.tls)
+                return
+        raise Unavailable(f"no node accepts a connection: {self._addresses}")
+
+    def send(self, rows: bytes, due_at: float) -> None:
+        self.unanswered.append((rows, due_at))
+        if not self._batch:
+            self._send_next()
+
+    async def restart(self) -> None:
+        self._abort()
+
+    def _abort(self) -> None:
+        if self._transport:
+            self._transport.abort()
+
+    def _send_next(self) -> None:
+        if not (self.unanswered and self._transport) or self._transport.is_closing():
+            return
+        batch = bytearray()
+        for rows, _ in self.unanswered:
+            batch += rows[: MAX_BATCH_BYTES - len(batch)]
+            if len(batch) == MAX_BATCH_BYTES:
+                break
+        self._batch = bytes(batch)
+        self._transport.write(self._request(self._batch))
+        self._timer = asyncio.get_running_loop().call_later(self.timeout_s, self._abort)
+
+    def _answered(self, refused: list[Refusal] | None) -> None:
+        """None stands for an error."""
+        if self._timer:
+            self._timer.cancel()
+        if refused is None:
+            self._abort()
+            return
+        self._settle(self._batch, refused)
+        self._batch = self._received = b""
+        self._send_next()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.write(self._opening(self._addresses[-1]))
+        self._send_next()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._transport, self._batch, self._received = None, b"", b""
+        self._reconnecting = asyncio.create_task(self._reconnect())
+
+    async def _reconnect(self) -> None:
+        while not self._transport:
+            await asyncio.sleep(RETRY_S)
+            with contextlib.suppress(Unavailable):
+                await self.connect()
 
 
 class _JsonReport(msgspec.Struct, gc=False):
@@ -65,85 +207,47 @@ class _JsonReport(msgspec.Struct, gc=False):
     n: int
 
 
-class JsonSender(asyncio.Protocol):
-    """One request in flight on a kept-alive connection. After any failure it tries the next node.
+class JsonSender(_SocketSender):
+    def __init__(self, worker: str, receipts: Receipts, job_ids: Mapping[int, str]) -> None:
+        super().__init__(worker, receipts)
+        self._job_ids, self._head = job_ids, b""
 
-    A general HTTP client would cost more processor time per request than the service that is being measured.
-    """
+    def _opening(self, address: Address) -> bytes:
+        self._head = (
+            f"POST /v1/reports HTTP/1.1\r\nHost: {address.url.partition('//')[2].rstrip('/')}\r\n"
+            f"Authorization: Bearer {self._access.token}\r\n"
+            "Content-Type: application/json\r\nContent-Length: "
+        ).encode()
+        return b""
 
-    def __init__(self, worker: str, on_refused: OnRefused, job_ids: Mapping[int, str]) -> None:
-        self._worker, self._on_refused, self._job_ids = worker, on_refused, job_ids
-        access = Access.of(None, None, None)
-        self._addresses, self._token = access.addresses(), access.token
-        self.unanswered = bytearray()
-        self._transport: asyncio.Transport | None = None
-        self._timer: asyncio.TimerHandle | None = None
-        self._reconnecting: asyncio.Task[None] | None = None
-        self._head = self._batch = self._received = b""
-
-    async def connect(self) -> None:
-        for _ in self._addresses:
-            self._addresses.append(address := self._addresses.pop(0))
-            self._head = (
-                f"POST /v1/reports HTTP/1.1\r\nHost: {address.url.partition('//')[2].rstrip('/')}\r\n"
-                f"Authorization: Bearer {self._token}\r\nContent-Type: application/json\r\nContent-Length: "
-            ).encode()
-            with contextlib.suppress(OSError):
-                async with asyncio.timeout(JSON_TIMEOUT_S):
-                    loop = asyncio.get_running_loop()
-                    await loop.create_connection(lambda: self, address.host, address.port, ssl=address.tls)
-                return
-        raise Unavailable(f"no node accepts a connection: {self._addresses}")
-
-    def send(self, rows: bytes) -> None:
-        self.unanswered += rows
-        if not self._batch:
-            self._send_next()
-
-    async def restart(self) -> None:
-        if self._transport:
-            self._transport.abort()
-
-    def _send_next(self) -> None:
-        if not (self.unanswered and self._transport) or self._transport.is_closing():
-            return
-        self._batch = bytes(self.unanswered[: MAX_JSON_BATCH_REPORTS * PACKED.size])
+    def _request(self, rows: bytes) -> bytes:
         reports = [
             _JsonReport(self._job_ids[key], shard, attempt, estimate, precision, int(n))
-            for key, shard, attempt, estimate, precision, n in PACKED.iter_unpack(self._batch)
+            for key, shard, attempt, estimate, precision, n in PACKED.iter_unpack(rows)
         ]
         body = msgspec.json.encode({"worker": self._worker, "reports": reports})
-        self._transport.write(b"%b%d\r\n\r\n%b" % (self._head, len(body), body))
-        self._timer = asyncio.get_running_loop().call_later(JSON_TIMEOUT_S, self._transport.abort)
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._send_next()
+        return b"%b%d\r\n\r\n%b" % (self._head, len(body), body)
 
     def data_received(self, data: bytes) -> None:
         self._received += data
         head, whole, body = self._received.partition(b"\r\n\r\n")
-        length = _CONTENT_LENGTH.search(head)
-        if not (whole and length and self._transport and self._timer) or len(body) < int(length[1]):
-            return
-        self._timer.cancel()
-        if not head.startswith(b"HTTP/1.1 200"):
-            self._transport.abort()
-            return
-        if refused := _decode_receipt(body).refused:
-            self._on_refused(self._batch, refused)
-        del self.unanswered[: len(self._batch)]
-        self._batch = self._received = b""
-        self._send_next()
+        if whole and (length := _CONTENT_LENGTH.search(head)) and len(body) >= int(length[1]):
+            self._answered(_decode_receipt(body).refused if head.startswith(b"HTTP/1.1 200") else None)
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        if self._timer:
-            self._timer.cancel()
-        self._transport, self._batch, self._received = None, b"", b""
-        self._reconnecting = asyncio.create_task(self._reconnect())
 
-    async def _reconnect(self) -> None:
-        while not self._transport:
-            await asyncio.sleep(JSON_RETRY_S)
-            with contextlib.suppress(Unavailable):
-                await self.connect()
+class FirstStreamSender(_SocketSender):
+    """The stream of release 0.3.0, for runs beside it. Like its SDK, it resends nothing to a busy node."""
+
+    timeout_s = 60
+
+    def _opening(self, address: Address) -> bytes:
+        return stream.upgrade_request(address.host, self._access.token)
+
+    def _request(self, rows: bytes) -> bytes:
+        return with_length(stream.encode(stream.Reports(1, self._worker, rows)))
+
+    def data_received(self, data: bytes) -> None:
+        self._received = received = (self._received + data).removeprefix(stream.SWITCHED)
+        if len(received) >= LENGTH.size and len(received) >= LENGTH.size + LENGTH.unpack_from(received)[0]:
+            answer = stream.decode_answer(received[LENGTH.size :])
+            self._answered(answer.refused if isinstance(answer, stream.Saved) else None)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import math
+import sys
 import time
 from multiprocessing.connection import Connection
 from typing import NamedTuple
@@ -11,17 +12,22 @@ from typing import NamedTuple
 import msgspec
 
 from clippool.client import AsyncClient
+from clippool.client.errors import body_of
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError
+from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.model.job import Job
 from clippool.model.limits import MAX_WAIT_S
+from clippool.simulate.acceptance import Acceptance
+from clippool.simulate.generator import SWITCH_INTERVAL_S
 from clippool.simulate.processes import wait_for_start
-from clippool.simulate.schedule import MapPhase, map_phase
+from clippool.simulate.schedule import BLOCK_S, MapPhase, map_phase
 from clippool.simulate.workload import PATIENCE_S, Workload
 
 CONNECTIONS = 12  # so that waiting clients are spread over the reducers
 MAX_EARLY_SUBMITS = 64
 MAX_PLANNED_JOBS = 2000
+SUBMIT_TRY_S = 0.9  # under any Retry-After, so that a refusal is not repeated
+WORKERS_TOLD_S = 0.1  # from a team's giving up to the workers' leaving the job out
 
 
 class Outcome(NamedTuple):
@@ -42,11 +48,17 @@ def digest_of(job: Job) -> bytes:
     return hashlib.blake2b(to_json(job), digest_size=16).digest()
 
 
-async def run_team(parent: Connection, load: Workload, jobs: range, progress_every_s: float) -> list[Outcome]:
-    """Sends the parent the latest latencies now and then, as a tuple."""
+async def run_team(
+    parent: Connection, load: Workload, jobs: range, progress_every_s: float, acceptance: Acceptance | None
+) -> list[Outcome]:
+    """Sends the parent the latest latencies now and then, as a tuple.
+
+    With no `acceptance` the workers report regardless, so a refused job is submitted again.
+    """
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
     async with contextlib.AsyncExitStack() as stack:
         clients = [await stack.enter_async_context(AsyncClient()) for _ in range(CONNECTIONS)]
-        team = _Team(load, jobs, clients)
+        team = _Team(load, jobs, clients, acceptance)
         await team.prepare()
         team.start_at.set_result(await wait_for_start(parent))
         progress = asyncio.create_task(team.tell_progress(parent, progress_every_s))
@@ -56,10 +68,12 @@ async def run_team(parent: Connection, load: Workload, jobs: range, progress_eve
 
 
 class _Team:
-    def __init__(self, load: Workload, jobs: range, clients: list[AsyncClient]) -> None:
-        self._load, self._jobs, self._clients = load, jobs, clients
+    def __init__(
+        self, load: Workload, jobs: range, clients: list[AsyncClient], acceptance: Acceptance | None
+    ) -> None:
+        self._load, self._jobs, self._clients, self._acceptance = load, jobs, clients, acceptance
         self._phases = {job: map_phase(load, job) for job in jobs[:MAX_PLANNED_JOBS]}
-        self._early = sum(self._submit_s(job) <= 0 for job in jobs)
+        self._early = sum(load.submit_s(job) <= 0 for job in jobs)
         self._tasks: set[asyncio.Task[None]] = set()
         self.start_at: asyncio.Future[float] = asyncio.get_running_loop().create_future()
         self.outcomes: list[Outcome] = []
@@ -74,7 +88,7 @@ class _Team:
 
     async def run(self) -> None:
         for job in self._jobs[self._early :]:
-            await asyncio.sleep(self.start_at.result() + self._submit_s(job) - time.monotonic())
+            await asyncio.sleep(self.start_at.result() + self._load.submit_s(job) - time.monotonic())
             self._follow(job, submitted=False)
         await asyncio.gather(*self._tasks)
 
@@ -85,15 +99,38 @@ class _Team:
             parent.send(tuple(outcome.latency_s for outcome in self.outcomes[told:]))
             told = len(self.outcomes)
 
-    def _submit_s(self, job: int) -> float:
-        return float(self._load.start_s(job) - self._load.submit_ahead_s)
-
     def _client(self, job: int) -> AsyncClient:
         return self._clients[self._jobs.index(job) % CONNECTIONS]
 
-    async def _submit(self, job: int) -> None:
-        spec = msgspec.structs.asdict(self._load.spec(job))
-        await self._client(job).submit(self._load.job_id(job), **spec)
+    async def _call(
+        self, job: int, method: str, verb: str, body: bytes = b"", timeout_s: float | None = None
+    ) -> None:
+        target = f"/v1/jobs/{self._load.job_id(job)}{verb}"
+        body_of(await self._client(job).call(method, target, body, timeout=timeout_s))
+
+    async def _submit(self, job: int, timeout_s: float | None = None) -> None:
+        await self._call(job, "PUT", "", to_json(self._load.submission(job)), timeout_s)
+
+    async def _submit_in_time(self, job: int, acceptance: Acceptance) -> None:
+        """Gives up at a refusal, or when the workers need to know. A job that may exist is then cancelled."""
+        give_up_at = self.start_at.result() + self._load.start_s(job) - BLOCK_S - WORKERS_TOLD_S
+        in_doubt = False
+        while (left_s := give_up_at - time.monotonic()) > 0:
+            try:
+                await self._submit(job, min(left_s, SUBMIT_TRY_S))
+            except Overloaded:
+                if not in_doubt:
+                    acceptance.settle(job, accepted=False)
+                    raise
+                break
+            except Unavailable:
+                in_doubt = True
+            else:
+                return acceptance.settle(job, accepted=True)
+        acceptance.settle(job, accepted=False)
+        with contextlib.suppress(ClippoolError):
+            await self._call(job, "POST", "/cancel")
+        raise Unavailable("its submit had no answer in time")
 
     def _follow(self, job: int, *, submitted: bool) -> None:
         task = asyncio.create_task(self._record(job, submitted))
@@ -101,15 +138,15 @@ class _Team:
         task.add_done_callback(self._tasks.discard)
 
     async def _record(self, job: int, submitted: bool) -> None:
-        phase = self._phases.pop(job, None) or map_phase(self._load, job)
-        accepted_s = -math.inf if submitted else math.inf
+        accepted_s, phase = -math.inf if submitted else math.inf, self._phases.pop(job, None)
         try:
+            if not submitted:
+                await (self._submit_in_time(job, self._acceptance) if self._acceptance else self._submit(job))
+                accepted_s = time.monotonic() - self.start_at.result()
+            phase = phase or await asyncio.to_thread(map_phase, self._load, job)
             async with asyncio.timeout(None) as limit:
                 minder = asyncio.create_task(self._mind(job, phase, limit))
                 try:
-                    if not submitted:
-                        await self._submit(job)
-                        accepted_s = time.monotonic() - self.start_at.result()
                     handle = self._client(job).job(self._load.job_id(job))
                     while (seen := await handle.status(wait=MAX_WAIT_S)).result is None:
                         pass
@@ -118,7 +155,8 @@ class _Team:
                     minder.cancel()
         except (ClippoolError, TimeoutError) as error:
             why = error.code if isinstance(error, ClippoolError) else "timed_out"
-            self.outcomes.append(Outcome(job, why, None, phase.end_s, math.inf, b"", accepted_s))
+            end_s = phase.end_s if phase else self._load.start_s(job)
+            self.outcomes.append(Outcome(job, why, None, end_s, math.inf, b"", accepted_s))
         else:
             cause, digest = seen.result.closed_by, digest_of(seen)
             self.outcomes.append(Outcome(job, seen.status, cause, phase.end_s, seen_s, digest, accepted_s))
@@ -128,8 +166,9 @@ class _Team:
         start_at = await asyncio.shield(self.start_at)
         left_s = start_at + phase.end_s + PATIENCE_S - time.monotonic()
         limit.reschedule(asyncio.get_running_loop().time() + left_s)
-        if self._load.close == "team" and self._load.map_s:
+        if self._load.close != "inferred" and self._load.map_s:
             while (left_s := start_at + phase.healthy_end_s - time.monotonic()) > 0:
                 await asyncio.sleep(left_s)
+            body = b"" if phase.computed is None else msgspec.json.encode({"expect": phase.computed.ranges})
             with contextlib.suppress(ClippoolError):  # the job's latency will show it
-                await self._client(job).job(self._load.job_id(job)).close()
+                await self._call(job, "POST", "/close", body)

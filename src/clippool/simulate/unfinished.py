@@ -1,7 +1,7 @@
 """What became of each job whose team got no final result. Each counts as infinite, whatever its fate.
 
-Reports keep to the schedule even while a submit is being refused, and are then refused as `unknown_job`. So
-an overloaded service can accept a job that will never get enough reports, and break no promise.
+Workers on other machines cannot know of a refusal, so they keep to the schedule and meet `unknown_job`. An
+overloaded service can then accept a job that will never get enough reports, and break no promise.
 """
 
 import asyncio
@@ -24,7 +24,14 @@ from clippool.simulate.workload import PATIENCE_S, Workload
 MAX_READS_AT_ONCE = 64
 
 Fate = Literal[
-    "refused", "accepted too late", "final too late", "closed short", "stuck", "unreadable", "lost"
+    "refused",
+    "not answered",
+    "accepted too late",
+    "final too late",
+    "closed short",
+    "stuck",
+    "unreadable",
+    "lost",
 ]
 
 
@@ -33,7 +40,7 @@ async def find_fates(_: Connection, load: Workload, outcomes: list[Outcome], han
 
     async def find(outcome: Outcome) -> Fate:
         if outcome.accepted_s == math.inf:
-            return "refused"
+            return "not answered" if outcome.status == "unavailable" else "refused"
         try:
             async with room:
                 job = await client.job(load.job_id(outcome.job)).status()

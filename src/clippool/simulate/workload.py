@@ -11,15 +11,17 @@ from numpy.typing import NDArray
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.spec import Spec
-from clippool.simulate.rollouts import Metric, mix
+from clippool.simulate.rollouts import Metric, kind_of, mix, value_range_of
 
 Ints = NDArray[np.int64]
 
 ROLLOUTS_PER_SHARD = 20
+MIN_COVERAGE = 0.98
 SLOWDOWN = 20
 LARGE_JOB_SCALE = 50
 LANES_PER_BUSY_WORKER = 30
 SUBMIT_AHEAD_S = 3.0
+CALM_SHARE = 0.8  # of capacity, before and after a surge
 PATIENCE_S = 60.0  # a job with no result this long after its map phase counts as lost
 
 
@@ -43,9 +45,13 @@ class Workload:
     zipf: bool = False  # `shards` is then the largest size
     large_every: int = 0
     linger_s: float = 0  # the least time between a worker's batches; it counts toward latency
-    close: Literal["team", "inferred"] = "team"
-    transport: Literal["stream", "json"] = "stream"
+    close: Literal["team", "expect", "inferred"] = "team"
+    transport: Literal["stream", "json", "stream-0.3"] = "stream"
     restarts_per_s: float = 0
+    surge_rate: float = 0  # in place of `rate`, for `surge_s` from `surge_at_s` on
+    surge_at_s: float = 0
+    surge_s: float = 0
+    neighbours: bool = False  # million-shard jobs, their readers and stalled clients
 
     def __post_init__(self) -> None:
         if self.shards * (LARGE_JOB_SCALE if self.large_every else 1) > limits.MAX_SHARDS:
@@ -59,13 +65,18 @@ class Workload:
     def metric(self, job: int) -> Metric:
         return Metric.draw(self.seed, job)
 
+    def submission(self, job: int) -> dict[str, Any]:
+        """The rest is left to the service's defaults. A team that declares a minimum has its end inferred."""
+        return {
+            "shards": int(self.sizes(np.array([job]))[0]),
+            "deadline_s": self.submit_ahead_s + 2 * SLOWDOWN * self.map_s + 10 * PATIENCE_S,
+            "rollouts_per_shard": ROLLOUTS_PER_SHARD,
+            "value_range": value_range_of(kind_of(job)),
+            **({"min_coverage": MIN_COVERAGE} if self.close == "inferred" else {}),
+        }
+
     def spec(self, job: int) -> Spec:
-        return Spec(
-            shards=int(self.sizes(np.array([job]))[0]),
-            deadline_s=self.submit_ahead_s + 2 * SLOWDOWN * self.map_s + 10 * PATIENCE_S,
-            rollouts_per_shard=ROLLOUTS_PER_SHARD,
-            value_range=self.metric(job).value_range,
-        )
+        return Spec(**self.submission(job))
 
     def sizes(self, jobs: Ints) -> Ints:
         if self.zipf:
@@ -76,7 +87,18 @@ class Workload:
         return np.where(large, self.shards * LARGE_JOB_SCALE, self.shards)
 
     def start_s(self, job: Any) -> Any:
-        return job / self.rate
+        if not self.surge_s:
+            return job / self.rate
+        surging = np.clip(job - self.rate * self.surge_at_s, 0, self.surge_rate * self.surge_s)
+        return (job - surging) / self.rate + surging / self.surge_rate
+
+    def submit_s(self, job: int) -> float:
+        return float(self.start_s(job) - self.submit_ahead_s)
+
+    def jobs_by(self, at_s: float) -> int:
+        """How many start before that time."""
+        surged_s = min(max(at_s - self.surge_at_s, 0), self.surge_s)
+        return math.ceil(min((at_s - surged_s) * self.rate + surged_s * self.surge_rate, self.total_jobs))
 
     @property
     def submit_ahead_s(self) -> float:
@@ -86,7 +108,7 @@ class Workload:
     @property
     def span_s(self) -> float:
         """About when the last job's map phase ends."""
-        return self.total_jobs / self.rate + self.map_s
+        return float(self.start_s(self.total_jobs) + self.map_s)
 
     @cached_property
     def lane_owners(self) -> Ints:
@@ -121,6 +143,15 @@ PRESETS: dict[str, dict[str, Any]] = {
     "burst": {"rate": math.inf, "slow_share": 0},
     "skewed": {"shards": 100_000, "zipf": True, "busy_workers": 3},
     "tenfold": {"jobs": 2000, "workers": 1000, "rate": 200, "large_every": 500, "linger_s": 0.05},
+    "crowded": {
+        "jobs": 2000,
+        "shards": 20,
+        "workers": 20,
+        "rate": 40,
+        "slow_share": 0,
+        "map_s": 1,
+        "neighbours": True,
+    },
     "chaos": {"restarts_per_s": 10},
 }
 
@@ -145,6 +176,20 @@ def rounds_of(name: str, seed: int, rounds: int = 1, duration_s: float = 0, **gi
     if first.map_s and rate < math.inf:
         return [replace(first, total_jobs=jobs * rounds)]
     return [replace(first, seed=seed + index) for index in range(rounds)]
+
+
+def tenfold_at(rate: float, seed: int, duration_s: float, **given: Any) -> Workload:
+    """At any rate, a map phase takes as long, so the jobs in flight grow with the rate."""
+    jobs = math.ceil(rate * Workload.map_s)
+    return rounds_of("tenfold", seed, duration_s=duration_s, rate=rate, jobs=jobs, **given)[0]
+
+
+def surge_of(
+    capacity: float, times: float, surge_s: float, calm_s: float, seed: int, **given: Any
+) -> Workload:
+    calm = tenfold_at(CALM_SHARE * capacity, seed, 2 * calm_s, **given)
+    total = calm.total_jobs + math.ceil(times * capacity * surge_s)
+    return replace(calm, total_jobs=total, surge_rate=times * capacity, surge_at_s=calm_s, surge_s=surge_s)
 
 
 def worker_name(worker: int) -> str:

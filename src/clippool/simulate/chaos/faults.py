@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import random
 import shutil
 import signal
 import time
@@ -11,57 +10,16 @@ from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from clippool.client import Client
-from clippool.model.errors import ClippoolError, Unavailable
-from clippool.node.local import LocalCluster
-from clippool.simulate.chaos.sandbox import CLIENTS, ROOMY_DISK_BYTES, Sandbox
+from clippool.model.errors import Unavailable
+from clippool.simulate.chaos import copies, damage
+from clippool.simulate.chaos.sandbox import CLIENTS, ROOMY_DISK_BYTES
+from clippool.simulate.chaos.stage import POLL_S, RECOVERY_TIMEOUT_S, Stage, Target
 
-RECOVERY_TIMEOUT_S = 90
-POLL_S = 0.1
 OLD_DISK_AGE_S = 2.0
-MAX_TORN_BYTES = 4096
 FULL_DISK_SLACK_BYTES = 16 * 2**20
 LOSSY_PERCENT = 20
+NOTICE_S = 10  # for a running node to see that its archive is gone
 
-
-class Stage:
-    """A cluster to break. Without a sandbox there are no cut-offs, and no disk that can fill."""
-
-    def __init__(self, cluster: LocalCluster, sandbox: Sandbox | None, seed: int) -> None:
-        self.cluster, self._sandbox, self.draw = cluster, sandbox, random.Random(seed)
-        self.names = cluster.names
-        self.small_disk = self.names[-1]
-
-    @property
-    def sandbox(self) -> Sandbox:
-        if self._sandbox is None:
-            raise ClippoolError("this fault needs a sandbox")
-        return self._sandbox
-
-    def others(self, name: str) -> list[str]:
-        return [other for other in self.names if other != name]
-
-    def pick(self, target: "Target") -> list[str]:
-        if target == "leader":
-            return [self.cluster.ledger_leader() or self.names[0]]
-        if target == "small disk":
-            return [self.small_disk]
-        return self.draw.sample(self.names, {"one": 1, "two": 2, "all": len(self.names)}[target])
-
-    def wait_healthy(self) -> None:
-        """Until every reducer of every node has caught up. Raises `Unavailable`, saying what has not."""
-        give_up_at = time.monotonic() + RECOVERY_TIMEOUT_S
-        self.cluster.wait_healthy(*self.names, timeout_s=RECOVERY_TIMEOUT_S)
-        with Client(timeout=RECOVERY_TIMEOUT_S) as client:
-            while behind := [one for one in client.cluster().reducers if one.waiting_for or not one.live]:
-                if time.monotonic() > give_up_at:
-                    raise Unavailable(
-                        f"{behind[0].name} is not healthy: {behind[0].waiting_for or 'not live'}"
-                    )
-                time.sleep(POLL_S)
-
-
-Target = Literal["one", "two", "all", "leader", "small disk"]
 Cause = Callable[[Stage, list[str]], AbstractContextManager[None]]
 
 
@@ -71,6 +29,7 @@ class Fault(NamedTuple):
     harms_disk: bool = False  # the promises assume one such disk at a time, so health comes before and after
     needs_sandbox: bool = False
     least_s: float = 0
+    must_copy: bool = False  # the node then has to copy closed jobs before it calls itself healthy
 
 
 @contextmanager
@@ -125,46 +84,101 @@ def _on_stopped_disk(harm: Callable[[Stage, Path], None]) -> Cause:
     return cause
 
 
-def _empty(_: Stage, folder: Path) -> None:
-    """The folder itself stays, as it may be a mount."""
-    for entry in folder.iterdir():
-        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+_wipe = _on_stopped_disk(lambda _, folder: damage.empty(folder))
 
 
-def _newest_logs(folder: Path) -> Iterator[Path]:
-    for reducer in folder.glob("reducer-*"):
-        if logs := [path for path in reducer.rglob("*.log") if path.stat().st_size]:
-            yield max(logs, key=lambda path: path.stat().st_mtime_ns)
+def _spoil_logs(how: str, *, ledger: bool = False) -> Cause:
+    def harm(stage: Stage, folder: Path) -> None:
+        for log in damage.newest_logs(folder, ledger=ledger):
+            damage.spoil_end(log, how, stage.draw)
+
+    return _on_stopped_disk(harm)
 
 
-def _tear(stage: Stage, folder: Path) -> None:
-    for log in _newest_logs(folder):
-        os.truncate(log, max(_written_bytes(log) - stage.draw.randint(1, MAX_TORN_BYTES), 0))
+def _zero_pages(stage: Stage, folder: Path) -> None:
+    for path in damage.archives(folder):
+        damage.zero_page(path, stage.draw.random())
 
 
-def _corrupt(stage: Stage, folder: Path) -> None:
-    for log in _newest_logs(folder):
-        with log.open("r+b") as file:
-            file.seek(max(_written_bytes(log) - stage.draw.randint(1, MAX_TORN_BYTES), 0))
-            file.write(stage.draw.randbytes(stage.draw.randint(1, 64)))
+def _flip(target: damage.Target, *, stopped: bool = True, every_file: bool = True) -> Cause:
+    """Damage to one file alone matters too: in all at once, the evident kind can cover for the silent."""
 
+    @contextmanager
+    def cause(stage: Stage, names: list[str]) -> Iterator[None]:
+        wanted = list(damage.spellings(target, stage.some_jobs()))
+        with _kill(stage, names) if stopped else copies.paused(stage.cluster, *names):
+            paths = damage.files(stage.cluster.data_dir(names[0]))
+            for path in paths if every_file else [stage.draw.choice(paths)]:
+                damage.flip_bits(path, wanted, stage.draw)
+        yield
+        if not stopped:  # only a start reads a log, and until then its damage would meet another node's
+            stage.cluster.kill(*names)
+            stage.cluster.start(*names)
 
-def _written_bytes(log: Path) -> int:
-    return len(log.read_bytes().rstrip(b"\0"))
+    return cause
 
 
 @contextmanager
-def _roll_back(stage: Stage, names: list[str]) -> Iterator[None]:
-    folder, copy = stage.cluster.data_dir(names[0]), stage.cluster.dir / "old-disk"
-    with _pause(stage, names):
-        time.sleep(POLL_S)  # a signal takes a moment to land
-        shutil.copytree(folder, copy)
-    time.sleep(OLD_DISK_AGE_S)
-    with _kill(stage, names):
-        _empty(stage, folder)
-        shutil.copytree(copy, folder, dirs_exist_ok=True)
-        shutil.rmtree(copy)
+def _delete_archives(stage: Stage, names: list[str]) -> Iterator[None]:
+    give_up_at = time.monotonic() + NOTICE_S
+    for path in (paths := damage.archives(stage.cluster.data_dir(names[0]))):
+        damage.delete(path)
+    yield
+    while not all(path.exists() for path in paths):
+        if time.monotonic() > give_up_at:
+            raise Unavailable(f"{names[0]} has not seen that its archive is gone")
+        time.sleep(POLL_S / 10)
+
+
+def _old_disk(*, ancient: bool = False) -> Cause:
+    """An ancient copy is from when the node last had this fault, many restarts ago."""
+
+    @contextmanager
+    def cause(stage: Stage, names: list[str]) -> Iterator[None]:
+        folder = stage.cluster.data_dir(names[0])
+        copy = stage.cluster.dir / (f"ancient-disk-{names[0]}" if ancient else "old-disk")
+        if not copy.exists():
+            with copies.paused(stage.cluster, *names):
+                damage.copy(folder, copy)
+            time.sleep(OLD_DISK_AGE_S)
+        with _kill(stage, names):
+            damage.empty(folder)
+            damage.copy(copy, folder)
+            if not ancient:
+                shutil.rmtree(copy)
+            yield
+
+    return cause
+
+
+def _interrupted(harm: Cause) -> Cause:
+    """The node, and then one of its reducers, is killed again while it catches up."""
+
+    @contextmanager
+    def cause(stage: Stage, names: list[str]) -> Iterator[None]:
+        with harm(stage, names):
+            yield
+        for again in _kill, _signal("reducer", signal.SIGKILL):
+            give_up_at = time.monotonic() + RECOVERY_TIMEOUT_S
+            # Until a reducer answers for itself, the trouble is a refused connection.
+            while "Errno" in (stage.cluster.trouble(names[0]) or "") and time.monotonic() < give_up_at:
+                time.sleep(POLL_S / 10)
+            time.sleep(stage.draw.uniform(0, 0.4))
+            with again(stage, names):
+                pass
+
+    return cause
+
+
+def _restart_as(*, old: bool) -> Cause:
+    @contextmanager
+    def cause(stage: Stage, names: list[str]) -> Iterator[None]:
+        stage.cluster.stop(*names)
+        stage.releases |= dict.fromkeys(names, stage.old if old else [])
+        stage.cluster.start(*names)
         yield
+
+    return cause
 
 
 @contextmanager
@@ -219,13 +233,26 @@ FAULTS = {
     "kill-leader-node": Fault(_kill, "leader"),
     "pause-leader-node": Fault(_pause, "leader"),
     "kill-two": Fault(_kill, "two"),
+    "pause-two": Fault(_pause, "two"),
     "kill-all": Fault(_kill, "all"),
     "pause-all": Fault(_pause, "all"),
     "restart-all": Fault(_restart, "all"),
-    "wipe-disk": Fault(_on_stopped_disk(_empty), harms_disk=True),
-    "old-disk": Fault(_roll_back, harms_disk=True),
-    "torn-log": Fault(_on_stopped_disk(_tear), harms_disk=True),
-    "corrupt-log": Fault(_on_stopped_disk(_corrupt), harms_disk=True),
+    "wipe-disk": Fault(_wipe, harms_disk=True, must_copy=True),
+    "wipe-disk-interrupted": Fault(_interrupted(_wipe), harms_disk=True, must_copy=True),
+    "old-disk": Fault(_old_disk(), harms_disk=True, must_copy=True),
+    "ancient-disk": Fault(_interrupted(_old_disk(ancient=True)), harms_disk=True, must_copy=True),
+    "delete-archives": Fault(_delete_archives, harms_disk=True, must_copy=True),
+    "zero-pages": Fault(_on_stopped_disk(_zero_pages), harms_disk=True),
+    "torn-log": Fault(_spoil_logs("torn"), harms_disk=True),
+    "corrupt-log": Fault(_spoil_logs("corrupt"), harms_disk=True),
+    "partial-writes": Fault(_spoil_logs("partial", ledger=True), harms_disk=True),
+    "cut-logs": Fault(_spoil_logs("cut", ledger=True), harms_disk=True),
+    "holed-logs": Fault(_spoil_logs("holed", ledger=True), harms_disk=True),
+    "flip-bits": Fault(_flip("anywhere"), harms_disk=True),
+    "flip-keys": Fault(_flip("keys"), harms_disk=True),
+    "flip-values": Fault(_flip("values"), harms_disk=True),
+    "flip-one-file": Fault(_flip("keys", every_file=False), harms_disk=True),
+    "flip-running": Fault(_flip("values", stopped=False), harms_disk=True, least_s=3),
     "full-disk": Fault(_fill, "small disk", harms_disk=True, needs_sandbox=True, least_s=2),
     "full-disk-restart": Fault(
         _restart_on_full_disk, "small disk", harms_disk=True, needs_sandbox=True, least_s=4
@@ -237,5 +264,10 @@ FAULTS = {
     "cut-inward": Fault(_cut(outward=False), needs_sandbox=True),
     "cut-outward": Fault(_cut(inward=False), needs_sandbox=True),
     "cut-link": Fault(_cut(), "two", needs_sandbox=True),
+    "lossy-peers": Fault(_cut(outward=False, percent=LOSSY_PERCENT), needs_sandbox=True),
     "lossy-link": Fault(_cut(clients=True, percent=LOSSY_PERCENT), needs_sandbox=True),
 }
+
+# A run places these itself, among the others.
+UPGRADE = Fault(_restart_as(old=False), harms_disk=True)
+ROLL_BACK = Fault(_restart_as(old=True), harms_disk=True)

@@ -1,87 +1,51 @@
-"""The two kinds of chaos run: one fault timed at the peak, and many mixed faults checked from a history."""
+"""The two kinds of chaos run: one fault timed at the peak, and many mixed faults under the checker's load."""
 
-import asyncio
 import contextlib
-import itertools
-import tempfile
+import json
+import shutil
+import threading
 import time
-from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, Literal
 
-import msgspec
-import numpy as np
-
-from clippool.client import AsyncClient
 from clippool.model.cluster import Tuning
-from clippool.model.codec import from_json
 from clippool.model.errors import ClippoolError, Invalid, Unavailable
-from clippool.model.job import Job
-from clippool.node import etcd_program
-from clippool.node.local import LocalCluster
-from clippool.simulate.chaos import actors, checker, history
-from clippool.simulate.chaos.checker import Violation
-from clippool.simulate.chaos.faults import FAULTS, Stage
+from clippool.simulate.chaos import copies
+from clippool.simulate.chaos.faults import FAULTS, ROLL_BACK, UPGRADE, Fault
 from clippool.simulate.chaos.sandbox import NoSandbox, Sandbox
-from clippool.simulate.processes import Child, allow_many_connections
-from clippool.simulate.run import Placement, Round, Step, Tell, pointing_at, run_round
-from clippool.simulate.task import TaskWorker
-from clippool.simulate.workload import Workload, rounds_of
+from clippool.simulate.chaos.stage import Stage
+from clippool.simulate.checker.check import check
+from clippool.simulate.checker.history import NO_ANSWER, Call, Json
+from clippool.simulate.checker.load import Plan, recording
+from clippool.simulate.checker.recorder import Record
+from clippool.simulate.checker.rules import Violation
+from clippool.simulate.run import Placement, Round, Step, Tell, run_round
+from clippool.simulate.workload import Workload
 
-MIXED_LOAD: dict[str, Any] = {
-    "shards": 400,
-    "workers": 24,
-    "rate": 10,
-    "map_s": 3,
-    "slow_share": 0,
-    "duplicate_share": 0.1,
-    "liars": 2,
-}
 MIXED_TUNING = Tuning(replace_after_s=4)  # so that a lost node's jobs move within a short fault
-WORKER_PROCESSES = 3
-START_DELAY_S = 2.0
+WARM_UP_S = 5.0
 HOLD_S, CALM_S = (0.3, 3.0), (0.2, 1.0)
 OVERLAP_SHARE = 0.3  # of faults that strike while the cluster is still recovering from the one before
 TIMED_STRIKE_SHARE, TIMED_HOLD_SHARE = 0.2, 0.4  # of the time that one round of jobs takes to end
-MAX_FINAL_READS_IN_FLIGHT = 16
-MAX_FAULT_S = 200  # with its recovery
+BACKUP_EVERY_S = 8
+COPY_WITHIN_S = 25  # for a closed job to reach its last replica
 
-
-class Struck(NamedTuple):
-    fault: str
-    nodes: list[str]
-    start: float
-    end: float
-
-
-def mixed_load(seed: int, faults: int, **given: Any) -> Workload:
-    """It has jobs enough to outlast the faults."""
-    fields = MIXED_LOAD | {field: value for field, value in given.items() if value is not None}
-    return rounds_of("chaos", seed, duration_s=faults * MAX_FAULT_S, **fields)[0]
+Upgrade = Literal["at-once", "rolling", "and-back"]
 
 
 @contextlib.contextmanager
 def staged(
-    folder: Path | None,
-    nodes: int,
-    reducers: int | None,
-    seed: int,
-    named: Sequence[str] | None,
-    tuning: Tuning | None,
-    tell: Tell,
+    folder: Path, nodes: int, reducers: int | None, named: Sequence[str] | None, tell: Tell, **options: Any
 ) -> Iterator[tuple[Stage, list[str]]]:
-    """A cluster, and the faults it can be put through: those named, or all that this machine allows.
+    """A cluster, not yet started, and the faults for it: those named, or all that this machine allows.
 
-    If they need a sandbox, the calling thread stays in it for good. A given folder is kept.
+    If they need a sandbox, the calling thread stays in it for good.
     """
     faults = list(named or FAULTS)
     if unknown := [name for name in faults if name not in FAULTS]:
         raise Invalid(f"there is no fault {unknown[0]!r}, only {', '.join(FAULTS)}")
-    if folder and folder.exists() and any(folder.iterdir()):
-        raise Invalid(f"{folder} is not empty, and a chaos run wipes disks: name a new folder")
-    allow_many_connections()
-    etcd_program.find()  # a download needs the real network
     sandbox = None
     if any(FAULTS[name].needs_sandbox for name in faults):
         try:
@@ -91,17 +55,11 @@ def staged(
                 raise NoSandbox(f"no cut-offs or full disks here: {error}") from None
             tell(f"leaving out cut-offs and full disks: {error}")
             faults = [name for name in faults if not FAULTS[name].needs_sandbox]
+    stage = Stage(folder / "cluster", nodes, reducers, sandbox=sandbox, **options)
     with contextlib.ExitStack() as stack:
-        folder = folder or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="clippool-")))
-        placed: dict[str, Any] = (
-            {"hosts": [*sandbox.addresses.values()], "prefix": sandbox.prefix} if sandbox else {}
-        )
-        stage = Stage(LocalCluster(folder, nodes, reducers, tuning, **placed), sandbox, seed)
         if sandbox and any(FAULTS[name].target == "small disk" for name in faults):
             sandbox.mount_disk(stage.cluster.data_dir(stage.small_disk))
             stack.callback(sandbox.unmount_disk, stage.cluster.data_dir(stage.small_disk))
-        stack.enter_context(pointing_at(stack.enter_context(stage.cluster)))
-        stage.wait_healthy()
         yield stage, faults
 
 
@@ -124,126 +82,133 @@ def run_timed(stage: Stage, name: str, load: Workload, where: Placement, tell: T
     return run_round(load, where, stage.cluster, tell, steps)
 
 
-class _Fleet:
-    """Pairs of processes: one of workers that report on a schedule, and one `clippool worker`."""
+class MixedRun:
+    """`samples` is how many backups, and how many disks that have caught up, are tried in new clusters."""
 
-    def __init__(self, load: Workload, folder: Path, start_at: float) -> None:
-        self._load, self._folder, self._start_at = load, folder, start_at
-        self._pairs = [self._start(index) for index in range(WORKER_PROCESSES)]
+    def __init__(self, stage: Stage, plan: Plan, samples: int, tell: Tell) -> None:
+        self._stage, self._plan, self._samples, self._tell = stage, plan, samples, tell
+        self._notes: list[Call] = []
+        self._backups: list[tuple[Call, Path]] = []
+        self._disks: list[tuple[Call, Path]] = []
+        self._found: list[Violation] = []
 
-    def _start(self, index: int) -> tuple[Child, TaskWorker]:
-        ids = np.arange(index, self._load.workers, WORKER_PROCESSES)
-        reporting = Child(actors.run_workers, self._load, self._folder, self._start_at, ids)
-        return reporting, TaskWorker(f"runner-{index}", self._folder.parent)
+    def run(self, faults: list[str], count: int, upgrade: Upgrade | None, *, forge: bool) -> Json:
+        stage, stop = self._stage, threading.Event()
+        backups = threading.Thread(target=self._keep_backing_up, args=[stop], daemon=True)
+        with stage.running():
+            with recording(replace(self._plan, tokens=stage.cluster.tokens)):
+                backups.start()
+                time.sleep(WARM_UP_S)
+                try:
+                    for name, fault, nodes in self._schedule(faults, count, upgrade):
+                        self._strike(name, fault, nodes)
+                    stage.wait_healthy()
+                    self._sample_every_disk()
+                except Unavailable as error:
+                    self._found.append(Violation("recovers", "", str(error)))
+                stop.set()
+                backups.join()
+                self._tell("letting the jobs finish")
+            if self._samples and not self._back_up():
+                self._found.append(Violation("backup_is_whole", "", "the last backup failed"))
+        self._try_samples()
+        with contextlib.closing(Record(self._plan.folder / "faults.gz")) as record:
+            for note in self._notes:
+                record.write(note)
+        logs = (stage.cluster.log_path(name).read_bytes() for name in stage.names)
+        tracebacks = sum(log.count(b"Traceback (most recent call last)") for log in logs)
+        self._tell("checking the records")
+        return check(self._plan.folder, forge=forge, found=self._found) | {"tracebacks_in_logs": tracebacks}
 
-    def restart(self, index: int) -> None:
-        if not self._pairs[index][0].process.is_alive():
-            raise ClippoolError("a process of simulated workers failed")
-        self._kill(index)
-        self._pairs[index] = self._start(index)
+    def _schedule(
+        self, faults: list[str], count: int, upgrade: Upgrade | None
+    ) -> Iterator[tuple[str, Fault, list[str] | None]]:
+        """Every kind has its turn before any has another. An upgrade's steps are spread evenly among them."""
+        names, turn = self._stage.names, list[str]()
+        up, back = (
+            [(verb, fault, [name]) for name in names]
+            for verb, fault in (("upgrade", UPGRADE), ("roll-back", ROLL_BACK))
+        )
+        steps = {
+            None: [],
+            "at-once": [("upgrade", UPGRADE, names)],
+            "rolling": up,
+            "and-back": up + back + up,
+        }[upgrade]
+        for number in range(count):
+            yield from (step for at, step in enumerate(steps, 1) if at * count // (len(steps) + 1) == number)
+            turn = turn or self._stage.draw.sample(faults, len(faults))
+            yield turn[0], FAULTS[turn.pop(0)], None
 
-    def close(self) -> None:
-        for index in range(WORKER_PROCESSES):
-            self._kill(index)
+    def _note(self, op: str, start: float, node: str = "", **facts: Any) -> Call:
+        return Call(op, None, node, start, time.monotonic(), NO_ANSWER, "", facts)
 
-    def _kill(self, index: int) -> None:
-        reporting, running = self._pairs[index]
-        reporting.close()
-        running.close()
-
-
-def run_mixed(stage: Stage, load: Workload, faults: list[str], count: int, tell: Tell) -> dict[str, Any]:
-    folder = stage.cluster.dir / "history"
-    folder.mkdir()
-    start_at, struck, violations = time.monotonic() + START_DELAY_S, list[Struck](), list[Violation]()
-    with (
-        contextlib.closing(Child(actors.run_teams, load, folder, start_at)) as teams,
-        contextlib.closing(_Fleet(load, folder, start_at)) as fleet,
-    ):
-        time.sleep(max(start_at + load.map_s - time.monotonic(), 0))
-        try:
-            for name in itertools.islice(_shuffled_for_ever(stage, faults), count):
-                struck.append(
-                    _strike(stage, name, lambda: fleet.restart(stage.draw.randrange(WORKER_PROCESSES)))
-                )
-                tell(f"{len(struck):>4}  {struck[-1].start:.3f}  {name}: {', '.join(struck[-1].nodes)}")
+    def _strike(self, name: str, fault: Fault, nodes: list[str] | None) -> None:
+        stage = self._stage
+        if fault.harms_disk or fault.target == "leader" or stage.draw.random() > OVERLAP_SHARE:
             stage.wait_healthy()
-        except Unavailable as error:
-            violations.append(Violation("no recovery", "", str(error)))
-        teams.pipe.send("stop")
-        jobs = teams.receive()
-    (folder / "faults.json").write_bytes(msgspec.json.encode(struck))
-    asyncio.run(_read_everywhere(stage, [load.job_id(job) for job in range(jobs)], history.Recorder(folder)))
-    stories = history.stories_of(history.events_in(folder))
-    violations += asyncio.run(_check(stories))
-    logs = (stage.cluster.log_path(name).read_bytes() for name in stage.names)
-    tracebacks = sum(log.count(b"Traceback (most recent call last)") for log in logs)
-    return _summary(load, struck, stories, violations) | {"tracebacks_in_logs": tracebacks}
+        time.sleep(stage.draw.uniform(*CALM_S))
+        nodes, start = nodes or stage.pick(fault.target), time.monotonic()
+        self._notes.append(note := self._note("fault", start, ",".join(nodes), name=name))
+        number = sum(one.op == "fault" for one in self._notes)
+        self._tell(f"{number:>4}  {start:.3f}  {time.strftime('%X')}  {name}: {', '.join(nodes)}")
+        with fault.cause(stage, nodes):
+            time.sleep(max(fault.least_s, stage.draw.uniform(*HOLD_S)))
+        note.t1 = time.monotonic()
+        if fault.must_copy:
+            stage.cluster.wait_healthy(*nodes, timeout_s=90)
+            self._sample_disk(nodes[0], start, self._samples)
+        if fault.harms_disk:
+            stage.wait_healthy()
 
+    def _sample_disk(self, name: str, start: float, most: int) -> None:
+        """With more than three nodes, no one disk has every job."""
+        if most and len(self._stage.names) == 3 and not any(self._stage.releases.values()):
+            folder = self._plan.folder / f"disk-{name}-{time.monotonic():.0f}"
+            self._disks.append(
+                (self._note("disk", start, name), copies.set_aside(self._stage.cluster, name, folder))
+            )
+            if len(self._disks) > most:
+                shutil.rmtree(self._disks.pop(self._stage.draw.randrange(len(self._disks)))[1])
 
-def _shuffled_for_ever(stage: Stage, faults: list[str]) -> Iterator[str]:
-    """Every kind has its turn before any has another."""
-    while True:
-        yield from stage.draw.sample(faults, len(faults))
+    def _sample_every_disk(self) -> None:
+        """Before the load's last reads, which would make a node fetch what it lacks."""
+        if self._samples:
+            start = time.monotonic()
+            time.sleep(COPY_WITHIN_S)
+            for name in self._stage.names:
+                self._sample_disk(name, start, self._samples + 3)
 
+    def _keep_backing_up(self, stop: threading.Event) -> None:
+        while self._samples and not stop.wait(BACKUP_EVERY_S):
+            self._back_up()
 
-def _strike(stage: Stage, name: str, meanwhile: Callable[[], None]) -> Struck:
-    fault = FAULTS[name]
-    if fault.harms_disk or fault.target == "leader" or stage.draw.random() > OVERLAP_SHARE:
-        stage.wait_healthy()
-    time.sleep(stage.draw.uniform(*CALM_S))
-    nodes, start = stage.pick(fault.target), time.monotonic()
-    with fault.cause(stage, nodes):
-        meanwhile()
-        time.sleep(max(fault.least_s, stage.draw.uniform(*HOLD_S)))
-    end = time.monotonic()
-    if fault.harms_disk:
-        stage.wait_healthy()
-    return Struck(name, nodes, start, end)
+    def _back_up(self) -> bool:
+        """During a fault it may fail, and leave no file."""
+        start, stage = time.monotonic(), self._stage
+        path, release = (
+            self._plan.folder / f"backup-{start:.0f}.db",
+            stage.old if all(stage.releases.values()) else [],
+        )
+        done = copies.operate(stage.cluster.dir, "backup", path, "--json", release=release)
+        if not path.exists():
+            return False
+        self._notes.append(
+            note := self._note("backup", start, told=json.loads(done.stdout), code=done.returncode, held=None)
+        )
+        if len(self._backups) >= self._samples:
+            self._backups.pop(int(start * 1000) % len(self._backups))[1].unlink()
+        self._backups.append((note, path))
+        return True
 
-
-async def _read_everywhere(stage: Stage, jobs: list[str], recorder: history.Recorder) -> None:
-    async def read_all(url: str) -> None:
-        async with AsyncClient(url) as client:
-            for first in range(0, len(jobs), MAX_FINAL_READS_IN_FLIGHT):
-                some = jobs[first : first + MAX_FINAL_READS_IN_FLIGHT]
-                reads = (actors.recorded_call(recorder, client, url, "read", job) for job in some)
-                if any(call.status == history.NO_ANSWER for call in await asyncio.gather(*reads)):
-                    return
-
-    await asyncio.gather(*map(read_all, stage.cluster.urls))
-
-
-async def _check(stories: list[history.Story]) -> list[Violation]:
-    violations: list[Violation] = []
-    async with AsyncClient() as client:
-        for story in stories:
+    def _try_samples(self) -> None:
+        for note, path in self._backups + self._disks:
+            self._tell(f"starting a cluster on {path.name}")
             try:
-                story.reports = await client.job(story.job).reports()
-            except ClippoolError:
-                client.timeout = actors.READ_TIMEOUT_S  # the run has failed, so the rest get little patience
-            violations += checker.check(story)
-            story.reports = None
-    return violations
-
-
-def _summary(
-    load: Workload, struck: list[Struck], stories: list[history.Story], violations: list[Violation]
-) -> dict[str, Any]:
-    endings = Counter[str]()
-    for story in stories:
-        reads = [call for call in story.calls if call.verb == "read" and call.status == 200]
-        if reads and (job := from_json(reads[-1].body, Job)).result:
-            endings[f"{job.status} by {job.result.closed_by}"] += 1
-    answers = np.bincount(np.concatenate([story.answered["answer"] for story in stories]))
-    calls = Counter(call.status or "no answer" for story in stories for call in story.calls)
-    return {
-        "seed": load.seed,
-        "faults": dict(Counter(one.fault for one in struck)),
-        "jobs": len(stories),
-        "endings": dict(sorted(endings.items())),
-        "reports": dict(zip(history.ANSWERS, answers.tolist(), strict=False)),
-        "calls": {str(status): number for status, number in calls.most_common()},
-        "broken": dict(Counter(violation.promise for violation in violations)),
-        "violations": [violation._asdict() for violation in violations],
-    }
+                if note.op == "backup":
+                    note.sent["held"] = copies.held_by_backup(path)
+                else:
+                    note.sent["held"] = copies.held_by_lone_disk(path, prefix=self._stage.prefix)
+                    self._notes.append(note)
+            except ClippoolError as error:
+                self._found.append(Violation("recovers", "", f"on {path.name}: {error}"))

@@ -1,0 +1,224 @@
+"""Shows that every rule can fail: forges one job's calls in a real record, at least once for each rule."""
+
+import json
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from typing import Any
+
+from clippool.simulate.checker import rules
+from clippool.simulate.checker.history import NO_ANSWER, Call, History, Json, Story, ranges_of, shards_of
+
+LATER_S = 10**6
+CANDIDATES = 60
+
+Forge = Callable[[list[Call], Story], list[Call]]
+
+
+def _edit(ops: str, change: Callable[[Any, Story], object], *, running: bool = False) -> Forge:
+    """Changes every 2xx body of that kind alike, so that only the rule in question can tell."""
+
+    def edited(calls: list[Call], job: Story) -> Iterator[Call]:
+        for call in calls:
+            if call.op in ops.split() and call.status in (200, 201) and call.job == job.id:
+                body = json.loads(call.text)
+                if (body.get("status") == "running") == running:
+                    change(body, job)
+                    call = replace(call, text=json.dumps(body))
+            yield call
+
+    return lambda calls, job: list(edited(calls, job))
+
+
+def _result(**fields: Any) -> Forge:
+    return _edit("put get cancel", lambda body, _: body["result"].update(fields))
+
+
+def _progress(**fields: Any) -> Forge:
+    return _edit("put get", lambda body, _: body["progress"].update(fields), running=True)
+
+
+def _unflag(name: str) -> Forge:
+    return _edit("put get cancel", lambda body, _: body["result"]["flags"].update({name: []}))
+
+
+def _drop(shards: range) -> Forge:
+    return lambda calls, job: _result(counted=ranges_of(job.counted.difference(shards)))(calls, job)
+
+
+def _counted(**fields: Any) -> Forge:
+    return _edit("counted", lambda body, _: [report.update(fields) for report in body["reports"]])
+
+
+def _also(make: Callable[[Story], Call]) -> Forge:
+    return lambda calls, job: [*calls, make(job)]
+
+
+def _later(call: Call, **fields: Any) -> Call:
+    return replace(call, t0=call.t0 + LATER_S, t1=call.t1 + LATER_S, **fields)
+
+
+def _again(**fields: Any) -> Forge:
+    return _also(lambda job: _later(job.closed, **fields))
+
+
+def _answered(story: Story, code: str = "", saved: int = 1, /, **fields: Any) -> Call:
+    first = next(sent for sent in story.sent if sent.fate == "saved")
+    receipt = {"saved": 0 if code else saved, "refused": [{"index": 0, "code": code}] if code else []}
+    sent = {"worker": first.worker, "reports": [first.report | fields]}
+    return _later(first.call, sent=sent, status=200, text=json.dumps(receipt))
+
+
+def _noted(op: str, make: Callable[[Story], Json]) -> Forge:
+    return _also(lambda job: _later(job.closed, op=op, job=None, status=NO_ANSWER, sent=make(job)))
+
+
+def _walk(rows: Callable[[list[str]], list[list[str]]]) -> Forge:
+    return _noted(
+        "walk", lambda job: {"listed": rows([job.id, job.closed.json["accepted_at"]]), "partial": False}
+    )
+
+
+def _backup(jobs: int, held: Callable[[str], Json | None]) -> Forge:
+    told = {"jobs": jobs, "open": [], "without_reports": []}
+    return _noted("backup", lambda job: {"told": told, "code": 0, "held": held(job.id)})
+
+
+def _sweep(jobs: list[str]) -> Json:
+    return {"nodes": ["a", "b", "c"], "jobs": jobs, "listed": [], "partial": False}
+
+
+def _final(job: Story) -> Any:
+    return job.status == "final" and not job.spec["task"] and job.spec["shards"] >= 10 and job.sent
+
+
+def _partial(job: Story) -> Any:
+    return _final(job) and job.result["missing"] and not job.redone
+
+
+def _incomplete(job: Story) -> Any:
+    return job.status == "incomplete"
+
+
+def _redone(job: Story) -> Any:
+    return job.of("redo", 200)
+
+
+def _heir(job: Story) -> Any:
+    return job.spec["from_job"]
+
+
+def _short(job: Story) -> Any:
+    return any(report.get("unscored") for report in job.counted_reports)
+
+
+def _void_shard(job: Story) -> int:
+    return shards_of(job.redone[0]["shards"])[0]
+
+
+# The rule that must notice, the jobs that fit, and the forgery.
+FORGERIES: list[tuple[str, Callable[[Story], Any], Forge]] = [
+    ("shards_add_up", _partial, _result(missing=[])),
+    ("one_report_a_shard", _final, _edit("counted", lambda b, _: b["reports"].append(b["reports"][0]))),
+    ("counted_was_sent", _final, _counted(estimate=0.123)),
+    ("counted_was_sent", lambda job: job.spec["task"], _counted(estimate=0.123)),
+    ("counted_was_sent", _heir, _counted(worker="broken")),
+    ("saved_is_counted", _partial, _also(lambda job: _answered(job, shard=job.result["missing"][0][0]))),
+    ("saved_is_counted", _final, _also(lambda job: _answered(job, "closed"))),
+    ("progress_holds_saved", _final, _also(lambda job: _later(job.running[0]))),
+    ("lowest_attempt_counts", _final, _counted(attempt=9)),
+    ("conflicts_are_flagged", _final, _unflag("conflicting")),
+    ("conflicts_are_flagged", _incomplete, _result(flags={"conflicting": [[0, 9]]})),
+    ("refusals_are_right", _final, _also(lambda job: _answered(job, shard=10**6))),
+    ("refusals_are_right", _final, _also(lambda job: _answered(job, "unknown_job"))),
+    ("refusals_are_right", _final, _also(lambda job: _answered(job, "void"))),
+    ("unknown_jobs_are_refused", _final, _also(lambda job: _answered(job, job="never-submitted"))),
+    ("spools_lose_nothing", _final, _noted("spool", lambda _: {"lost": 1})),
+    ("same_bytes", _final, _also(lambda job: _later(job.closed, text=job.closed.text + " "))),
+    ("never_running_again", _final, _also(lambda job: _later(job.running[0]))),
+    ("never_lost", _final, _again(status=404)),
+    ("never_lost", _final, _again(op="put", status=429)),
+    ("one_spec", _final, _again(op="put", status=200, sent={"shards": 0})),
+    ("closes_in_the_end", _final, lambda calls, _: [c for c in calls if '"result":' not in c.text]),
+    (
+        "refusal_leaves_no_trace",
+        _final,
+        lambda calls, _: [replace(c, status=429) if c.op == "put" else c for c in calls],
+    ),
+    ("all_is_there_in_the_end", _final, _noted("sweep", lambda job: _sweep([job.id]))),
+    ("status_fits_coverage", _incomplete, _result(estimate=0.3)),
+    ("status_fits_coverage", _final, _result(counted=[[0, 0]])),
+    ("status_fits_coverage", _final, _counted(unscored=1000)),
+    ("rollout_coverage_is_right", _short, _result(rollout_coverage=1.0)),
+    ("rollout_coverage_is_right", _short, _progress(short=[])),
+    (
+        "closed_for_a_reason",
+        _incomplete,
+        _also(lambda job: replace(job.closed, t1=job.first_start("put") + 0.9)),
+    ),
+    ("expected_shards_are_awaited", lambda job: any(c.sent for c in job.of("close")), _drop(range(30, 45))),
+    (
+        "explanations_agree",
+        lambda job: job.of("explain"),
+        _edit("explain", lambda b, _: b.update(state="void")),
+    ),
+    ("figures_follow_from_reports", _final, _result(estimate=0.123)),
+    ("figures_follow_from_reports", _final, _result(stderr=0.123)),
+    (
+        "interval_allows_for_missing",
+        _partial,
+        lambda calls, job: _result(interval_with_missing=[job.result["estimate"]] * 2)(calls, job),
+    ),
+    ("clipped_is_flagged", _final, _unflag("n_clipped")),
+    ("clipped_is_flagged", _final, _unflag("precision_clipped")),
+    ("bound_holds", _final, _result(clip_bound=1e-6)),
+    ("twins_stay_within_bound", lambda job: _final(job) and job.spec["labels"], _result(estimate=2)),
+    ("redo_is_recorded", _redone, _result(redone=[])),
+    ("redo_is_recorded", _final, _result(redone=[{"generation": 1, "shards": [[0, 0]], "workers": []}])),
+    ("redo_takes_the_right_shards", _redone, _edit("redo", lambda body, _: body.update(shards=[]))),
+    ("void_stays_void", _redone, _counted(generation=0)),
+    ("void_stays_void", _redone, _also(lambda job: _answered(job, shard=_void_shard(job), generation=0))),
+    ("heir_has_the_counted_reports", _heir, _drop(range(20))),
+    ("heir_has_the_late_reports", _heir, _drop(range(40, 48))),
+    ("answers_are_documented", _final, _again(status=500)),
+    ("answers_are_documented", _final, _again(status=503)),
+    ("receipts_add_up", _final, _also(lambda job: _answered(job, "", 2))),
+    ("receipts_add_up", _final, _also(lambda job: _answered(job, "unavailable"))),
+    ("wrong_calls_are_refused", _final, _again(wrong="none")),
+    ("wrong_calls_are_refused", _final, _again(wrong="spec")),
+    ("listing_is_whole", _final, _walk(lambda _: [])),
+    ("listing_is_whole", _final, _walk(lambda row: [row, row])),
+    ("listing_is_whole", _final, _walk(lambda row: [row, ["another", "9999"]])),
+    ("backup_is_whole", _final, _backup(0, lambda _: None)),
+    ("backup_is_whole", _final, _backup(9, lambda _: {})),
+    ("backup_is_whole", _final, _backup(9, lambda job: {job: ["other", "bytes"]})),
+    ("healthy_means_copied", _final, _noted("disk", lambda _: {"held": {}})),
+]
+
+
+def _calls_of(job: Story) -> list[Call]:
+    return job.calls + list({id(sent.call): sent.call for sent in job.sent}.values())
+
+
+def _is_caught(history: History, name: str, fits: Callable[[Story], Any], forge: Forge) -> bool:
+    """True if the rule holds for some job's real calls, and not for the forged ones."""
+
+    def breaks(calls: list[Call], job: Story) -> bool:
+        part = History(calls)
+        # A batch brings other jobs' reports, without their calls.
+        part.jobs = {id: one for id, one in part.jobs.items() if one.views or id not in history.jobs}
+        return any(one.job in ("", job.id) for one in rules.violations(part, only=name))
+
+    jobs = [job for job in history.jobs.values() if job.closed_views and job.running and fits(job)]
+    for job in sorted(jobs, key=lambda job: job.spec["shards"] > 400)[:CANDIDATES]:
+        kin = history.jobs.get(job.spec["from_job"] or (job.spec["labels"] or {}).get("twin_of", ""))
+        context = [*history.noted("start"), *(_calls_of(kin) if kin else [])]
+        context.append(replace(job.closed, op="sweep", job=None, sent=_sweep([]), status=NO_ANSWER))
+        calls = _calls_of(job)
+        if breaks(forge(calls, job) + context, job) and not breaks(calls + context, job):
+            return True
+    return False
+
+
+def not_caught(history: History) -> list[str]:
+    missed = [name for name, fits, forge in FORGERIES if not _is_caught(history, name, fits, forge)]
+    return missed + sorted(set(rules.NAMES) - {name for name, _, _ in FORGERIES})

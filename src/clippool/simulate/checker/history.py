@@ -1,0 +1,199 @@
+"""Reads records, and sorts their calls by job.
+
+One call is *after* another only if it started later than the other ended. Calls that overlap may take effect
+in either order, and a call with no answer may or may not have taken effect.
+"""
+
+import gzip
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+from math import inf
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from clippool.model.errors import Invalid
+
+Json = dict[str, Any]
+Ranges = list[list[int]]
+
+NO_ANSWER = 0
+
+
+@dataclass
+class Call:
+    """A call with its answer, or a note of the run. Times are on the load's monotonic clock."""
+
+    op: str
+    job: str | None
+    node: str
+    t0: float
+    t1: float
+    status: int
+    text: str
+    sent: Any = None
+    retry_after: str | None = None
+    wrong: str | None = None  # why it must be refused: "spec", or the role of its token
+
+    @cached_property
+    def json(self) -> Any:
+        return msgspec.json.decode(self.text)
+
+    @property
+    def receipt(self) -> Json | None:
+        """A 503 may carry one too, when only some of its reports are `unavailable`."""
+        carries = self.status == 200 or (self.status == 503 and '"refused"' in self.text)
+        return self.json if self.op == "report" and carries and self.json.get("refused") is not None else None
+
+    def __str__(self) -> str:
+        return f"{self.op} on {self.node} at {self.t0:.3f}..{self.t1:.3f} gave {self.status}"
+
+
+class Sent(NamedTuple):
+    report: Json
+    worker: str
+    call: Call
+    fate: str | None  # "saved", a refusal's code, or None if no answer came
+
+    @property
+    def shard(self) -> int:
+        return int(self.report["shard"])
+
+
+@dataclass
+class Story:
+    """One job's part of a history."""
+
+    id: str
+    calls: list[Call] = field(default_factory=list)
+    sent: list[Sent] = field(default_factory=list)
+    listings: list[tuple[Call, Json]] = field(default_factory=list)
+
+    def of(self, op: str, *statuses: int) -> list[Call]:
+        return [call for call in self.calls if call.op == op and (not statuses or call.status in statuses)]
+
+    def first_start(self, op: str) -> float:
+        return min((call.t0 for call in self.of(op)), default=inf)
+
+    @cached_property
+    def views(self) -> list[Call]:
+        """The answers that hold the job, in the order in which they came."""
+        calls = [c for c in self.calls if c.op in ("put", "get", "cancel") and c.status in (200, 201)]
+        return sorted(calls, key=lambda call: call.t1)
+
+    @cached_property
+    def running(self) -> list[Call]:
+        return [call for call in self.views if call.json["status"] == "running"]
+
+    @cached_property
+    def closed_views(self) -> list[Call]:
+        return [call for call in self.views if call.json["status"] != "running"]
+
+    @property
+    def closed(self) -> Call:
+        return self.closed_views[0]
+
+    @property
+    def status(self) -> Any:
+        return self.closed.json["status"]
+
+    @property
+    def spec(self) -> Any:
+        return self.views[0].json["spec"]
+
+    @property
+    def result(self) -> Any:
+        return self.closed.json["result"]
+
+    @cached_property
+    def counted(self) -> set[int]:
+        return set(shards_of(self.result["counted"]))
+
+    @cached_property
+    def counted_reports(self) -> list[Json]:
+        return next((call.json["reports"] for call in self.of("counted", 200)), [])
+
+    @cached_property
+    def redone(self) -> list[Json]:
+        """As its result lists them; until there is one, as its team was told."""
+        return (
+            self.result.get("redone") or [] if self.closed_views else [c.json for c in self.of("redo", 200)]
+        )
+
+    @cached_property
+    def _least_generations(self) -> dict[int, int]:
+        in_order = sorted(self.redone, key=lambda redo: redo["generation"])
+        return {shard: redo["generation"] for redo in in_order for shard in shards_of(redo["shards"])}
+
+    def is_void(self, report: Json) -> bool:
+        """In the end, whatever it was when it was sent."""
+        return bool(generation_of(report) < self._least_generations.get(report["shard"], 0))
+
+
+class History:
+    def __init__(self, calls: list[Call]) -> None:
+        self.calls = calls
+        self.jobs: dict[str, Story] = {}
+        for call in calls:
+            if call.wrong:
+                continue
+            if call.op == "report":
+                receipt = call.receipt
+                codes = {one["index"]: one["code"] for one in receipt["refused"]} if receipt else {}
+                for index, report in enumerate(call.sent["reports"]):
+                    fate = codes.get(index, "saved") if receipt else None
+                    self._story(report["job"]).sent.append(Sent(report, call.sent["worker"], call, fate))
+            elif call.op == "list" and call.status == 200:
+                for row in call.json["jobs"]:
+                    self._story(row["id"]).listings.append((call, row))
+            elif call.job:
+                self._story(call.job).calls.append(call)
+
+    def _story(self, job: str) -> Story:
+        return self.jobs.get(job) or self.jobs.setdefault(job, Story(job))
+
+    def noted(self, op: str) -> list[Call]:
+        return [call for call in self.calls if call.op == op]
+
+    @cached_property
+    def lacking(self) -> set[str]:
+        """The features that the cluster's release did not have when a load began."""
+        return {feature for note in self.noted("start") for feature in note.sent["lacking"]}
+
+    def accepted_before(self, when: float) -> set[str]:
+        return {job.id for job in self.jobs.values() if job.views and job.views[0].t1 < when}
+
+    def closed_before(self, when: float) -> set[str]:
+        return {job.id for job in self.jobs.values() if job.closed_views and job.closed.t1 < when}
+
+
+def read_calls(paths: Iterable[Path]) -> Iterator[Call]:
+    for path in paths:
+        texts: dict[str, str] = {}
+        try:
+            with gzip.open(path) as lines:
+                for entry in map(msgspec.json.decode, lines):
+                    entry["text"] = texts.setdefault(entry.pop("body"), entry.get("text"))
+                    yield Call(**entry)
+        except (OSError, EOFError, KeyError, TypeError, msgspec.DecodeError) as error:
+            raise Invalid(f"{path} is not the whole record of a load: {error}") from None
+
+
+def generation_of(report: Json) -> int:
+    return int(report.get("generation", 0))
+
+
+def shards_of(ranges: Ranges) -> list[int]:
+    return [shard for low, high in ranges for shard in range(low, high + 1)]
+
+
+def ranges_of(shards: Iterable[int]) -> Ranges:
+    ranges: Ranges = []
+    for shard in sorted(set(shards)):
+        if ranges and ranges[-1][1] == shard - 1:
+            ranges[-1][1] = shard
+        else:
+            ranges.append([shard, shard])
+    return ranges

@@ -1,0 +1,202 @@
+"""Loads the cluster that the environment names, lets the jobs finish, then reads all from every node."""
+
+import asyncio
+import contextlib
+import json
+import logging
+import os
+import random
+import time
+from collections.abc import Callable, Coroutine, Iterator, Mapping
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any
+
+from clippool.client.address import Access
+from clippool.model.errors import Invalid
+from clippool.simulate.checker import crowd, reruns, spools, stories
+from clippool.simulate.checker.fleet import PROCESSES, TASK_WORKERS, Fleet
+from clippool.simulate.checker.history import NO_ANSWER, Call
+from clippool.simulate.checker.recorder import RETRY_S, Recorder
+from clippool.simulate.checker.samples import draw
+from clippool.simulate.checker.steady import Steady
+from clippool.simulate.checker.team import Team
+from clippool.simulate.processes import Child, receive
+from clippool.simulate.workload import Workload
+
+Plot = Callable[[Team], Coroutine[Any, Any, None]]
+
+SETTLE_S = 90  # for every job to close, once the faults are over
+LANES = 6
+FLOOD_EVERY_S, SPOOL_EVERY_S, WALK_EVERY_S = 100, 60, 6
+READ_EVERY_S, READ_TIMEOUT_S, READS_PER_CONNECTION = 0.04, 1, 40
+SWEEP_LANES, SWEEP_TRIES = 32, 20
+MAX_SWEEP_FAILURES = 64  # the run has failed by then, and the rules will say that the rest was not served
+
+# Each story's weight, and the word in the API's schema that shows whether a release can play it.
+MIX: dict[Plot, tuple[float, str]] = {
+    stories.full: (5, ""),
+    stories.reported_before_submitted: (1, ""),
+    stories.closed_in_a_race: (6, ""),
+    stories.cancelled_in_a_race: (3, ""),
+    stories.deadline_in_a_race: (3, ""),
+    stories.starved_then_resumed: (1, ""),
+    stories.rival_specs: (1, ""),
+    stories.twins: (2, ""),
+    stories.by_reporter: (3, ""),
+    stories.without_the_role: (0.3, ""),
+    reruns.closed_expecting: (2, "expect"),
+    reruns.closed_by_default: (0.5, "expect"),
+    reruns.short_of_rollouts: (1, "unscored"),
+    reruns.taken_over: (3, "without_workers"),
+    reruns.redone: (3, "redo"),
+    reruns.redone_in_a_race: (6, "redo"),
+    reruns.with_groups_and_metrics: (2, "redo"),
+}
+
+
+@dataclass(frozen=True, kw_only=True)
+class Plan:
+    folder: Path
+    steady: Workload
+    tokens: Mapping[str, str]
+    teams: int = 2  # processes that play stories, beside the one of the steady stream
+    light: bool = False  # no crowds, floods or spools
+    release: str | None = None  # of the workers
+
+
+def tokens_in(path: Path) -> dict[str, str]:
+    """By role, from a cluster's `secrets.json` or the output of `clippool init --json`."""
+    try:
+        return dict(json.loads(path.read_text("utf-8-sig"))["tokens"])
+    except (OSError, ValueError, KeyError, TypeError) as error:
+        raise Invalid(f"cannot read the tokens in {path}: {error}") from None
+
+
+@contextlib.contextmanager
+def recording(plan: Plan) -> Iterator[None]:
+    """The load runs inside the block. Its records are whole once the block is left."""
+    with contextlib.ExitStack() as stack:
+        children = [
+            stack.enter_context(contextlib.closing(Child(_run, plan, index, daemon=False)))
+            for index in range(plan.teams + 1)
+        ]
+        for child in children:
+            child.receive()
+        yield
+        for child in children:
+            child.pipe.send("stop")
+        for child in children:
+            child.receive()
+
+
+async def _run(parent: Connection, plan: Plan, index: int) -> None:
+    logging.getLogger("clippool.reporter").disabled = True  # refusals are in the record
+    random.seed(f"{plan.steady.seed}/{index}")
+    urls, token, ca = Access.of(None, None, None)
+    rec = Recorder(plan.folder / f"load-{index}.gz", urls, {"admin": token, **plan.tokens}, ca)
+    team = Team(rec, f"check-{plan.steady.seed}-{index}")
+    async with rec.http:
+        async with rec.sdk() as client:
+            await client.connect()  # a wrong address or token is an error here, and no finding
+        schema = (await rec.call("schema")).text
+        lacking = {word for _, word in MIX.values() if f'{word}"' not in schema}
+        rec.note("start", time.monotonic(), lacking=sorted(lacking))
+        helpers = _start_stories(team, plan, index, lacking) if index else _start_steady(team, plan)
+        helpers += [_read_at(team, url, by_sdk) for url in urls for by_sdk in (False, not index)]
+        tasks = [asyncio.create_task(team.guarded(helper)) for helper in helpers]
+        parent.send("ready")
+        await receive(parent)
+        team.ending.set()
+        give_up_at = time.monotonic() + SETTLE_S
+        while team.tasks and time.monotonic() < give_up_at:
+            await asyncio.sleep(RETRY_S)
+        for task in (tasks := [*tasks, *team.tasks]):
+            task.cancel()
+        await asyncio.wait(tasks, timeout=10)
+        await sweep(rec, team.tried)
+    rec.close()
+
+
+def _start_steady(team: Team, plan: Plan) -> list[Coroutine[Any, Any, None]]:
+    """Returns the work that goes on for as long as any job may need it."""
+    fleet = Fleet(team.rec, plan.folder, plan.release)
+    steady = Steady(team, fleet, plan.steady)
+    team.spawn(steady.run(team.rec.sdk(), team.rec.sdk()))
+    for _ in range(1 if plan.light else 3):
+        team.spawn(_lane(team, {stories.by_workers: 1}))
+    return [
+        steady.hand_out_reports(),
+        *map(fleet.run_reporters, range(PROCESSES)),
+        *map(fleet.run_task_worker, range(TASK_WORKERS)),
+    ]
+
+
+def _start_stories(team: Team, plan: Plan, index: int, lacking: set[str]) -> list[Coroutine[Any, Any, None]]:
+    async def spooled(team: Team) -> None:
+        start, job = time.monotonic(), f"{team.prefix}-spooled-{os.urandom(4).hex()}"
+        team.rec.note("spool", start, job, **await asyncio.to_thread(spools.run, job, plan.folder / job))
+
+    mix = {story: weight for story, (weight, word) in MIX.items() if word not in lacking}
+    lanes: list[tuple[dict[Plot, float], float]] = [(mix, 0.1)] * LANES
+    lanes += [({stories.long_lived: 1.0}, 0.1)] * (LANES // 2)
+    lanes += [({crowd.walk: 1}, WALK_EVERY_S)]
+    if not plan.light:
+        lanes += [({crowd.crowd: 1}, 0.1), ({crowd.busy_crowd: 1}, 0.1)]
+    if not plan.light and index == 1:
+        lanes += [({stories.flood: 1}, FLOOD_EVERY_S), ({spooled: 1}, SPOOL_EVERY_S)]
+    for lane in lanes:
+        team.spawn(_lane(team, *lane))
+    return []
+
+
+async def _lane(team: Team, mix: Mapping[Plot, float], pause_s: float = 0.1) -> None:
+    while await team.rest(pause_s):
+        await team.guarded(draw(mix)(team))
+
+
+async def _read_at(team: Team, node: str, by_sdk: bool) -> None:
+    """Stays with one node, whatever side of a partition it is on. New connections meet other reducers."""
+    while not team.ending.is_set():
+        async with team.rec.sdk(node, "read", READ_TIMEOUT_S) as client:
+            reads = []
+            for _ in range(READS_PER_CONNECTION):
+                await asyncio.sleep(READ_EVERY_S)
+                op = draw({"list": 2, "health": 8, "counted": 10, "get": 80}) if team.hot else "health"
+                reach = random.choice([10, 60, 300, len(team.tried)])
+                jobs = team.hot if random.random() < 0.5 else team.tried[-reach:]
+                job = random.choice(jobs) if op in ("counted", "get") else None
+                sdk, query = client if by_sdk and job else None, "?limit=5" if op == "list" else ""
+                reads.append(team.spawn(team.rec.once(node, op, job, query=query, sdk=sdk)))
+            await asyncio.wait(reads, timeout=2 * READ_TIMEOUT_S if not by_sdk else None)
+
+
+async def sweep(rec: Recorder, jobs: list[str]) -> None:
+    nodes = [url for url in rec.urls if (await rec.once(url, "health")).status == 200]
+    start, todo, listed, failures = time.monotonic(), list(jobs), list[str](), list[Call]()
+
+    async def insist(node: str, op: str, job: str | None, query: str = "") -> Call:
+        for _ in range(SWEEP_TRIES):
+            if (call := await rec.once(node, op, job, query=query)).status not in (NO_ANSWER, 503):
+                return call
+            await asyncio.sleep(RETRY_S)
+        failures.append(call)
+        return call
+
+    async def read() -> None:
+        while todo and len(failures) < MAX_SWEEP_FAILURES:
+            job = todo.pop()
+            for node in nodes:
+                if (await insist(node, "get", job)).status == 200:
+                    await insist(node, "counted", job)
+
+    await asyncio.gather(*(read() for _ in range(SWEEP_LANES)))
+    cursor: str | None = ""
+    partial = False
+    while nodes and cursor is not None:
+        call = await insist(random.choice(nodes), "list", None, f"?limit=500&cursor={cursor}")
+        page = call.json if call.status == 200 else {"jobs": []}
+        listed += [job["id"] for job in page["jobs"]]
+        cursor, partial = page.get("next"), partial or page.get("partial", False)
+    rec.note("sweep", start, nodes=nodes, jobs=jobs, listed=listed, partial=partial)

@@ -1,0 +1,47 @@
+"""One function for each promise in the documents."""
+
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from clippool.simulate.checker.history import History
+from clippool.simulate.checker.rules import answers, closing, counting, figures, keeping, reruns, stored
+from clippool.simulate.checker.rules.registry import FOR_CLOSED_JOBS, FOR_HISTORY, FOR_JOBS
+
+__all__ = [
+    "NAMES",
+    "Violation",
+    "answers",
+    "closing",
+    "counting",
+    "figures",
+    "keeping",
+    "reruns",
+    "stored",
+    "violations",
+]
+
+NAMES = [rule.__name__ for rule in (*FOR_HISTORY, *FOR_JOBS, *FOR_CLOSED_JOBS)]
+
+
+class Violation(NamedTuple):
+    rule: str
+    job: str
+    detail: str
+
+
+def _chosen(rules: list[Any], only: str) -> list[Any]:
+    return [rule for rule in rules if only in ("", rule.__name__)]
+
+
+def violations(history: History, part: int = 0, parts: int = 1, only: str = "") -> Iterator[Violation]:
+    """Each of `parts` processes may take one part of the jobs. A job breaks a rule at most once."""
+    for whole in [] if part else _chosen(FOR_HISTORY, only):
+        yield from (Violation(whole.__name__, "", detail) for detail in whole(history))
+    for job in list(history.jobs.values())[part::parts]:
+        for rule in _chosen(FOR_JOBS * bool(job.views) + FOR_CLOSED_JOBS * bool(job.closed_views), only):
+            try:
+                detail = next(rule(job, history), None)
+            except Exception as error:  # an answer so wrong that the rule cannot read it
+                detail = f"it cannot be judged: {error!r}"
+            if detail:
+                yield Violation(rule.__name__, job.id, detail)
