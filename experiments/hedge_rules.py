@@ -1,4 +1,4 @@
-"""Rules for when to back a shard up, on the real dispatch logic with scripted workers in virtual time.
+"""Rules for when to back a shard up, on the real scheduler with scripted workers in virtual time.
 
 Run from the repository's root: python -m experiments.hedge_rules [ROUNDS]
 
@@ -11,15 +11,15 @@ from contextlib import nullcontext
 from statistics import fmean
 from unittest.mock import patch
 
-from clippool.dispatch import hedging
-from tests.dispatch.fleet import Fleet
+from clippool.scheduler import hedging
+from tests.scheduler.fleet import OneJob
 
 WORKERS, SHARDS, ROLLOUTS = 600, 2000, 20
 
 
-def overdue(shard, paces, now):
+def overdue(shard, paces, _lateness, now):
     """Speculative execution with no sight of progress: one backup at 1.5 times the typical shard."""
-    return shard.backups == 0 and now - shard.live[0].started_at > 1.5 * paces.shard_s
+    return shard.backups == 0 and now - shard.live[0].started_at > 1.5 * paces.shard_s > 0
 
 
 def race_to_the_end(*_):
@@ -53,7 +53,7 @@ def run(case, seed, faulty):
     def rollout_s(worker, shard, step):
         return lengths[shard][step] * (20 if fleet.now >= slow_from.get(worker, 1e9) else 1)
 
-    fleet = Fleet(WORKERS, rollout_s, shards=SHARDS, redundancy="hedge" if faulty else "none")
+    fleet = OneJob(WORKERS, rollout_s, shards=SHARDS, redundancy="hedge" if faulty else "none")
     return fleet.run()
 
 

@@ -13,7 +13,7 @@ VALUES = (0.1 + 0.2, math.inf, 20.0)
 
 
 def assemble(pieces, data, parity, ticket=TICKET):
-    assembly = Assembly(ticket, data, parity)
+    assembly = Assembly(ticket, data, parity, width=3)
     return next((values for piece in pieces if (values := assembly.add(piece))), None)
 
 

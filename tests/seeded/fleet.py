@@ -1,12 +1,16 @@
-"""Workers for jobs with a task. They speak to the real dispatch routes, and crash, fail and lag."""
+"""Workers for jobs with a task. They speak to the real scheduling routes, and crash, fail and lag."""
 
 import asyncio
+import math
 from random import Random
 
 import msgspec
 
 from clippool.coding.records import split
-from clippool.dispatch.messages import (
+from clippool.model.errors import ClippoolError
+from clippool.model.spec import key_of
+from clippool.server.routing import Request
+from clippool.wire.work import (
     Assignment,
     Fragment,
     News,
@@ -17,9 +21,6 @@ from clippool.dispatch.messages import (
     WorkerInfo,
     encode,
 )
-from clippool.model.errors import ClippoolError
-from clippool.model.spec import key_of
-from clippool.server.routing import Request
 from tests.seeded.oracle import Report
 
 TASK = "evaluation:run_shard"
@@ -86,7 +87,7 @@ class Fleet:
             return
         scores = Random(given.seed + given.shard)
         record = Record(scores.random(), scores.uniform(20, 200), given.rollouts)
-        report = Report(story, given.shard, given.attempt, *msgspec.structs.astuple(record), info.name)
+        report = Report(story, given.shard, given.attempt, *record.values(()), info.name)
         story.sent[given.shard].append(report)
         if given.parity:
             world.spawn(self._share(info, given, record))
@@ -99,11 +100,12 @@ class Fleet:
         while isinstance(await self._call("/v1/work/tell", Tell(info, [news]), list[Order]), ClippoolError):
             pass
         if not report.story.closed:  # else it may have been refused, which a worker is not told
-            self._oracle.check_receipt([report], [], self._world.now)
+            # Its shard is saved, but perhaps by any other attempt that finished first.
+            self._oracle.check_receipt([report._replace(attempt=math.inf)], [], self._world.now)
 
     async def _share(self, info, given, record):
         """Stands for the mates that pass on a record's fragments. Some are lost, and some are garbled."""
-        for piece in split(given.ticket, msgspec.structs.astuple(record), *given.parity):
+        for piece in split(given.ticket, (0, *record.values(())), *given.parity):
             piece = self._random.choice((piece, piece, piece, piece[::-1]))
             fragment = Fragment(given.job, given.shard, given.attempt, info.name, piece)
             await self._call("/v1/work/tell", Tell(info, fragments=[fragment]), list[Order])

@@ -9,7 +9,6 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from clippool.dispatch import job as dispatch
 from clippool.ledger.jobs import JobLedger
 from clippool.reducer.desk import Desk
 from clippool.reducer.held import Contents, HeldJob
@@ -17,6 +16,7 @@ from clippool.reducer.messages import Votes
 from clippool.reducer.replay import Replayed
 from clippool.reducer.replica import Replica
 from clippool.reducer.sealer import Sealer
+from clippool.scheduler import job as dealing
 from tests.seeded.fakes import Log, Store
 
 
@@ -129,4 +129,4 @@ def seals_without_the_reports(real, job, cause):
     return 0
 
 
-BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, dispatch, "LEASE_S", math.inf), "stuck")
+BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, dealing, "LEASE_S", math.inf), "stuck")

@@ -5,7 +5,6 @@ import gc
 import logging
 import warnings
 
-from clippool.dispatch.job import MAX_FAILURES_PER_SHARD
 from clippool.ledger.records import Closed
 from clippool.model.errors import ClippoolError
 from tests.seeded.faults import Faults
@@ -87,9 +86,7 @@ class Schedule:
         for story in self._oracle.open_stories():
             spec, saved = story.spec, set() if story.may_lose_saved else set(story.saved)
             if inferred and spec.task and not story.may_lose_saved:
-                saved = {
-                    shard for shard in range(spec.shards) if story.mishaps[shard] < MAX_FAILURES_PER_SHARD
-                }
+                saved = {shard for shard in range(spec.shards) if story.mishaps[shard] < spec.max_attempts}
             infers = spec.task or (spec.close == "auto" and not spec.from_job)
             has_ended = story.close_confirmed or (inferred and infers)
             is_late = story.accepted_at + spec.deadline_s < self._world.now

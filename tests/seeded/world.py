@@ -14,7 +14,8 @@ from clippool.reducer.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
-from clippool.server.assigning import Assigning
+from clippool.server.ledger_scheduling import LedgerScheduling
+from clippool.server.scheduling import Scheduling
 from tests.seeded import fakes
 from tests.seeded.loop import Loop, Scheduler
 
@@ -51,7 +52,8 @@ class Process:
             random=Random(world.random.getrandbits(64)),
         )
         self.reducer = Reducer(self.name, world.configured, world.tuning, self.machine.voucher, ports)
-        self.routes = {route.pattern: route.handler for route in Assigning(self.reducer, "secret").routes()}
+        scheduling = Scheduling(LedgerScheduling(self.reducer), "secret", ports.random)
+        self.routes = {route.pattern: route.handler for route in scheduling.routes()}
         await self.reducer.run()
 
     async def _offload(self, work):

@@ -22,6 +22,8 @@ def run(shard):
         time.sleep(0.01)
     if shard.attempt and params.get("backups_hang"):
         time.sleep(3600)
+    if str(shard.index) == os.environ.get("BROKEN_SHARD"):
+        raise ValueError("the image is missing")
     for seed in shard.rollout_seeds:
         time.sleep(params.get("rollout_s", 0) * float(os.environ.get("SLOWNESS", 1)))
         yield score(seed)
@@ -66,9 +68,15 @@ def _tidies_up(path):
         Path(path).touch()
 
 
+def _raises(text):
+    raise ValueError(text)
+
+
 def any_form(shard):
     form, *arguments = shard.params
     return {
+        "given": iter,
+        "raises": _raises,
         "list": lambda: [True, False],
         "array": lambda: np.array([1, 0]),
         "number": lambda: np.float32(0.5),

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import msgspec
 
-from clippool.dispatch.messages import Assignment, Mailbox, encode
-from clippool.worker import agent
+from clippool.wire.work import Assignment, Mailbox, encode
+from clippool.worker import agent, uplink
 from clippool.worker.slots import Outcome
 from tests.seeded.loop import Loop, Scheduler
 
@@ -18,11 +18,11 @@ class IdleSlot:
     steps = 0
 
     async def prepare(self):
-        pass
+        return {}
 
     close = prepare
 
-    async def run(self, assignment):
+    async def run(self, task, assignment):
         await asyncio.sleep(RUN_S / 2)
         return Outcome(error="nothing to do")
 
@@ -43,8 +43,10 @@ def times_asked(parities, mates_at):
         return SimpleNamespace(status=200, body=encode(answer))
 
     async def work():
-        mates = SimpleNamespace(mailbox=None, group=[], close=lambda: None, recall=lambda *_: None)
-        worker = agent.Worker(SimpleNamespace(call=call), "w", "t", "", [IdleSlot() for _ in parities], mates)
+        mates = SimpleNamespace(mailbox=None, close=lambda: None, recall=lambda *_: None)
+        worker = agent.Worker(
+            SimpleNamespace(call=call), "w", ["t"], "", [IdleSlot() for _ in parities], mates
+        )
         await asyncio.wait([asyncio.create_task(worker.run())], timeout=RUN_S)
 
     scheduler.run(Loop(scheduler, "worker").spawn(work()), max_steps=100_000)
@@ -57,17 +59,17 @@ def gaps_s(times):
 
 def test_a_full_group_is_refreshed_slowly_and_only_while_a_parity_shard_runs():
     asked = times_asked([(4, 2)], lambda now: 5)
-    assert asked[0] < agent.RETRY_S and RUN_S / 2 - 2 * agent.REGROUP_S < asked[-1] < RUN_S / 2
-    assert min(gaps_s(asked)) >= agent.REGROUP_S
+    assert asked[0] < uplink.RETRY_S and RUN_S / 2 - 2 * uplink.REGROUP_S < asked[-1] < RUN_S / 2
+    assert min(gaps_s(asked)) >= uplink.REGROUP_S
     assert times_asked([None], lambda now: 5) == []
 
 
 def test_a_fleet_smaller_than_the_group_is_asked_for_ever_less_often():
     gaps = gaps_s(times_asked([(4, 2)], lambda now: 2))
-    assert gaps[0] < gaps[1] < gaps[2] < agent.REGROUP_S <= min(gaps[3:])
-    assert max(gaps) < agent.REGROUP_S + 2 * agent.RETRY_S
+    assert gaps[0] < gaps[1] < gaps[2] < uplink.REGROUP_S <= min(gaps[3:])
+    assert max(gaps) < uplink.REGROUP_S + 2 * uplink.RETRY_S
 
 
 def test_a_growing_fleet_is_followed_closely_for_the_widest_running_shard():
-    gaps = gaps_s(times_asked([(1, 1), (8, 2)], lambda now: min(9, 1 + int(now / agent.RETRY_S))))
-    assert max(gaps[:8]) < 2 * agent.RETRY_S and min(gaps[8:]) >= agent.REGROUP_S
+    gaps = gaps_s(times_asked([(1, 1), (8, 2)], lambda now: min(9, 1 + int(now / uplink.RETRY_S))))
+    assert max(gaps[:8]) < 2 * uplink.RETRY_S and min(gaps[8:]) >= uplink.REGROUP_S

@@ -11,8 +11,8 @@ import pytest
 
 import clippool
 from clippool.coding.records import split
-from clippool.dispatch.messages import Fragment, Tell, WorkerInfo, encode
 from clippool.node.local import LocalCluster
+from clippool.wire.work import Fragment, Tell, WorkerInfo, encode
 from tests.worker.crew import TIMEOUT_S, Crew, Wire, wait_for
 
 
@@ -94,12 +94,12 @@ def call(crew, verb, body):
 
 def test_lying_fragments_never_count_and_a_decoded_lie_is_clipped(crew):
     job = crew.submit(12, redundancy="parity:2+2")
-    owner, mate = WorkerInfo("owner", crew.task, "z", slots=12), WorkerInfo("mate", "another:task", "z")
+    owner, mate = WorkerInfo("owner", crew.task, "z", slots=12), WorkerInfo("mate", crew.task, "z")
     given = [wait_for(lambda: call(crew, "take", {"worker": owner})[1]) for _ in range(12)]
     records = {one["shard"]: (0.5 + one["shard"] / 100, 50.0, 5.0) for one in given} | {3: (900.0, 1e9, 5.0)}
     for one in given:
-        pieces = split(one["ticket"], records[one["shard"]], 2, 2)
-        forged = split("0" * 24, (0.0, 1.0, 5.0), 2, 2)
+        pieces = split(one["ticket"], (0, *records[one["shard"]]), 2, 2)
+        forged = split("0" * 24, (0, 0.0, 1.0, 5.0), 2, 2)
         corrupt = pieces[0][:3] + bytes([pieces[0][3] ^ 1]) + pieces[0][4:]
         fragments = [
             Fragment(job.id, one["shard"], 0, "owner", p) for p in (*forged, corrupt, *pieces[2:] * 2)
@@ -150,10 +150,13 @@ def test_a_shard_that_fails_or_hangs_once_is_retried(crew):
 
 
 def test_a_job_taken_over_runs_only_the_missing_shards(crew):
-    crew.hire("a", options=["--slots", "2"])
-    old = crew.submit(10, {"4": "raise"})
+    crew.hire("a", options=["--slots", "2"], BROKEN_SHARD="4")
+    old = crew.submit(10)
     wait_for(lambda: old.status().progress.map_ended and len(old.status().progress.counted) == 9)
     old.cancel()
+    crew.workers["a"].terminate()
+    crew.workers["a"].wait()
+    crew.hire("mended")
     for mark in crew.trail.iterdir():
         mark.unlink()
     crew.exact_reports(crew.submit(10, from_job=old.id))

@@ -3,8 +3,8 @@ import asyncio
 import pytest
 from msgspec import Raw
 
-from clippool.dispatch.messages import Assignment, Record, encode
 from clippool.model.errors import Invalid
+from clippool.wire.work import Assignment, Record, encode
 from clippool.worker.seeds import rollout_seeds
 from clippool.worker.slots import ProcessSlot
 
@@ -16,11 +16,13 @@ def in_the_repository(monkeypatch, pytestconfig):
 
 def with_slot(task, scenario):
     async def main():
-        slot = ProcessSlot(task)
+        slot = ProcessSlot([task])
 
-        async def run(params):
+        async def run(params, metrics=()):
             await slot.prepare()
-            return await slot.run(Assignment("j", 0, 0, "ticket", 1, 2, Raw(encode(params)), 1))
+            return await slot.run(
+                task, Assignment("j", 0, 0, "ticket", 1, 2, Raw(encode(params)), 1, None, metrics)
+            )
 
         try:
             await scenario(slot, run)
@@ -59,6 +61,29 @@ def test_no_score_is_an_error_and_never_a_zero():
             outcome = await run([form])
             assert outcome.record is None
             assert words in outcome.error
+
+    with_slot("tests.worker.tasks:any_form", scenario)
+
+
+def test_rollouts_may_have_no_score_or_several():
+    async def scenario(slot, run):
+        assert (await run(["given", [1, None, 0]])).record == Record(0.5, 4.0, 2, unscored=1)
+        assert "none of" in (await run(["given", [None, None]])).error
+        rollouts = [{"pass": 1, "cost": 2, "extra": "x"}, None, {"pass": 0}, {"cost": 2}]
+        record = (await run(["given", rollouts], ("pass", "cost", "tokens"))).record
+        assert record == Record(0.5, 4.0, 2, 2, {"cost": (2.0, None, 2), "tokens": (0.0, None, 0)})
+        assert "['pas']" in (await run(["given", [{"pas": 1}]], ("pass",))).error
+
+    with_slot("tests.worker.tasks:any_form", scenario)
+
+
+def test_a_long_error_keeps_its_start_and_its_end():
+    async def scenario(slot, run):
+        error = (
+            await run(["raises", "the grader said:" + "\n  a frame" * 500 + "\nKeyError: 'answer'"])
+        ).error
+        assert error.startswith("ValueError: the grader said:") and "KeyError: 'answer' (at tasks.py" in error
+        assert len(error) <= 1000
 
     with_slot("tests.worker.tasks:any_form", scenario)
 

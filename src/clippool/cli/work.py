@@ -1,20 +1,39 @@
-"""The verb that runs a team's shards."""
+"""The verb that runs a team's shards, and the one that looks after the fleet."""
 
+import shlex
 from typing import Annotated
 
 import typer
 
+import clippool
+from clippool.cli.options import AsJson
+from clippool.cli.render import print_json, print_table, printable, say
+from clippool.model.fleet import WorkerStatus
+
+WorkerName = Annotated[str, typer.Argument(metavar="WORKER", help="The worker's name.")]
+
 
 def register(app: typer.Typer) -> None:
     app.command()(worker)
+    fleet = typer.Typer(rich_markup_mode=None)
+    fleet.callback(invoke_without_command=True)(workers)
+    fleet.command()(ban)
+    fleet.command()(clear)
+    app.add_typer(fleet, name="workers")
 
 
 def worker(
     task: Annotated[
-        str, typer.Option(metavar="MODULE:FUNCTION", help="The shard function. No other code is run.")
+        list[str],
+        typer.Option(
+            metavar="MODULE:FUNCTION", help="The shard function; repeat it for several. No other code is run."
+        ),
     ],
+    task_version: Annotated[
+        str | None, typer.Option(help="A job with a `task_version` runs only on workers that have the same.")
+    ] = None,
     slots: Annotated[int, typer.Option(min=1, help="Shards at once, each in its own process.")] = 1,
-    name: Annotated[str | None, typer.Option(help="Unique to this worker. [default: HOST-PID]")] = None,
+    name: Annotated[str | None, typer.Option(help="Unique to this worker. [default: HOST-N]")] = None,
     zone: Annotated[
         str | None, typer.Option(help="What fails together with this worker, such as a rack. [default: HOST]")
     ] = None,
@@ -22,7 +41,7 @@ def worker(
         int, typer.Option(min=0, max=65535, help="The UDP port for parity pieces. 0 takes any free one.")
     ] = 0,
 ) -> None:
-    """Run the shards of every job whose spec names this task.
+    """Run the shards of every job whose spec names one of these tasks.
 
     Ctrl-C or SIGTERM finishes the running shards and exits. A second one hands them back unfinished.
     """
@@ -32,4 +51,64 @@ def worker(
     from clippool.worker.process import serve
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    asyncio.run(serve(task, slots, name, zone, mates_port))
+    asyncio.run(serve(task, task_version, slots, name, zone, mates_port))
+
+
+def workers(context: typer.Context, as_json: AsJson = False) -> None:
+    """List the workers with their speed, failures and standing, or ban or clear one."""
+    if context.invoked_subcommand:
+        return
+    with clippool.Client() as client:
+        fleet = client.workers()
+    if as_json:
+        print_json(fleet)
+        return
+    header = "worker", "task", "standing", "slots", "shards", "failures", "speed", "why"
+    print_table(header, map(_row, fleet.workers))
+    _print_closed_jobs(fleet.workers)
+    if fleet.partial:
+        say("Part of the cluster did not answer, so workers or closed jobs may be missing.")
+
+
+def _row(worker: WorkerStatus) -> tuple[object, ...]:
+    task = f"{worker.task} ({worker.task_version})" if worker.task_version else worker.task or "-"
+    speed = "-" if worker.speed is None else f"{worker.speed:.2f}x"
+    slots = worker.slots if worker.live else "away"
+    return (
+        worker.name,
+        task,
+        worker.standing,
+        slots,
+        worker.shards,
+        worker.failures,
+        speed,
+        worker.reason or "",
+    )
+
+
+def _print_closed_jobs(fleet: list[WorkerStatus]) -> None:
+    counted: dict[str, dict[str, None]] = {}
+    for worker in fleet:
+        for job in worker.closed_jobs:
+            counted.setdefault(job, {})[worker.name] = None
+    if counted:
+        print("\nThese closed jobs counted their reports. A result never changes, so redo each as a new job:")
+    for job, names in counted.items():
+        without = [word for name in names for word in ("--without-worker", name)]
+        print(
+            " ", printable(shlex.join(["clippool", "submit", f"{job[:123]}.redo", "--from", job, *without]))
+        )
+
+
+def ban(name: WorkerName) -> None:
+    """Give a worker no more shards, of any task, and have others redo its reports in open jobs."""
+    with clippool.Client() as client:
+        client.ban(name)
+    say(f"{name} is banned")
+
+
+def clear(name: WorkerName) -> None:
+    """Lift a worker's ban or conviction. Its record starts afresh."""
+    with clippool.Client() as client:
+        client.clear(name)
+    say(f"{name} is cleared")

@@ -35,6 +35,7 @@ from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Cancelled, ClippoolError, Incomplete, Invalid, TooLarge
+from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
@@ -159,6 +160,18 @@ class AsyncClient(AsyncClosesOnExit):
 
     async def cluster(self) -> ClusterView:
         return from_json(body_of(await self.call("GET", "/v1/cluster")), ClusterView)
+
+    async def workers(self) -> WorkerList:
+        """The workers of every task, with their speed and standing."""
+        return from_json(body_of(await self.call("GET", "/v1/workers")), WorkerList)
+
+    async def ban(self, worker: str) -> None:
+        """Give this worker no more shards, and have others redo its reports in open jobs."""
+        body_of(await self.call("POST", "/v1/workers/ban", to_json({"worker": worker})))
+
+    async def clear(self, worker: str) -> None:
+        """Lift a worker's ban or conviction."""
+        body_of(await self.call("POST", "/v1/workers/clear", to_json({"worker": worker})))
 
     def reporter(
         self,

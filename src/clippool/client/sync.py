@@ -22,6 +22,7 @@ from clippool.client.reporter import Reporting
 from clippool.client.sender import OnRecords, Sender
 from clippool.client.tables import ReportList
 from clippool.model.cluster import ClusterView
+from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.result import Failure, Redone, Result
 from clippool.model.views import Explanation, Peek
@@ -114,6 +115,15 @@ class Client(ClosesOnExit):
 
     def cluster(self) -> ClusterView:
         return _run(self._start().cluster())
+
+    def workers(self) -> WorkerList:
+        return _run(self._start().workers())
+
+    def ban(self, worker: str) -> None:
+        _run(self._start().ban(worker))
+
+    def clear(self, worker: str) -> None:
+        _run(self._start().clear(worker))
 
     def reporter(
         self,

@@ -15,19 +15,18 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from pyeclib.ec_iface import ECDriver
 
-Values = tuple[float, float, float]  # estimate, precision, n
+Values = tuple[float, ...]
 
-_VALUES = struct.Struct("<ddd")
-_SEALED_BYTES = _VALUES.size + 16
+_TAG_BYTES = 16
 _SIGNATURE_BYTES = 8
 
 
 class _Code:
     """The library's fragment headers depend only on the index, so they are never sent, nor trusted."""
 
-    def __init__(self, data: int, parity: int) -> None:
+    def __init__(self, data: int, parity: int, width: int) -> None:
         self._driver = ECDriver(k=data, m=parity, ec_type="liberasurecode_rs_vand")
-        blank = self._driver.encode(bytes(_SEALED_BYTES))
+        blank = self._driver.encode(bytes(8 * width + _TAG_BYTES))
         metadata: Any = self._driver.get_metadata(blank[0], formatted=True)
         self.share_bytes: int = metadata["size"]
         self._headers = [fragment[: -self.share_bytes] for fragment in blank]
@@ -39,7 +38,7 @@ class _Code:
         return bytes(self._driver.decode([self._headers[index] + share for index, share in shares.items()]))
 
 
-_code = lru_cache(maxsize=None)(_Code)  # a spec allows 192 different codes
+_code = lru_cache(maxsize=256)(_Code)
 
 
 def _cipher(ticket: str) -> AESSIV:
@@ -51,21 +50,22 @@ def _signature(ticket: str, body: bytes) -> bytes:
 
 
 def split(ticket: str, values: Values, data: int, parity: int) -> list[bytes]:
-    shares = _code(data, parity).encode(_cipher(ticket).encrypt(_VALUES.pack(*values), None))
+    sealed = _cipher(ticket).encrypt(struct.pack(f"<{len(values)}d", *values), None)
+    shares = _code(data, parity, len(values)).encode(sealed)
     bodies = [bytes([index]) + share for index, share in enumerate(shares)]
     return [body + _signature(ticket, body) for body in bodies]
 
 
 class Assembly:
-    """The genuine pieces of one record, as they arrive."""
+    """The genuine pieces of one record of `width` numbers, as they arrive."""
 
-    def __init__(self, ticket: str, data: int, parity: int) -> None:
+    def __init__(self, ticket: str, data: int, parity: int, width: int) -> None:
         self.pieces: dict[int, bytes] = {}
-        self._ticket, self._data, self._parity = ticket, data, parity
+        self._ticket, self._data, self._parity, self._width = ticket, data, parity, width
 
     def add(self, piece: bytes) -> Values | None:
         """Returns the record once enough pieces are in."""
-        code, body = _code(self._data, self._parity), piece[:-_SIGNATURE_BYTES]
+        code, body = _code(self._data, self._parity, self._width), piece[:-_SIGNATURE_BYTES]
         if len(body) != 1 + code.share_bytes or body[0] >= self._data + self._parity:
             return None
         if not hmac.compare_digest(piece[-_SIGNATURE_BYTES:], _signature(self._ticket, body)):
@@ -74,6 +74,8 @@ class Assembly:
         if len(self.pieces) < self._data:
             return None
         try:
-            return _VALUES.unpack(_cipher(self._ticket).decrypt(code.decode(self.pieces), None))
+            return struct.unpack(
+                f"<{self._width}d", _cipher(self._ticket).decrypt(code.decode(self.pieces), None)
+            )
         except InvalidTag:  # the record's own worker signed pieces that do not fit together
             return None

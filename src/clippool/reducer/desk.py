@@ -1,8 +1,9 @@
 """What a team can do with a job: submit, read, end its map phase, cancel, and list."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -47,7 +48,7 @@ class Desk:
     ) -> None:
         self._directory, self._admission, self._saver, self._keeper = directory, admission, saver, keeper
         self._peers, self._clock, self._random = peers, ports.clock, ports.random
-        self.count_workers: Callable[[str], int] = lambda task: 0
+        self.fleet_of: Callable[[str, Spec], Awaitable[Any]] | None = None
 
     async def _find(self, job_id: str, fresh: bool = False) -> Entry | Closed:
         key = key_of(check_job_id(job_id))
@@ -140,6 +141,7 @@ class Desk:
         pair = await self._peers.poll(entry.reducers, Peek(key, entry)).quorum(lambda peeked: peeked.vote)
         if not pair:
             return None
+        fleet = await self.fleet_of(entry.id, entry.spec) if entry.spec.task and self.fleet_of else None
         seen = from_bitmap(pair[0].have, entry.spec.shards) | from_bitmap(pair[1].have, entry.spec.shards)
         failures = {f.shard: f for peeked in pair for f in peeked.note.failures if not seen[f.shard]}
         lost = pair[0].unscored | pair[1].unscored
@@ -148,8 +150,8 @@ class Desk:
             ShardSet.of_sorted(seen.nonzero()[0]),
             any(peeked.note.map_ended for peeked in pair),
             tuple(failures[shard] for shard in sorted(failures)),
-            tuple(sorted({worker for peeked in pair for worker in peeked.slow_workers})),
-            self.count_workers(entry.spec.task) if entry.spec.task else None,
+            tuple(fleet.slow_workers) if fleet else (),
+            fleet.workers if fleet else None,
             lost,
         )
 

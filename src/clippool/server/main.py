@@ -26,10 +26,11 @@ from clippool.reducer.log import FileLog
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
-from clippool.server.assigning import Assigning
 from clippool.server.http import Http
+from clippool.server.ledger_scheduling import LedgerScheduling
 from clippool.server.network import TcpNetwork
 from clippool.server.routing import Router
+from clippool.server.scheduling import Scheduling
 from clippool.server.stream import Opening
 from clippool.wire.sockets import tls_context
 
@@ -73,7 +74,7 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router.add(reports.routes(reducer.saver, settings.secret))
     router.add(jobs.routes(reducer.desk, _offload))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
-    router.add(Assigning(reducer, settings.secret).routes())
+    router.add(Scheduling(LedgerScheduling(reducer), settings.secret).routes())
     router.add([*metrics.routes(reducer), *openapi.routes(router), *dashboard.routes()])
     return router
 

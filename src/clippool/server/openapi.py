@@ -9,10 +9,10 @@ from typing import Any, NamedTuple
 import msgspec
 
 import clippool
-from clippool.dispatch.messages import Assignment, Mailbox, Order, Take, Tell, WorkerInfo
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
+from clippool.model.fleet import WorkerChoice, WorkerList
 from clippool.model.job import Failure, Job, JobPage
 from clippool.model.report import CountedReports, Receipt
 from clippool.model.shardset import ShardSet
@@ -22,6 +22,7 @@ from clippool.model.views import Close
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
 from clippool.server.routing import Problem, Request, Response, Route, Router, any_of
+from clippool.wire.work import Assignment, Mailbox, Order, Take, Tell, WorkerInfo
 
 Json = dict[str, Any]
 
@@ -87,6 +88,18 @@ OPERATIONS = {
     ),
     "POST /v1/work/mates": Operation(
         "findMates", "For `clippool worker`: find others to hold its parity", {200: list[Mailbox]}, WorkerInfo
+    ),
+    "GET /v1/workers": Operation(
+        "listWorkers", "List the workers, with speed and standing", {200: WorkerList}
+    ),
+    "POST /v1/workers/ban": Operation(
+        "banWorker",
+        "Give a worker no more shards, and redo its reports in open jobs",
+        {200: dict},
+        WorkerChoice,
+    ),
+    "POST /v1/workers/clear": Operation(
+        "clearWorker", "Lift a ban or a conviction", {200: dict}, WorkerChoice
     ),
     "GET /v1/cluster": Operation("getCluster", "Read the nodes and their health", {200: ClusterView}),
     "GET /healthz": Operation("getHealth", "200 if this node can serve", {200: Health, 503: Health}),

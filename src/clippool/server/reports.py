@@ -9,13 +9,13 @@ from typing import Annotated, Any, Generic, TypeVar
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
-from clippool.dispatch.tickets import is_genuine
 from clippool.model import limits
 from clippool.model.codec import to_json
 from clippool.model.errors import Invalid, Malformed, TooLarge
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.reducer.saver import Saver
+from clippool.scheduler.tickets import is_genuine
 from clippool.server.routing import Problem, Request, Response, Route
 from clippool.wire.stream import Records, Saved, encode
 
@@ -152,7 +152,8 @@ def routes(saver: Saver, secret: str) -> list[Route]:
                 continue
             key, shard, attempt = key_of(report.job), report.shard, report.attempt
             assigned = bool(
-                report.ticket and is_genuine(secret, report.ticket, key, shard, attempt, batch.worker)
+                report.ticket
+                and is_genuine(secret, report.ticket, key, shard, attempt, batch.worker, report.generation)
             )
             sample = key_of(report.sample) if isinstance(report.sample, str) else report.sample
             alike[names, assigned][index] = packed(len(names) or 1).pack(

@@ -14,13 +14,13 @@ from itertools import accumulate
 from multiprocessing.connection import Connection
 
 from clippool.client import AsyncClient
-from clippool.dispatch.messages import Assignment, Record
 from clippool.model.report import summarize
 from clippool.simulate.processes import receive, wait_for_start
 from clippool.simulate.rollouts import Metric
 from clippool.wire.stream import Answer
+from clippool.wire.work import Assignment, Record
 from clippool.worker.agent import Worker
-from clippool.worker.mates import Mates
+from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.seeds import rollout_seeds
 from clippool.worker.slots import Outcome
 
@@ -68,10 +68,11 @@ class SleepingSlot:
     def steps(self) -> int:
         return bisect_right(self._ends, time.monotonic())
 
-    async def prepare(self) -> None:
+    async def prepare(self) -> dict[str, str]:
         self._ends = []
+        return {}
 
-    async def run(self, assignment: Assignment) -> Outcome:
+    async def run(self, task: str, assignment: Assignment) -> Outcome:
         seed = assignment.seed + (0 if self._follow_seeds else assignment.attempt)
         scores = METRIC.scores(rollout_seeds(seed, assignment.shard, assignment.rollouts)).tolist()
         pass_s = self._pass_s * random.uniform(1 - TIMING_NOISE, 1 + TIMING_NOISE)
@@ -89,8 +90,8 @@ class SleepingSlot:
         pass
 
 
-class Uplink:
-    """A worker's connection, which counts bytes and can turn slow. Datagrams to mates stay quick."""
+class CountingLink:
+    """A worker's connection, which counts bytes and can turn slow. Datagrams to peers stay quick."""
 
     def __init__(self, troupe: Troupe, spent: Spent) -> None:
         self.client = AsyncClient(troupe.urls, troupe.token)
@@ -113,14 +114,14 @@ async def perform(parent: Connection, troupe: Troupe) -> Spent:
     spent, loop = Spent(), asyncio.get_running_loop()
     players = []
     for part in troupe.parts:
-        uplink, mates = Uplink(troupe, spent), await Mates.listen("127.0.0.1")
-        await uplink.client.connect()
-        worker = Worker(uplink, part.name, troupe.task, part.zone, [SleepingSlot(troupe, part, spent)], mates)
-        players.append((part, uplink, mates, asyncio.create_task(worker.run())))
+        link, peers = CountingLink(troupe, spent), await ParityPeers.listen("127.0.0.1")
+        await link.client.connect()
+        worker = Worker(link, part.name, [troupe.task], part.zone, [SleepingSlot(troupe, part, spent)], peers)
+        players.append((part, link, peers, asyncio.create_task(worker.run())))
     start = await wait_for_start(parent)
     spent.bytes = 0
-    for part, uplink, _, running in players:
-        uplink.slows_at = start + part.link_slows_at
+    for part, link, _, running in players:
+        link.slows_at = start + part.link_slows_at
         if part.dies_at < math.inf:
             loop.call_later(start + part.dies_at - time.monotonic(), running.cancel)
     await receive(parent)
@@ -129,5 +130,5 @@ async def perform(parent: Connection, troupe: Troupe) -> Spent:
             running.result()
         running.cancel()
     await asyncio.wait([running for *_, running in players])
-    spent.bytes += sum(mates.sent_bytes for _, _, mates, _ in players)
+    spent.bytes += sum(peers.sent_bytes for _, _, peers, _ in players)
     return spent

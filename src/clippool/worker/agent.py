@@ -1,261 +1,185 @@
-"""A worker's side of dispatch: each slot takes a shard, tells how it goes, and hands in the record."""
+"""A worker: it keeps its slots busy with the shards of its tasks, and tells their schedulers how they go."""
 
 import asyncio
-import contextlib
 import logging
-import math
-from collections.abc import Coroutine, Sequence
-from typing import Any, Literal, Protocol
+from collections.abc import Coroutine, Mapping, Sequence
 
 import msgspec
 
-from clippool.client.errors import body_of
-from clippool.dispatch.messages import (
-    MAX_BEAT_S,
-    MAX_POLL_S,
-    Assignment,
-    Fragment,
-    Mailbox,
-    News,
-    Order,
-    Take,
-    Tell,
-    WorkerInfo,
-    encode,
-)
-from clippool.model.errors import ClippoolError, Unavailable
-from clippool.wire.stream import Answer
-from clippool.worker.mates import Mates
+from clippool.model.errors import Unavailable
+from clippool.wire.work import MAX_POLL_S, Assignment, Fragment, Take, WorkerInfo
+from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.slots import Outcome, Slot
-
-CALL_TIMEOUT_S = 5.0
-RETRY_S = 0.25
-MAX_BEATS_IN_FLIGHT = 4
-MAX_UNSAVED_PER_SLOT = 4
-MAX_RELAYS_IN_FLIGHT = 64
-REGROUP_S = 2.0
+from clippool.worker.uplink import CALL_TIMEOUT_S, RETRY_S, Attempt, Caller, Uplink
 
 log = logging.getLogger(__name__)
 
 _assignment = msgspec.json.Decoder(Assignment | None).decode
-_orders = msgspec.json.Decoder(list[Order]).decode
-_mailboxes = msgspec.json.Decoder(list[Mailbox]).decode
-
-
-class Caller(Protocol):
-    """What a worker needs of `AsyncClient`."""
-
-    async def call(
-        self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None
-    ) -> Answer: ...
-
-
-class _Attempt:
-    def __init__(self, assignment: Assignment, slot: Slot) -> None:
-        self.assignment, self.slot = assignment, slot
-        self.started_at = self.spoke_at = asyncio.get_running_loop().time()
-        self.running = asyncio.create_task(slot.run(assignment))
-        self.beat_s = assignment.beat_s
-        self.beats_in_flight = 0
-        self.timer: asyncio.Handle | None = None
-
-    def news(self, state: Literal["running", "finished", "failed", "released"], **more: Any) -> News:
-        given, elapsed_s = self.assignment, round(asyncio.get_running_loop().time() - self.started_at, 6)
-        return News(
-            given.job, given.shard, given.attempt, given.ticket, state, self.slot.steps, elapsed_s, **more
-        )
 
 
 class Worker:
+    """A free slot is asked for along with the news. If there is no work, one `Take` waits for some."""
+
     def __init__(
-        self, client: Caller, name: str, task: str, zone: str, slots: Sequence[Slot], mates: Mates
+        self,
+        client: Caller,
+        name: str,
+        tasks: Sequence[str],
+        zone: str,
+        slots: Sequence[Slot],
+        peers: ParityPeers,
+        task_version: str | None = None,
     ) -> None:
-        self.info = WorkerInfo(name, task, zone, len(slots), mates.mailbox)
-        self._client, self._slots, self._mates = client, slots, mates
-        mates.pass_on = self._pass_on
-        self._attempts: set[_Attempt] = set()
+        self._slots, self._peers = slots, peers
+        self._uplinks = [
+            Uplink(
+                client,
+                WorkerInfo(name, task, zone, len(slots), peers.mailbox, task_version),
+                peers,
+                self._spawn,
+            )
+            for task in tasks
+        ]
+        peers.pass_on = self._pass_on
+        self._free: list[Slot] = []
+        self._promised = 0  # free slots that a `Tell` is asking for
+        self._waiting: set[Uplink] = set()  # in a `Take`
+        self._running: set[asyncio.Task[object]] = set()
         self._errands: set[asyncio.Task[None]] = set()
-        self._unsaved = asyncio.Semaphore(MAX_UNSAVED_PER_SLOT * len(slots))
-        self._relays = 0
-        self._regrouped_at, self._regroup_s = -math.inf, RETRY_S
-        self._regrouping = self._draining = self._abandoning = self._in_trouble = False
+        self._changed = asyncio.Event()
+        self._error: BaseException | None = None
+        self._busy_slots = 0
+        self._draining = self._abandoning = False
 
     async def run(self) -> None:
         """Until it has drained. Outages are waited out; a refused token or a task that cannot load raises."""
-        serving = [asyncio.create_task(self._serve(slot)) for slot in self._slots]
         try:
-            await asyncio.gather(*serving)
-            self._mates.flush()
-            while self._errands:
-                await asyncio.wait(self._errands)
+            for slot in self._slots:
+                self._busy_slots += 1
+                self._spawn(self._prepare(slot))
+            while not self._draining or self._busy_slots or self._promised or any(self._uplinks):
+                await self._changed.wait()
+                self._changed.clear()
+                if self._error:
+                    raise self._error
+            self._peers.flush()
+            await asyncio.gather(*(uplink.say_last() for uplink in self._uplinks))
         finally:
-            self._mates.close()
-            for task in (*serving, *self._errands):
+            self._peers.close()
+            for uplink in self._uplinks:
+                uplink.close()
+            for task in self._errands:
                 task.cancel()
-            await asyncio.gather(*serving, *self._errands, return_exceptions=True)
+            await asyncio.gather(*self._errands, return_exceptions=True)
             await asyncio.gather(*(slot.close() for slot in self._slots))
 
     def drain(self) -> None:
         """Take no more shards, and end once the running ones are finished and saved."""
         self._draining = True
-        self._spawn(self._tell_once())
+        self._changed.set()
+        for uplink in self._uplinks:
+            uplink.is_leaving = True
+            uplink.speak_soon()
 
     def abandon(self) -> None:
         """Drain, but hand the running shards back unfinished."""
         self._abandoning = True
         self.drain()
-        for attempt in self._attempts:
-            attempt.running.cancel()
+        for running in self._running:
+            running.cancel()
 
-    async def _serve(self, slot: Slot) -> None:
-        while not self._draining:
-            await slot.prepare()
-            await self._unsaved.acquire()
-            assignment = None if self._draining else await self._take()
-            last_word = await self._attempt(_Attempt(assignment, slot)) if assignment else None
-            if assignment and last_word:
-                record = last_word.record
-                holders = self._mates.share(self.info.name, assignment, record) if record else []
-                self._spawn(self._hand_in(last_word, holders))
-            else:
-                self._unsaved.release()
+    async def _prepare(self, slot: Slot) -> None:
+        self._adopt_code(await slot.prepare())
+        self._busy_slots -= 1
+        self._free.append(slot)
+        self._ask()
 
-    async def _take(self) -> Assignment | None:
-        take = Take(self.info, [attempt.assignment.job for attempt in self._attempts])
-        try:
-            return _assignment(await self._call("/v1/work/take", take, MAX_POLL_S + CALL_TIMEOUT_S))
-        except Unavailable:
-            await asyncio.sleep(RETRY_S)
-            return None
+    def _adopt_code(self, code_of: Mapping[str, str]) -> None:
+        for uplink in self._uplinks:
+            if (code := code_of.get(uplink.info.task)) != uplink.info.code:
+                uplink.info = msgspec.structs.replace(uplink.info, code=code)
 
-    async def _attempt(self, attempt: _Attempt) -> News | None:
-        """Returns what the service must be told, which is nothing if it stopped the attempt itself."""
+    def _ask(self) -> None:
+        """Offer the free slots to the task that holds the fewest, of those that may have work."""
+        wants = len(self._free) - self._promised
+        uplinks = [uplink for uplink in self._uplinks if uplink not in self._waiting]
+        if wants > 0 and uplinks and not self._draining:
+            uplink = min(uplinks, key=lambda each: each.running)
+            self._uplinks.append(self._uplinks.pop(self._uplinks.index(uplink)))
+            wants = -(-wants // len(uplinks))
+            self._promised += wants
+            self._spawn(self._fill(uplink, wants))
+            self._ask()
+
+    async def _fill(self, uplink: Uplink, wants: int) -> None:
+        given = await uplink.tell(wants)
+        self._promised -= wants
+        for assignment in given:
+            self._begin(uplink, assignment)
+        if len(given) < wants and uplink not in self._waiting:
+            self._waiting.add(uplink)
+            self._spawn(self._wait_for_work(uplink))
+        self._ask()
+
+    async def _wait_for_work(self, uplink: Uplink) -> None:
+        given = None
+        while not given and self._free and not self._draining:
+            try:
+                body = await uplink.call("/v1/work/take", Take(uplink.info), MAX_POLL_S + CALL_TIMEOUT_S)
+                given = _assignment(body)
+            except Unavailable:
+                await asyncio.sleep(RETRY_S)
+        self._waiting.remove(uplink)
+        if given:
+            self._begin(uplink, given)
+        self._ask()
+
+    def _begin(self, uplink: Uplink, assignment: Assignment) -> None:
+        """Two tasks may answer for one free slot, and then the later shard goes back."""
+        if self._abandoning or not self._free:
+            uplink.report(Attempt(assignment, None, None).news("released"))
+            return
+        slot = self._free.pop()
+        running = asyncio.create_task(slot.run(uplink.info.task, assignment))
+        self._running.add(running)
+        self._busy_slots += 1
+        uplink.watch(attempt := Attempt(assignment, slot, running))
+        self._spawn(self._see_through(uplink, attempt, slot, running))
+
+    async def _see_through(
+        self, uplink: Uplink, attempt: Attempt, slot: Slot, running: "asyncio.Task[Outcome]"
+    ) -> None:
         given = attempt.assignment
-        self._attempts.add(attempt)
-        self._schedule_beat(attempt)
-        self._regroup()
-        if self._abandoning:
-            attempt.running.cancel()
         try:
-            outcome: Outcome = await attempt.running
+            outcome = await running
         except asyncio.CancelledError:
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
-            return attempt.news("released") if self._abandoning else None
+            if self._abandoning:
+                uplink.report(attempt.news("released"))
+        else:
+            if outcome.record:
+                uplink.report(attempt.news("finished", record=outcome.record), given)
+            else:
+                log.warning("job %s, shard %d failed: %r", given.job, given.shard, outcome.error)
+                uplink.report(attempt.news("failed", error=outcome.error, retry_s=outcome.retry_s))
         finally:
-            self._attempts.remove(attempt)
-            if attempt.timer:
-                attempt.timer.cancel()
-        if outcome.record is None:
-            log.warning("job %s, shard %d failed: %r", given.job, given.shard, outcome.error)
-            return attempt.news("failed", error=outcome.error)
-        return attempt.news("finished", record=outcome.record)
+            self._running.remove(running)
+            uplink.forget(attempt)
+        await self._prepare(slot)
 
-    def _schedule_beat(self, attempt: _Attempt) -> None:
-        if attempt.timer:
-            attempt.timer.cancel()
-        loop = asyncio.get_running_loop()
-        delay_s = attempt.spoke_at + min(attempt.beat_s, MAX_BEAT_S) - loop.time()
-        attempt.timer = loop.call_later(max(delay_s, 0), self._on_beat, attempt)
+    def _pass_on(self, task: str, fragments: list[Fragment]) -> None:
+        for uplink in self._uplinks:
+            if uplink.info.task == task:
+                uplink.pass_on(fragments)
 
-    def _on_beat(self, attempt: _Attempt) -> None:
-        attempt.spoke_at = asyncio.get_running_loop().time()
-        self._schedule_beat(attempt)
-        if attempt.beats_in_flight < MAX_BEATS_IN_FLIGHT:
-            attempt.beats_in_flight += 1
-            self._spawn(self._beat(attempt, attempt.news("running")))
-
-    async def _beat(self, attempt: _Attempt, news: News) -> None:
-        orders = []
-        with contextlib.suppress(ClippoolError):
-            orders = await self._tell([news], timeout_s=2 * MAX_BEAT_S)
-        attempt.beats_in_flight -= 1
-        for order in orders:
-            if order.beat_s is None:
-                attempt.running.cancel()
-            elif order.beat_s != attempt.beat_s and not attempt.running.done():
-                attempt.beat_s = order.beat_s
-                self._schedule_beat(attempt)
-
-    async def _hand_in(self, news: News, holders: list[Mailbox]) -> None:
-        """A finished record cost real rollouts, so it is offered until the service answers."""
-        while True:
-            try:
-                await self._tell([news])
-                self._mates.recall(self.info.name, news, holders)
-            except ClippoolError as error:
-                if isinstance(error, Unavailable) and news.record:
-                    await asyncio.sleep(RETRY_S)
-                    continue
-                log.warning("job %s, shard %d was not handed in: %s", news.job, news.shard, error)
-            self._unsaved.release()
-            return
-
-    def _pass_on(self, fragments: list[Fragment]) -> None:
-        if self._relays < MAX_RELAYS_IN_FLIGHT:
-            self._relays += 1
-            self._spawn(self._tell_once(fragments)).add_done_callback(self._relayed)
-
-    def _relayed(self, _: object) -> None:
-        self._relays -= 1
-
-    def _mates_wanted(self) -> int:
-        parities = (attempt.assignment.parity for attempt in self._attempts)
-        return max((sum(parity) - 1 for parity in parities if parity), default=0)
-
-    def _regroup(self) -> None:
-        if self._mates_wanted() and not self._regrouping:
-            self._regrouping = True
-            self._spawn(self._keep_group_fresh())
-
-    async def _keep_group_fresh(self) -> None:
-        """Workers come and go while a shard runs, and a new fleet is not known everywhere at once.
-
-        So a group that is too small is asked for again soon, but ever less often: the fleet may be small.
-        """
-        loop = asyncio.get_running_loop()
-        try:
-            while wanted := self._mates_wanted():
-                known = len(self._mates.group)
-                if loop.time() >= self._regrouped_at + (self._regroup_s if known < wanted else REGROUP_S):
-                    self._regrouped_at = loop.time()
-                    with contextlib.suppress(ClippoolError):
-                        self._mates.group = _mailboxes(
-                            await self._call("/v1/work/mates", self.info, CALL_TIMEOUT_S)
-                        )
-                    changed = len(self._mates.group) != known
-                    self._regroup_s = RETRY_S if changed else min(2 * self._regroup_s, REGROUP_S)
-                await asyncio.sleep(RETRY_S)
-        finally:
-            self._regrouping = False
-
-    async def _tell_once(self, fragments: Sequence[Fragment] = ()) -> None:
-        with contextlib.suppress(ClippoolError):
-            await self._tell([], fragments)
-
-    async def _tell(
-        self, news: list[News], fragments: Sequence[Fragment] = (), timeout_s: float = CALL_TIMEOUT_S
-    ) -> list[Order]:
-        tell = Tell(self.info, news, list(fragments), self._draining)
-        return _orders(await self._call("/v1/work/tell", tell, timeout_s))
-
-    async def _call(self, path: str, message: object, timeout_s: float) -> bytes:
-        try:
-            answer = await self._client.call("POST", path, encode(message), timeout=timeout_s)
-        except Unavailable as error:
-            if not self._in_trouble:
-                log.warning("the cluster is not answering, still trying: %s", error)
-            self._in_trouble = True
-            raise
-        if self._in_trouble:
-            log.warning("the cluster is answering again")
-            self._in_trouble = False
-        if answer.status >= 500:
-            raise Unavailable(answer.body.decode(errors="replace"))
-        return body_of(answer)
-
-    def _spawn(self, errand: Coroutine[None, None, None]) -> asyncio.Task[None]:
+    def _spawn(self, errand: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(errand)
         self._errands.add(task)
-        task.add_done_callback(self._errands.discard)
-        return task
+        task.add_done_callback(self._ended)
+
+    def _ended(self, task: asyncio.Task[None]) -> None:
+        self._errands.remove(task)
+        self._error = self._error or (None if task.cancelled() else task.exception())
+        if self._error or self._draining:
+            self._changed.set()

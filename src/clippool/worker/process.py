@@ -2,38 +2,47 @@
 
 import asyncio
 import logging
-import os
 import signal
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
 from clippool.client import AsyncClient
 from clippool.client.address import Access
-from clippool.dispatch.messages import WorkerInfo
 from clippool.model.errors import Invalid, Unavailable
+from clippool.wire.work import WorkerInfo
 from clippool.worker.agent import Worker
-from clippool.worker.mates import Mates, address_towards
+from clippool.worker.names import claim_name
+from clippool.worker.parity_peers import ParityPeers, address_towards
 from clippool.worker.slots import ProcessSlot
 
 log = logging.getLogger(__name__)
 
 
-async def serve(task: str, slots: int, name: str | None, zone: str | None, mates_port: int) -> None:
+async def serve(
+    tasks: Sequence[str],
+    version: str | None,
+    slots: int,
+    name: str | None,
+    zone: str | None,
+    parity_port: int,
+) -> None:
     """The first SIGTERM or Ctrl-C drains, the second hands running shards back, and the third exits."""
-    module, _, function = task.partition(":")
-    if not (module and function):
-        raise Invalid(f"--task must be MODULE:FUNCTION, such as my_eval:run_shard, not {task!r}")
-    host = socket.gethostname()
-    name, zone = name or f"{host}-{os.getpid()}", zone or host
-    try:
-        msgspec.convert({"name": name, "task": task, "zone": zone, "slots": slots}, WorkerInfo)
-    except msgspec.ValidationError as error:
-        raise Invalid(str(error).replace("at `$.", "in `--")) from None
-    mates = await Mates.listen(_own_address(), mates_port)
+    host, tasks = socket.gethostname(), list(dict.fromkeys(tasks))
+    name, zone = name or claim_name(host), zone or host
+    for task in tasks:
+        module, _, function = task.partition(":")
+        if not (module and function):
+            raise Invalid(f"--task must be MODULE:FUNCTION, such as my_eval:run_shard, not {task!r}")
+        options = {"name": name, "task": task, "zone": zone, "slots": slots, "task_version": version}
+        try:
+            msgspec.convert(options, WorkerInfo)
+        except msgspec.ValidationError as error:
+            raise Invalid(str(error).replace("at `$.", "in `--").replace("_", "-")) from None
+    peers = await ParityPeers.listen(_own_address(), parity_port)
     async with AsyncClient() as client:
-        worker = Worker(client, name, task, zone, [ProcessSlot(task) for _ in range(slots)], mates)
+        worker = Worker(client, name, tasks, zone, [ProcessSlot(tasks) for _ in range(slots)], peers, version)
         running = asyncio.create_task(worker.run())
         steps: list[tuple[Callable[[], object], str]] = [
             (worker.drain, "finishing the running shards; signal again to hand them back"),
@@ -48,7 +57,7 @@ async def serve(task: str, slots: int, name: str | None, zone: str | None, mates
 
         for number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(number, on_signal)
-        log.info("worker %r runs %r in %d slot%s", name, task, slots, "s" * (slots > 1))
+        log.info("worker %r runs %s in %d slot%s", name, " and ".join(tasks), slots, "s" * (slots > 1))
         await asyncio.wait([running])
         if running.cancelled():
             raise Unavailable("stopped before everything was handed in; other workers will run those shards")

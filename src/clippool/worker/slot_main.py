@@ -1,11 +1,12 @@
 """The process that runs a team's shard function, so that a crash or a hang costs only one attempt.
 
-Its parent sends one JSON line for each shard and gets one back. The count of scores so far is kept in a
+Its parent sends one JSON line for each shard and gets one back. The count of rollouts so far is kept in a
 shared page, where it costs nothing to write. `STOP_SIGNAL` abandons the shard, running `finally` blocks.
 """
 
 import asyncio
 import contextlib
+import hashlib
 import importlib
 import inspect
 import json
@@ -19,13 +20,15 @@ import struct
 import sys
 import threading
 import traceback
-from collections.abc import AsyncIterable, Callable, Iterable, Mapping
+from collections.abc import AsyncIterable, Callable, Iterable, Mapping, Sequence
 from functools import reduce
 from typing import Any
 
-from clippool.model.errors import Invalid
-from clippool.model.report import summarize
+from clippool.model import limits
+from clippool.model.errors import Invalid, RetryLater
+from clippool.model.scores import summarize_rollouts
 from clippool.model.shard import Shard
+from clippool.wire.work import MAX_RETRY_S
 from clippool.worker.seeds import MAX_ROLLOUTS, rollout_seeds
 
 STOP_SIGNAL = signal.SIGUSR1
@@ -44,20 +47,65 @@ def load(task: str) -> Callable[[Shard], Any]:
     return function
 
 
+def fingerprint(task: str) -> str:
+    """Of the source of the task's module and, if that is another, of the one that defines its function."""
+    digest = hashlib.blake2b(digest_size=6)
+    for name in dict.fromkeys([task.partition(":")[0], getattr(load(task), "__module__", None) or ""]):
+        if path := getattr(sys.modules.get(name), "__file__", None):
+            with contextlib.suppress(OSError), open(path, "rb") as source:
+                digest.update(source.read())
+    return digest.hexdigest()
+
+
 def describe(error: BaseException) -> str:
-    """The error and where it was raised. The whole traceback goes to the worker's own log."""
+    """The error and where it was raised. The whole traceback goes to the worker's own log.
+
+    A long message loses its middle: it often quotes another traceback, whose end says what went wrong.
+    """
     frames = [frame for frame in traceback.extract_tb(error.__traceback__) if frame.filename != __file__]
     place = f" (at {os.path.basename(frames[-1].filename)}:{frames[-1].lineno})" if frames else ""
     if isinstance(error, Invalid | ImportError):
         place = ""
-    text = f"{type(error).__name__}: {error}"[:800] + place
+    text, most = f"{type(error).__name__}: {error}{place}", limits.MAX_FAILURE_CHARS
+    if len(text) > most:
+        text = f"{text[: most // 4]} [...] {text[-(most - most // 4 - 7) :]}"
     return text.encode(errors="replace").decode()
 
 
+def _as_named(score: Any, metrics: Sequence[str]) -> Any:
+    """A task may give more metrics than a job asks for, and a plain number is the job's first."""
+    if score is None or not metrics:
+        if isinstance(score, Mapping):
+            raise Invalid(f"the task gave a dict of {list(score)[:16]}, but the job's spec names no metrics")
+        return score
+    if not isinstance(score, Mapping):
+        return {metrics[0]: score}
+    if score and not any(name in score for name in metrics):
+        raise Invalid(f"the task gave {list(score)[:16]}, but the job's metrics are {metrics}")
+    return {name: score.get(name) for name in metrics}
+
+
+def _record(scores: list[Any], metrics: Sequence[str]) -> dict[str, Any]:
+    summary = summarize_rollouts(scores, metrics[0] if metrics else None)
+    if not summary:
+        raise Invalid(f"none of the shard's {len(scores)} rollouts gave a score")
+    values = [None if value == math.inf else value for value in summary.values]
+    measures = {name: values[3 * at : 3 * at + 3] for at, name in enumerate(summary.metrics or [""])}
+    estimate, precision, n = measures.pop(metrics[0] if metrics else "")
+    return {
+        "estimate": estimate,
+        "precision": precision,
+        "n": n,
+        "unscored": summary.unscored,
+        "others": measures or None,
+    }
+
+
 class _Slot:
-    def __init__(self, function: Callable[[Shard], Any], steps: mmap.mmap) -> None:
-        self._function, self._steps = function, steps
-        self._scores: list[float] = []
+    def __init__(self, tasks: Sequence[str], steps: mmap.mmap) -> None:
+        self._functions, self._steps = {task: load(task) for task in tasks}, steps
+        self._scores: list[Any] = []
+        self._metrics: list[str] = []
         self._stoppable = False
         self._async = asyncio.Runner()  # one loop for all shards, as a team's shared clients expect
         signal.signal(STOP_SIGNAL, self._on_stop)
@@ -67,40 +115,44 @@ class _Slot:
             self._stoppable = False
             raise _Stopped
 
-    def answer(self, order: dict[str, Any]) -> dict[str, Any]:
-        self._scores = []
+    def answer(self, task: str, order: dict[str, Any]) -> dict[str, Any]:
+        self._scores, self._metrics = [], order.get("metrics", [])
         try:
             try:
                 self._stoppable = True
                 seeds = rollout_seeds(order["seed"], order["shard"], order["rollouts"])
-                self._run(Shard(order["job"], order["shard"], order["attempt"], order["params"], seeds))
+                self._run(task, Shard(order["job"], order["shard"], order["attempt"], order["params"], seeds))
             finally:
                 self._stoppable = False
-            estimate, precision, n = summarize(self._scores)
+            return {"record": _record(self._scores, self._metrics)}
         except _Stopped:
             self._async.close()
             self._async = asyncio.Runner()
             return {"error": "stopped"}
+        except RetryLater as later:
+            retry_s = min(later.seconds, MAX_RETRY_S)
+            return {"error": f"the task asked to be run again in {retry_s:g} s", "retry_s": retry_s}
         except (Exception, asyncio.CancelledError) as error:
             traceback.print_exc()
             return {"error": describe(error)}
-        return {
-            "record": {"estimate": estimate, "precision": precision if precision < math.inf else None, "n": n}
-        }
 
-    def _run(self, shard: Shard) -> None:
-        output = self._function(shard)
+    def _run(self, task: str, shard: Shard) -> None:
+        output = self._functions[task](shard)
         if inspect.iscoroutine(output):
             output = self._async.run(output)
         if isinstance(output, AsyncIterable):
             self._async.run(self._add_each(output))
-        elif output is None or isinstance(output, str | bytes | Mapping):
+        elif output is None or isinstance(output, str | bytes):
             raise Invalid(f"a shard function must yield or return scores, not {type(output).__name__}")
-        elif isinstance(output, Iterable) and getattr(output, "shape", None) != ():
+        elif (
+            isinstance(output, Mapping)
+            or not isinstance(output, Iterable)
+            or getattr(output, "shape", None) == ()
+        ):
+            self._add(output)
+        else:
             for score in output:
                 self._add(score)
-        else:
-            self._add(output)
         if not (inspect.isgenerator(output) or inspect.isasyncgen(output)):
             STEPS.pack_into(self._steps, 0, 1)  # scores that come all at once show no progress
 
@@ -111,7 +163,9 @@ class _Slot:
     def _add(self, score: Any) -> None:
         if len(self._scores) >= MAX_ROLLOUTS:
             raise Invalid(f"a shard may have at most {MAX_ROLLOUTS:,} scores")
-        self._scores.append(summarize([score])[0])
+        score = _as_named(score, self._metrics)
+        summarize_rollouts([score])  # a bad score should not cost the rest of the shard
+        self._scores.append(score if score is None or self._metrics else float(score))
         STEPS.pack_into(self._steps, 0, len(self._scores))
 
 
@@ -122,7 +176,7 @@ def _die_with_parent(parent: socket.socket) -> None:
     os.killpg(0, signal.SIGKILL)
 
 
-def main(task: str, socket_fd: int, steps_fd: int) -> None:
+def main(socket_fd: int, steps_fd: int, tasks: Sequence[str]) -> None:
     parent = socket.socket(fileno=socket_fd)
     parent.set_inheritable(False)
     # A forked helper that kept the socket open would hide this process's crash from the parent.
@@ -134,15 +188,15 @@ def main(task: str, socket_fd: int, steps_fd: int) -> None:
 
     sys.path.insert(0, os.getcwd())
     try:
-        slot = _Slot(load(task), mmap.mmap(steps_fd, STEPS.size))
+        slot = _Slot(tasks, mmap.mmap(steps_fd, STEPS.size))
     except Exception as error:
         send({"error": describe(error)})
         return
-    send({})
+    send({"code": {task: fingerprint(task) for task in tasks}})
     for line in parent.makefile("rb"):
-        send(slot.answer(json.loads(line)))
+        send(slot.answer(*json.loads(line)))
 
 
 if __name__ == "__main__":
     with contextlib.suppress(ConnectionError):  # the parent has died
-        main(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))
+        main(int(sys.argv[1]), int(sys.argv[2]), sys.argv[3:])

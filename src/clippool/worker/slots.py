@@ -9,12 +9,13 @@ import socket
 import subprocess
 import sys
 import tempfile
+from collections.abc import Mapping, Sequence
 from typing import Protocol
 
 import msgspec
 
-from clippool.dispatch.messages import Assignment, Record, encode
 from clippool.model.errors import Invalid
+from clippool.wire.work import Assignment, Record, encode
 from clippool.worker import slot_main
 
 STOP_GRACE_S = 2.0
@@ -23,26 +24,32 @@ STOP_GRACE_S = 2.0
 class Outcome(msgspec.Struct, frozen=True):
     record: Record | None = None
     error: str = ""
+    retry_s: float | None = None
+    code: dict[str, str] = {}  # only on loading
 
 
 class Slot(Protocol):
     @property
     def steps(self) -> int:
-        """How many scores the current shard has given."""
+        """How many rollouts the current shard has run."""
 
-    async def prepare(self) -> None:
-        """Get ready for a shard. Cancelling `run` leaves the clearing up to this."""
+    async def prepare(self) -> Mapping[str, str]:
+        """Get ready for a shard, and return the fingerprint of each task's code.
 
-    async def run(self, assignment: Assignment) -> Outcome: ...
+        Cancelling `run` leaves the clearing up to this.
+        """
+
+    async def run(self, task: str, assignment: Assignment) -> Outcome: ...
 
     async def close(self) -> None: ...
 
 
 class ProcessSlot:
-    """Runs the task in a child, which is replaced if it crashes or will not stop."""
+    """Runs the tasks in a child, which is replaced if it crashes or will not stop."""
 
-    def __init__(self, task: str) -> None:
-        self._task = task
+    def __init__(self, tasks: Sequence[str]) -> None:
+        self._tasks = tasks
+        self._code: Mapping[str, str] = {}
         self._child: asyncio.subprocess.Process | None = None
         self._busy = False
         with tempfile.TemporaryFile() as page:
@@ -54,16 +61,17 @@ class ProcessSlot:
     def steps(self) -> int:
         return int(slot_main.STEPS.unpack_from(self._page)[0])
 
-    async def prepare(self) -> None:
+    async def prepare(self) -> Mapping[str, str]:
         await self._stop_shard()
         if self._child is None or self._child.returncode is not None:
             await self._kill()
             await self._spawn()
         slot_main.STEPS.pack_into(self._page, 0, 0)
+        return self._code
 
-    async def run(self, assignment: Assignment) -> Outcome:
+    async def run(self, task: str, assignment: Assignment) -> Outcome:
         self._busy = True
-        self._writer.write(encode(assignment) + b"\n")
+        self._writer.write(encode((task, assignment)) + b"\n")
         return await self._read()
 
     async def close(self) -> None:
@@ -78,13 +86,15 @@ class ProcessSlot:
         with theirs:
             fds = [theirs.fileno(), self._page_fd]
             self._child = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-u", "-m", slot_main.__name__, self._task, *map(str, fds)),
+                *(sys.executable, "-P", "-u", "-m", slot_main.__name__, *map(str, fds), *self._tasks),
                 stdin=subprocess.DEVNULL,
                 pass_fds=fds,
                 start_new_session=True,  # Ctrl-C passes it by, and its own children can be killed with it
             )
-        if error := (await self._read()).error:
-            raise Invalid(f"cannot load task {self._task}: {error}")
+        loaded = await self._read()
+        if loaded.error:
+            raise Invalid(f"cannot load {' and '.join(self._tasks)}: {loaded.error}")
+        self._code = loaded.code
 
     async def _read(self) -> Outcome:
         try:

@@ -1,28 +1,41 @@
 """Parity groups: a worker hands pieces of each finished record to other workers, who pass them on
 unless it soon says that the record is saved.
 
-Pieces go as single datagrams. A lost one is just another erasure, and a dead mate delays nothing.
+Pieces go as single datagrams. A lost one is just another erasure, and a dead peer delays nothing.
 """
 
 import asyncio
 import hmac
-import math
+import logging
 import secrets
 import socket
 from collections.abc import Callable
+from functools import cache
 from itertools import cycle, islice
 
 import msgspec
 
-from clippool.coding.records import split
-from clippool.dispatch.messages import MAX_ITEMS, Assignment, Fragment, Mailbox, News, Record
+from clippool.wire.work import MAX_ITEMS, Assignment, Fragment, Mailbox, News, Record, WorkerInfo
 
 HOLD_S = 0.1  # at least this long, and at most twice it
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(tuple[str, Fragment]).decode  # an empty piece means "saved"
+_decode = msgspec.msgpack.Decoder(
+    tuple[str, str, Fragment]
+).decode  # cookie, task; an empty piece means "saved"
 
-_Held = dict[tuple[str, int, int, str], list[Fragment]]
+_Held = dict[tuple[str, str, int, int, str], list[Fragment]]  # by task, job, shard, attempt and worker
+
+
+@cache
+def _splitter() -> Callable[[str, tuple[float, ...], int, int], list[bytes]] | None:
+    """Only parity needs these libraries, and a light install lacks them."""
+    try:
+        from clippool.coding.records import split
+    except ImportError as error:
+        logging.getLogger(__name__).warning("this worker sends no parity pieces: %s", error)
+        return None
+    return split
 
 
 def address_towards(host: str, port: int) -> str:
@@ -33,16 +46,15 @@ def address_towards(host: str, port: int) -> str:
         return str(probe.getsockname()[0])
 
 
-class Mates(asyncio.DatagramProtocol):
-    """`pass_on` is called with pieces that should go to the service."""
+class ParityPeers(asyncio.DatagramProtocol):
+    """`pass_on` is called with a task, and pieces that should go to its scheduler."""
 
     mailbox: Mailbox
     _transport: asyncio.DatagramTransport
     _family: int
-    pass_on: Callable[[list[Fragment]], None]
+    pass_on: Callable[[str, list[Fragment]], None]
 
     def __init__(self) -> None:
-        self.group: list[Mailbox] = []
         self.sent_bytes = 0
         self._newer: _Held = {}
         self._older: _Held = {}
@@ -50,9 +62,9 @@ class Mates(asyncio.DatagramProtocol):
         self._timer: asyncio.Handle | None = None
 
     @classmethod
-    async def listen(cls, host: str, port: int = 0) -> "Mates":
+    async def listen(cls, host: str, port: int = 0) -> "ParityPeers":
         self = cls()
-        self.pass_on = lambda fragments: None
+        self.pass_on = lambda task, fragments: None
         loop = asyncio.get_running_loop()
         self._transport, _ = await loop.create_datagram_endpoint(lambda: self, local_addr=(host, port))
         host, port, *_ = self._transport.get_extra_info("sockname")
@@ -65,44 +77,47 @@ class Mates(asyncio.DatagramProtocol):
             self._timer.cancel()
         self._transport.close()
 
-    def share(self, worker: str, assignment: Assignment, record: Record) -> list[Mailbox]:
+    def share(
+        self, worker: WorkerInfo, assignment: Assignment, record: Record, group: list[Mailbox]
+    ) -> list[Mailbox]:
         """This worker is one of the K + M. It sends the service the whole record, so it needs no piece.
 
-        In a fleet of fewer than K + M, mates hold several pieces each. Returns the holders.
+        In a fleet of fewer than K + M, peers hold several pieces each. Returns the holders.
         """
-        if not assignment.parity:
+        if not (assignment.parity and (split := _splitter())):
             return []
-        values = record.estimate, record.precision or math.inf, record.n
+        values = record.unscored, *record.values(assignment.metrics)
         pieces = split(assignment.ticket, values, *assignment.parity)[1:]
-        holders = list(islice(filter(self._can_reach, self.group), len(pieces)))
-        for piece, mate in zip(pieces, cycle(holders)):
-            self._send(mate, Fragment(assignment.job, assignment.shard, assignment.attempt, worker, piece))
+        holders = list(islice(filter(self._can_reach, group), len(pieces)))
+        for piece, peer in zip(pieces, cycle(holders)):
+            fragment = Fragment(assignment.job, assignment.shard, assignment.attempt, worker.name, piece)
+            self._send(peer, worker.task, fragment)
         return holders
 
-    def recall(self, worker: str, saved: News, holders: list[Mailbox]) -> None:
-        for mate in holders:
-            self._send(mate, Fragment(saved.job, saved.shard, saved.attempt, worker, b""))
+    def recall(self, worker: WorkerInfo, saved: News, holders: list[Mailbox]) -> None:
+        for peer in holders:
+            self._send(peer, worker.task, Fragment(saved.job, saved.shard, saved.attempt, worker.name, b""))
 
-    def _send(self, mate: Mailbox, fragment: Fragment) -> None:
-        datagram = _encode((mate.cookie, fragment))
+    def _send(self, peer: Mailbox, task: str, fragment: Fragment) -> None:
+        datagram = _encode((peer.cookie, task, fragment))
         self.sent_bytes += len(datagram)
-        self._transport.sendto(datagram, (mate.host, mate.port))
+        self._transport.sendto(datagram, (peer.host, peer.port))
 
-    def _can_reach(self, mate: Mailbox) -> bool:
+    def _can_reach(self, peer: Mailbox) -> bool:
         try:
-            socket.inet_pton(self._family, mate.host)
+            socket.inet_pton(self._family, peer.host)
         except (OSError, ValueError):
             return False
         return True
 
     def datagram_received(self, data: bytes, address: object) -> None:
         try:
-            cookie, fragment = _decode(data)
+            cookie, task, fragment = _decode(data)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return
         if not hmac.compare_digest(cookie.encode(), self.mailbox.cookie.encode()):
             return
-        key = fragment.job, fragment.shard, fragment.attempt, fragment.worker
+        key = task, fragment.job, fragment.shard, fragment.attempt, fragment.worker
         if not fragment.piece:
             self._newer.pop(key, None)
             self._older.pop(key, None)
@@ -120,5 +135,5 @@ class Mates(asyncio.DatagramProtocol):
             self._timer.cancel()
         due, self._older, self._newer, self._newer_pieces = self._older, self._newer, {}, 0
         self._timer = asyncio.get_running_loop().call_later(HOLD_S, self._age) if self._older else None
-        if due:
-            self.pass_on([fragment for fragments in due.values() for fragment in fragments])
+        for (task, *_), fragments in due.items():
+            self.pass_on(task, fragments)

@@ -1,0 +1,50 @@
+"""Workers as an operator sees them."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from clippool.model import limits
+
+Standing = Literal["new", "good", "slow", "hasty", "failing", "suspect", "convicted", "probation", "banned"]
+
+
+class Verdict(msgspec.Struct, frozen=True, kw_only=True):
+    """Why a worker gets no shard that counts. It is stored, and holds for every task."""
+
+    worker: str
+    kind: Literal["convicted", "banned"]
+    reason: str
+    at_ms: int = 0
+    task: str | None = None
+    metric: str = ""
+    bet: int = 0  # which of the reputation test's bets convicted it, and so judges its probation
+
+
+class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """One worker's record with one task. `speed` is relative to the typical worker of the same jobs."""
+
+    name: str
+    task: str | None
+    standing: Standing
+    live: bool = False
+    slots: int = 0
+    zone: str | None = None
+    task_version: str | None = None
+    shards: int = 0
+    failures: int = 0
+    speed: float | None = None
+    reason: str | None = None
+    closed_jobs: list[str] = []  # final jobs that counted its reports, if it is convicted or banned
+
+
+class WorkerList(msgspec.Struct, frozen=True):
+    """`partial`: some reducer did not answer, so workers or closed jobs may be missing."""
+
+    workers: list[WorkerStatus]
+    partial: bool = False
+
+
+class WorkerChoice(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    worker: Annotated[str, Meta(min_length=1, max_length=limits.MAX_WORKER_CHARS)]

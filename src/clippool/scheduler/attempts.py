@@ -1,0 +1,76 @@
+"""A shard that has been dealt and has no report yet, and the attempts at it."""
+
+from dataclasses import dataclass, field
+
+from clippool.scheduler.failures import Strike
+from clippool.scheduler.fleet import Worker
+from clippool.scheduler.pace import Member
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    """Times are the scheduler's, so a slow link counts against an attempt as slow compute does."""
+
+    number: int
+    worker: Worker
+    member: Member
+    zone: str
+    started_at: float
+    heard_at: float
+    stepped_at: float
+    beat_s: float
+    generation: int = 0
+    steps: int = 0
+    last_step_s: float = 0
+    longest_pause_s: float = 0
+    hangs_before: int = 0
+    is_past_share: bool = False
+    is_noted: bool = False  # the team has been told that it may be hung
+
+    def hear(self, steps: int, now: float) -> bool:
+        """Returns whether it has moved on."""
+        self.longest_pause_s = max(self.longest_pause_s, self.heard_at - self.stepped_at)
+        self.heard_at = now
+        if steps <= self.steps:
+            return False
+        self.last_step_s = (now - self.stepped_at) / (steps - self.steps)
+        self.steps, self.stepped_at = steps, now
+        return True
+
+    @property
+    def elapsed_s(self) -> float:
+        return self.heard_at - self.started_at
+
+    @property
+    def mean_step_s(self) -> float:
+        return self.elapsed_s / (self.steps + 0.5)
+
+    @property
+    def stalled_s(self) -> float:
+        return self.heard_at - self.stepped_at
+
+
+@dataclass(slots=True, eq=False)
+class OpenShard:
+    index: int
+    next_attempt: int = 0
+    live: list[Attempt] = field(default_factory=list)
+    ended: set[tuple[int, str]] = field(default_factory=set)  # (attempt, worker): ignore all but a record
+    strikes: list[Strike] = field(default_factory=list)
+    retry_at: float = 0
+    is_refused: bool = False  # by the replicas
+    hangs: int = 0
+    losses: int = 0
+    lost_at: float = -1  # when the last attempt that counted as a loss fell silent
+    backups: int = 0
+    leeway: float = 1  # grows when a healthy worker's backup gains nothing
+
+    @property
+    def failures(self) -> int:
+        return sum(strike.counts for strike in self.strikes)
+
+    def attempt(self, number: int, worker: Worker) -> Attempt | None:
+        for attempt in self.live:
+            if attempt.number == number and attempt.worker is worker:
+                return attempt
+        return None

@@ -1,0 +1,91 @@
+"""Blocks: the reports of one job and group that the reputation test compares with each other.
+
+The test needs a fair deal, so a block is a run of shards in the order of dealing, and waits for all of them.
+In the order of finishing, a slow worker would be compared with the long shards, which fail more often. For
+the same reason a report is charged to whoever was dealt its shard first, and not to the backup that won it.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from clippool.scheduler.fleet import Worker
+
+MIN_SHARDS, USUAL_SHARDS, MAX_SHARDS = 32, 128, 2048
+WORKERS = 8
+MIN_WORKERS = 3  # of two that differ, either may be the broken one
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    shard: int
+    charged: Worker
+    reporter: Worker | None = None
+    values: Sequence[float] = ()  # estimate, precision and n of each metric in turn
+
+
+@dataclass(slots=True, eq=False)
+class Block:
+    entries: list[Entry] = field(default_factory=list)
+    workers: set[Worker] = field(default_factory=set)
+    awaited: int = 0
+    is_full: bool = False
+
+
+def comparable(entries: Sequence[Entry]) -> list[Entry]:
+    """The reports of workers in good standing, thinned so that no one or two workers set the standard."""
+    sound = [
+        entry for entry in entries if entry.reporter and not (entry.reporter.verdict or entry.charged.verdict)
+    ]
+    counts = Counter([entry.charged for entry in sound])
+    if len(counts) < MIN_WORKERS:
+        return []
+    largest = sorted(counts.values(), reverse=True)
+    most = max(largest[MIN_WORKERS - 1], sum(largest[MIN_WORKERS - 1 :]) // 4)
+    if largest[0] <= most:
+        return sound
+    kept, seen = [], Counter[Worker]()
+    for entry in sound:
+        seen[entry.charged] += 1
+        if seen[entry.charged] <= most:
+            kept.append(entry)
+    return kept
+
+
+class Blocks:
+    """One job's blocks. Whoever scores them takes them from `complete`."""
+
+    def __init__(self, group_of: Sequence[int] | None) -> None:
+        self.complete: list[Block] = []
+        self._group_of = group_of
+        self._filling: dict[int, Block] = {}
+        self._awaited: dict[int, tuple[Block, Entry]] = {}
+
+    def note_dealt(self, shard: int, worker: Worker, fleet_workers: int) -> None:
+        self.note_outcome(shard)
+        group = self._group_of[shard] if self._group_of else 0
+        block = self._filling.get(group) or self._filling.setdefault(group, Block())
+        block.entries.append(entry := Entry(shard, worker))
+        block.workers.add(worker)
+        block.awaited += 1
+        self._awaited[shard] = block, entry
+        size = len(block.entries)
+        is_large = size >= min(max(2 * fleet_workers, MIN_SHARDS), USUAL_SHARDS)
+        if (is_large and len(block.workers) >= min(fleet_workers, WORKERS)) or size >= MAX_SHARDS:
+            self._filling.pop(group).is_full = True
+
+    def note_all_dealt(self) -> None:
+        for block in self._filling.values():
+            block.is_full = True
+            if not block.awaited:
+                self.complete.append(block)
+        self._filling.clear()
+
+    def note_outcome(self, shard: int, reporter: Worker | None = None, values: Sequence[float] = ()) -> None:
+        """With no reporter, the shard will have no report that can be scored."""
+        if awaited := self._awaited.pop(shard, None):
+            block, entry = awaited
+            entry.reporter, entry.values = reporter, values
+            block.awaited -= 1
+            if block.is_full and not block.awaited:
+                self.complete.append(block)

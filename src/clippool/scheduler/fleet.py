@@ -1,0 +1,129 @@
+"""The workers of one task, and what holds of each across jobs."""
+
+import math
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from clippool.coding.placement import spread
+from clippool.model.fleet import Verdict
+from clippool.scheduler.failures import Streak
+from clippool.wire.work import Mailbox, WorkerInfo
+
+LEASE_S = 5.0
+SILENT_S, FAILING_S = 3.0, 10.0  # after so long, a worker is not waited for to vouch for others
+MAX_FORMER_WORKERS = 5_000
+MAX_PARITY_PEERS = 32
+SLOW = 3  # times the typical worker's time
+SLOW_SHARDS_TO_NAME = 3
+SPEED_SHARDS = 8
+
+
+@dataclass(slots=True, eq=False)
+class Worker:
+    name: str
+    info: WorkerInfo | None = None  # None: known only from a stored record
+    heard_at: float = -math.inf
+    shards: int = 0
+    failures: int = 0
+    streak: Streak = field(default_factory=Streak)
+    failed_job: str = ""
+    rest_until: float = 0
+    log_time: float | None = None  # of its recent shards, over the typical worker's
+    slow_in_a_row: int = 0
+    overtaken: bool = False
+    is_hasty: bool = False
+    is_suspect: bool = False
+    verdict: Verdict | None = None
+
+    @property
+    def is_slow(self) -> bool:
+        return self.overtaken or (self.log_time or 0) > math.log(SLOW)
+
+    @property
+    def is_shown_slow(self) -> bool:
+        """Sure enough to tell the team. One slow shard may just have been long."""
+        return self.overtaken or self.slow_in_a_row >= SLOW_SHARDS_TO_NAME
+
+    def is_written_off(self, now: float) -> bool:
+        return now - self.heard_at > SILENT_S or (self.streak.is_wide and now - self.streak.since > FAILING_S)
+
+    def note_time(self, ratio: float) -> None:
+        """`ratio` is a finished shard's time over the typical one."""
+        latest = math.log(ratio)
+        mean = latest if self.log_time is None else self.log_time
+        self.log_time = mean + (latest - mean) / SPEED_SHARDS
+        self.slow_in_a_row = self.slow_in_a_row + 1 if ratio > SLOW else 0
+        self.overtaken &= ratio > SLOW
+
+
+class Census(NamedTuple):
+    """The live workers that may run a job."""
+
+    workers: int
+    slots: int
+    failing: int
+    written_off: int
+    hasty: int
+    zones: int
+
+
+class Fleet:
+    def __init__(self) -> None:
+        self.known: dict[str, Worker] = {}
+        self.live: dict[str, Worker] = {}
+        self.has_grown = False
+        self._censuses: dict[str | None, Census] = {}
+
+    def named(self, name: str) -> Worker:
+        return self.known.get(name) or self.known.setdefault(name, Worker(name))
+
+    def greet(self, worker: Worker, info: WorkerInfo, now: float) -> None:
+        if worker.name not in self.live or worker.info != info:
+            self.live[worker.name], worker.info, self.has_grown = worker, info, True
+            self.recount()
+        worker.heard_at = now
+
+    def leave(self, worker: Worker) -> None:
+        if self.live.pop(worker.name, None):
+            self.recount()
+
+    def expire(self, now: float) -> list[str]:
+        """Returns the workers that are forgotten altogether."""
+        self.live = {name: each for name, each in self.live.items() if now - each.heard_at <= LEASE_S}
+        self.recount()
+        if len(self.known) - len(self.live) <= MAX_FORMER_WORKERS:
+            return []
+        former = sorted(self.known.keys() - self.live.keys(), key=lambda name: self.known[name].heard_at)
+        former = [name for name in former if not self.known[name].verdict]
+        return [self.known.pop(name).name for name in former[: len(former) // 2]]
+
+    def recount(self) -> None:
+        self._censuses.clear()
+
+    def able(self, version: str | None) -> list[tuple[Worker, WorkerInfo]]:
+        """A job that names no version takes workers of any."""
+        return [
+            (worker, worker.info)
+            for worker in self.live.values()
+            if worker.info and not worker.verdict and version in (None, worker.info.task_version)
+        ]
+
+    def census(self, version: str | None, now: float) -> Census:
+        if version not in self._censuses:
+            able = self.able(version)
+            self._censuses[version] = Census(
+                workers=len(able),
+                slots=sum(info.slots for _, info in able),
+                failing=sum(worker.streak.is_wide for worker, _ in able),
+                written_off=sum(worker.is_written_off(now) for worker, _ in able),
+                hasty=sum(worker.is_hasty for worker, _ in able),
+                zones=len({info.zone for _, info in able}),
+            )
+        return self._censuses[version]
+
+    def parity_peers(self, asker: WorkerInfo) -> list[Mailbox]:
+        """Who should hold this worker's fragments, best first. Each worker gets its own order."""
+        others = [info for _, info in self.able(None) if info.mailbox and info.name != asker.name]
+        others.sort(key=lambda info: (info.name < asker.name, info.name))
+        chosen = spread([asker, *others], lambda info: info.zone, MAX_PARITY_PEERS + 1)[1:]
+        return [info.mailbox for info in chosen if info.mailbox]

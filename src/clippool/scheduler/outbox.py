@@ -1,0 +1,133 @@
+"""What the scheduler owes a job's replicas. It goes one step at a time, so that no two steps race.
+
+A job closes with its last report. So facts go before reports, and so does a redo, which must also come after
+every report that it is meant to void.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import NamedTuple
+
+from clippool.model import limits
+from clippool.model.job import Failure
+
+MAX_BATCH_REPORTS = 2_000
+FIRST_RETRY_S, MAX_RETRY_S = 0.05, 1.0
+
+
+class Report(NamedTuple):
+    shard: int
+    attempt: int
+    generation: int
+    unscored: int
+    values: Sequence[float]
+    worker: str
+
+
+@dataclass(slots=True)
+class Note:
+    failures: dict[int, Failure] = field(default_factory=dict)
+    task_code: dict[str, list[str]] = field(default_factory=dict)
+    convicted_workers: list[str] = field(default_factory=list)
+    unvouched_workers: list[str] = field(default_factory=list)
+
+
+class Redo(NamedTuple):
+    workers: list[str]
+
+
+class Read(NamedTuple):
+    """Read the job's reports so far."""
+
+
+class Save(NamedTuple):
+    reports: list[Report]
+
+
+class EndMap(NamedTuple):
+    pass
+
+
+Step = Note | Redo | Read | Save | EndMap
+
+
+class Outbox:
+    def __init__(self) -> None:
+        self.unsaved: dict[int, Report] = {}  # by shard, until the replicas have answered
+        self.to_redo: set[str] = set()
+        self.must_read = True
+        self.must_end_map = False
+        self.is_failing = False
+        self.retry_at = 0.0
+        self._note: Note | None = None
+        self._repeat: Step | None = None
+        self._is_busy = self._has_just_noted = False
+        self._retry_s = FIRST_RETRY_S
+        self._code_of: dict[str, dict[str, None]] = {}
+
+    @property
+    def note(self) -> Note:
+        self._note = self._note or Note()
+        return self._note
+
+    def note_failure(self, failure: Failure) -> None:
+        if len(failures := self.note.failures) < limits.MAX_FAILURES or failure.shard in failures:
+            failures[failure.shard] = failure
+
+    def note_code(self, code: str, worker: str) -> None:
+        """While all agree only the first is noted, which a later scheduler's note can then differ from."""
+        workers = self._code_of.get(code)
+        if workers is None:
+            self._code_of[code] = {worker: None}
+            self.note.task_code = {each: list(names) for each, names in self._code_of.items()}
+        elif worker not in workers:
+            workers[worker] = None
+            if len(self._code_of) > 1:
+                self.note.task_code.setdefault(code, []).append(worker)
+
+    def next_step(self, now: float) -> Step | None:
+        """Call `done` or `failed` before asking again."""
+        if self._is_busy or now < self.retry_at:
+            return None
+        step = self._choose()
+        self._is_busy, self._has_just_noted = step is not None, isinstance(step, Note)
+        return step
+
+    def _choose(self) -> Step | None:
+        step: Step | None
+        if self._repeat:
+            step, self._repeat = self._repeat, None
+            return step
+        note = self._note
+        is_urgent = note and (note.task_code or note.convicted_workers or note.unvouched_workers)
+        if note and (is_urgent or not self._has_just_noted):  # a stream of failures must not hold up reports
+            self._note = None
+            return note
+        if self.to_redo:
+            workers, self.to_redo, self.must_read = sorted(self.to_redo), set(), True
+            return Redo(workers)
+        if self.must_read:
+            self.must_read = False
+            return Read()
+        if self.unsaved:
+            return Save(list(islice(self.unsaved.values(), MAX_BATCH_REPORTS)))
+        if note:
+            self._note = None
+            return note
+        if self.must_end_map:
+            self.must_end_map = False
+            return EndMap()
+        return None
+
+    def done(self) -> None:
+        self._is_busy = self.is_failing = False
+        self._retry_s = FIRST_RETRY_S
+
+    def failed(self, step: Step, now: float) -> None:
+        self._is_busy, self.is_failing = False, True
+        self.retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, MAX_RETRY_S)
+        if isinstance(step, Note | Redo):
+            self._repeat = step
+        self.must_read |= isinstance(step, Read)
+        self.must_end_map |= isinstance(step, EndMap)

@@ -1,0 +1,104 @@
+"""How fast one job's workers go, and whether others vouch for a worker's speed.
+
+Each worker has one vote, however many shards it answers. Only a score is evidence of speed: a worker with
+none may be hung or on a long shard, so it counts as slower than all that have one.
+"""
+
+import math
+from bisect import bisect_right
+from dataclasses import dataclass
+
+from clippool.scheduler.fleet import Census
+
+HASTY = 8  # times faster than the workers that could vouch for it
+AT_ONCE_S = 0.1
+MIN_SHARD_S = 0.002  # below this, timings are noise
+RECENT_SHARDS = 4
+MAX_STALE_S = 0.5
+
+
+@dataclass(slots=True)
+class Member:
+    """One worker's record in one job."""
+
+    won: int = 0
+    running: int = 0
+    finished: int = 0
+    shard_s: float | None = None
+    failures_in_a_row: int = 0
+    rest_until: float = 0
+
+
+class Paces:
+    """A step is one rollout, or a whole shard if its function yields none."""
+
+    def __init__(self, planned_steps: int) -> None:
+        self.members: dict[str, Member] = {}
+        self.steps_per_shard = self._planned_steps = planned_steps
+        self.shard_s = 0.0  # the lower median, or 0 while most have no score
+        self.step_s = 0.0
+        self.slower_shard_s = math.inf  # the upper median
+        self.longest_pause_s = 0.0  # between two scores, in a shard that then finished in ordinary time
+        self.finishes = 0
+        self._times: list[float] = []
+        self._voters = self._steps = self._changes = 0
+        self._refreshed_at = -math.inf
+
+    def member(self, worker: str) -> Member:
+        return self.members.get(worker) or self.members.setdefault(worker, Member())
+
+    def note_change(self) -> None:
+        self._changes += 1
+
+    def note_steps(self, member: Member, steps: int, elapsed_s: float) -> None:
+        if not member.finished:
+            member.shard_s = max(
+                elapsed_s / steps * max(self.steps_per_shard, self._planned_steps, steps), MIN_SHARD_S
+            )
+            self._changes += 1
+
+    def note_finished(self, member: Member, steps: int, elapsed_s: float, pause_s: float) -> None:
+        member.finished += 1
+        mean_s = member.shard_s or 0
+        member.shard_s = max(mean_s + (elapsed_s - mean_s) / min(member.finished, RECENT_SHARDS), MIN_SHARD_S)
+        if pause_s > self.longest_pause_s and elapsed_s < 3 * self.shard_s:
+            self.longest_pause_s = pause_s
+        self.finishes += 1
+        self._steps += max(steps, 1)
+        self.steps_per_shard = round(self._steps / self.finishes)
+        self._changes += 1
+
+    def refresh(self, now: float) -> None:
+        """Votes are recounted once an eighth of them may have changed, or any has for a while."""
+        if 8 * self._changes < len(self.members) and now - self._refreshed_at < MAX_STALE_S:
+            return
+        if not self._changes:
+            return
+        self._changes, self._refreshed_at = 0, now
+        members = self.members.values()
+        self._times = times = sorted([each.shard_s for each in members if each.shard_s])
+        self._voters = len(times) + len([each for each in members if each.running and not each.shard_s])
+        lower, upper = (self._voters - 1) // 2, self._voters // 2
+        self.shard_s = times[lower] if 0 <= lower < len(times) else 0
+        self.slower_shard_s = times[upper] if upper < len(times) else math.inf
+        self.step_s = self.shard_s / self.steps_per_shard
+
+    def is_vouched_for(self, member: Member, fleet: Census) -> bool:
+        """Half of the other workers have shown that this job's shards can be done about as fast."""
+        if not member.shard_s:
+            return False
+        agreeing = bisect_right(self._times, HASTY * member.shard_s) - 1
+        return 2 * agreeing >= max(fleet.workers - fleet.written_off - 1, 1)
+
+    def is_hasty(self, member: Member) -> bool:
+        return bool(member.shard_s and HASTY * member.shard_s < self.slower_shard_s < math.inf)
+
+    def cannot_be_outvoted(self, member: Member, fleet: Census) -> bool:
+        """One other voter may simply be slow or hung, and one more that has yet to come may never do so.
+
+        That is no excuse for a worker that answers at once, unless no other can work at all.
+        """
+        if fleet.workers - fleet.written_off <= 1:
+            return True
+        does_work = (member.shard_s or 0) >= AT_ONCE_S
+        return does_work and self._voters <= 2 and fleet.workers - self._voters <= 1

@@ -1,0 +1,156 @@
+"""A sequential test of each worker across jobs. It assumes only that a block's shards were dealt at random.
+
+Within a block and metric, z is a report's normal score: its rank, as a standardized normal quantile. Each bet
+pays e = f(z) / (the block's mean of f), so a report drawn at random pays 1 on average, whatever the scores
+are. For each worker, metric and bet we keep the Shiryaev-Roberts sum R <- (R + 1 / metrics) * e. A worker's
+evidence is its mean R over the bets, added over the metrics. For an honest worker that grows by at most 1 a
+shard on average, so it takes at least `LIMIT` shards, on average, to reach `LIMIT`. A good record earns no
+credit: R restarts from about 1 at every shard, so a worker that turns bad is caught as fast as a new one.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from statistics import NormalDist
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.scheduler.blocks import MIN_WORKERS, Entry, comparable
+
+Floats = NDArray[np.float64]
+
+SHARDS_A_DAY, DAYS_PER_FALSE_CONVICTION = 16_000, 1_000
+LIMIT = SHARDS_A_DAY * DAYS_PER_FALSE_CONVICTION
+
+TILTS = np.array([0.25, 0.5, 1, 2, 3, -0.25, -0.5, -1, -2, -3])  # bets on a shift
+SPREADS = np.array([0.15, -1.0])  # bets on too much scatter, and on too little
+PART_TIME = 0.1  # bets on a large shift in this share of the shards
+_LARGE = np.flatnonzero(abs(TILTS) == 2)
+FINDINGS = [
+    *("higher than" if tilt > 0 else "lower than" for tilt in TILTS),
+    *("more scattered than", "less scattered than"),
+    *("at times far higher than", "at times far lower than"),
+]
+BETS = len(FINDINGS)
+MAX_METRICS = 64
+
+# An honest worker's evidence is over x for about HONEST_TAIL / x of the time.
+HONEST_TAIL = 7
+ALARM_LEVELS = (300, 3_000, 30_000)
+SUSPECT = ALARM_LEVELS[-1]
+
+
+class Conviction(NamedTuple):
+    worker: str
+    metric: str
+    bet: int
+
+
+@lru_cache(maxsize=512)
+def _normal_scores(count: int) -> Floats:
+    """By the sum of a value's lowest and highest rank, so that ties share a score."""
+    quantile = NormalDist().inv_cdf
+    return np.array([quantile((twice + 1) / (2 * count)) for twice in range(2 * count - 1)])
+
+
+def log_payoffs(values: Floats) -> Floats:
+    """Each report's log e for each bet. Ranks, unlike values, are not swamped by one absurd report."""
+    ordered = np.sort(values)
+    ranks = ordered.searchsorted(values, "left") + ordered.searchsorted(values, "right") - 1
+    z = _normal_scores(len(values))[ranks]
+    z -= z.mean()
+    z = np.clip(z / (z.std() + 1e-9), -3, 3)[:, None]
+    e = np.exp(np.hstack([z * TILTS, z * z * SPREADS]))
+    e /= e.mean(0)
+    logs: Floats = np.log(np.hstack([e, 1 - PART_TIME + PART_TIME * e[:, _LARGE]]))
+    return logs
+
+
+class Reputation:
+    def __init__(self) -> None:
+        self._rows: dict[str, int] = {}
+        self._free_rows: list[int] = []
+        self._capacity = 0
+        self._sums: dict[str, Floats] = {}  # by metric: R by row and bet
+
+    def _row(self, worker: str) -> int:
+        if worker not in self._rows:
+            if not self._free_rows:
+                more = max(self._capacity, 16)
+                self._free_rows = list(range(self._capacity, self._capacity + more))
+                self._capacity += more
+                for metric, sums in self._sums.items():
+                    self._sums[metric] = np.vstack([sums, np.zeros((more, BETS))])
+            self._rows[worker] = self._free_rows.pop()
+        return self._rows[worker]
+
+    def _sums_of(self, metric: str) -> Floats:
+        if metric not in self._sums:
+            if len(self._sums) >= MAX_METRICS:
+                del self._sums[next(iter(self._sums))]
+            self._sums[metric] = np.zeros((self._capacity, BETS))
+        return self._sums[metric]
+
+    def forget(self, worker: str) -> None:
+        if (row := self._rows.pop(worker, None)) is not None:
+            self._free_rows.append(row)
+            for sums in self._sums.values():
+                sums[row] = 0
+
+    def score(self, entries: Sequence[Entry], metrics: Sequence[str]) -> Iterator[Conviction]:
+        """Yields the worst worker past the limit. If it then has a verdict, the block is scored again.
+
+        A liar shifts the ranks of everyone else.
+        """
+        while sound := comparable(entries):
+            workers = {entry.charged: None for entry in sound}
+            places = {worker: place for place, worker in enumerate(workers)}
+            rows = np.array([self._row(worker.name) for worker in workers])
+            charged = np.array([places[entry.charged] for entry in sound])
+            values = np.array([entry.values for entry in sound])
+            updated = {}
+            for column, metric in enumerate(metrics):
+                is_scored = values[:, 3 * column + 2] > 0
+                if len(np.unique(whose := charged[is_scored])) >= MIN_WORKERS:
+                    logs = np.zeros((len(rows), BETS))
+                    np.add.at(logs, whose, log_payoffs(values[is_scored, 3 * column]))
+                    stakes = np.bincount(whose, minlength=len(rows))[:, None] / len(metrics)
+                    grown = (self._sums_of(metric)[rows] + stakes) * np.exp(np.minimum(logs, 100))
+                    updated[metric] = np.minimum(grown, 1e100)
+            now = {metric: updated.get(metric, sums[rows]) for metric, sums in self._sums.items()}
+            evidence = sum((sums.mean(1) for sums in now.values()), np.zeros(len(rows)))
+            if evidence[worst := int(evidence.argmax())] >= LIMIT:
+                worker, metric = list(workers)[worst], max(now, key=lambda name: now[name][worst].max())
+                yield Conviction(worker.name, metric, int(now[metric][worst].argmax()))
+                if worker.verdict:
+                    continue
+            for metric, sums in updated.items():
+                self._sums_of(metric)[rows] = sums
+            return
+
+    def evidence(self, workers: Sequence[str]) -> Floats:
+        rows = [self._row(worker) for worker in workers]
+        return sum((sums[rows].mean(1) for sums in self._sums.values()), np.zeros(len(rows)))
+
+    def record_of(self, worker: str) -> dict[str, bytes]:
+        if (row := self._rows.get(worker)) is None:
+            return {}
+        return {metric: np.log1p(sums[row]).astype("<f2").tobytes() for metric, sums in self._sums.items()}
+
+    def restore(self, worker: str, record: dict[str, bytes]) -> None:
+        row = self._row(worker)
+        for metric, packed in record.items():
+            if len(packed) == 2 * BETS:
+                sums = self._sums_of(metric)
+                sums[row] = np.maximum(sums[row], np.expm1(np.frombuffer(packed, "<f2").astype(float)))
+
+
+def is_alarming(evidence: Floats) -> bool:
+    """More workers look doubtful than chance explains. That shows long before any of them is convicted."""
+    for level in ALARM_LEVELS:
+        expected = len(evidence) * HONEST_TAIL / level
+        if (evidence > level).sum() > expected + 3 * math.sqrt(expected) + 0.5:
+            return True
+    return False

@@ -1,0 +1,117 @@
+"""Where each of a job's shards stands: in the deck, open, spent (out of tries), or done."""
+
+import heapq
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+
+from clippool.model.spec import Spec
+from clippool.scheduler.attempts import Attempt, OpenShard
+from clippool.scheduler.deck import Deck
+
+LOSSES_PER_FAILURE = 2  # a shard may take down its worker, but more often the worker is lost by itself
+
+
+class Shards:
+    """Attempts may be taken up before `reconcile` has first said what is saved. None are dealt until then."""
+
+    def __init__(self, spec: Spec, owner: str | None, running: Counter[str | None]) -> None:
+        self.deck: Deck | None = None
+        self.open: dict[int, OpenShard] = {}
+        self.spent: dict[int, OpenShard] = {}
+        self.wanting: dict[int, OpenShard] = {}  # open shards that want one more attempt, oldest first
+        self.done: set[int] = set()
+        self.void_before: dict[int, int] = {}  # by shard: a generation
+        self.attempts = 0
+        self._spec, self._copies = spec, spec.policy.copies
+        self._owner, self._running = owner, running
+        self._retries: list[tuple[float, int]] = []
+
+    def opened(self, index: int) -> OpenShard:
+        if index not in self.open:
+            first_attempt = self.void_before.get(index, 0)
+            self.open[index] = (
+                self.spent.pop(index) if index in self.spent else OpenShard(index, first_attempt)
+            )
+            if self.deck:
+                self.deck.remove(index)
+        return self.open[index]
+
+    def start(self, shard: OpenShard, attempt: Attempt, now: float) -> None:
+        shard.live.append(attempt)
+        shard.next_attempt = max(shard.next_attempt, attempt.number + 1)
+        self._count(attempt, 1)
+        self.review(shard, now)
+
+    def end(self, shard: OpenShard, attempt: Attempt) -> None:
+        """Call `review` next."""
+        shard.live.remove(attempt)
+        self._count(attempt, -1)
+
+    def _count(self, attempt: Attempt, change: int) -> None:
+        attempt.member.running += change
+        self.attempts += change
+        self._running[self._owner] += change
+
+    def is_out_of_tries(self, shard: OpenShard) -> bool:
+        if not (shard.strikes or shard.losses):
+            return shard.is_refused
+        most = self._spec.max_attempts
+        return shard.is_refused or shard.failures >= most or shard.losses >= LOSSES_PER_FAILURE * max(most, 3)
+
+    def review(self, shard: OpenShard, now: float) -> None:
+        """File a shard after any change to its attempts, strikes or time of retry."""
+        index = shard.index
+        if self.is_out_of_tries(shard):
+            self.wanting.pop(index, None)
+            if not shard.live and index in self.open:
+                self.spent[index] = self.open.pop(index)
+            return
+        if self.spent.pop(index, None):
+            self.open[index] = shard
+        if len(shard.live) < self._copies and now >= shard.retry_at:
+            self.wanting[index] = shard
+            return
+        self.wanting.pop(index, None)
+        if now < shard.retry_at:
+            heapq.heappush(self._retries, (shard.retry_at, index))
+
+    def release_retries(self, now: float) -> None:
+        while self._retries and self._retries[0][0] <= now:
+            shard = self.open.get(heapq.heappop(self._retries)[1])
+            if shard and shard.retry_at <= now:
+                self.review(shard, now)
+
+    def finish(self, index: int) -> None:
+        self.done.add(index)
+        self.wanting.pop(index, None)
+        if shard := self.open.pop(index, None):
+            for attempt in shard.live:
+                self._count(attempt, -1)
+        elif not self.spent.pop(index, None) and self.deck:
+            self.deck.remove(index)
+
+    def undo(self, indexes: Sequence[int]) -> None:
+        self.done.difference_update(indexes)
+        if self.deck:
+            self.deck.put_back(indexes)
+
+    def reconcile(self, done: set[int], generation: int) -> None:
+        """Exactly these shards have a report. Any other that had one has been voided."""
+        for index in done - self.done:
+            self.finish(index)
+        voided = sorted(self.done - done)
+        self.void_before.update(dict.fromkeys(voided, generation))
+        self.undo(voided)
+        if not self.deck:
+            undealt = np.ones(self._spec.shards, bool)
+            undealt[[*done, *self.open, *self.spent]] = False
+            self.deck = Deck(self._spec.seed or 0, undealt, is_taken_over=not undealt.all())
+
+    def retry_spent(self) -> None:
+        spent, self.spent = list(self.spent), {}
+        self.undo(spent)
+
+    def close(self) -> None:
+        self._running[self._owner] -= self.attempts

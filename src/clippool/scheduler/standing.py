@@ -1,0 +1,138 @@
+"""Each worker's standing with one task: its evidence, its verdict and its probation."""
+
+import statistics
+from collections.abc import KeysView, Mapping, Sequence
+from math import exp
+from random import Random
+
+import msgspec
+
+from clippool.model.fleet import Standing, Verdict, WorkerStatus
+from clippool.scheduler.blocks import MIN_WORKERS, Entry
+from clippool.scheduler.fleet import Fleet, Worker
+from clippool.scheduler.probation import Probation
+from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
+
+RECORD_SHARDS = 50  # by then a tenth of a fleet that is half a deviation off is alarming
+MAX_STORED_WORKERS = 2_000
+
+_Records = dict[str, tuple[int, int, dict[str, bytes]]]  # shards, failures, evidence by metric
+
+
+class Standings:
+    def __init__(self, task: str, fleet: Fleet, random: Random) -> None:
+        self.is_in_doubt = True
+        self.probation = Probation(random)
+        self.to_store: dict[str, Verdict | None] = {}  # None: it has passed its probation
+        self.newly_out: list[Worker] = []
+        self._task, self._fleet = task, fleet
+        self._reputation = Reputation()
+        self._verdicts: dict[str, Verdict] = {}
+
+    @property
+    def quarantined(self) -> KeysView[str]:
+        return self._verdicts.keys()
+
+    def set_verdicts(self, verdicts: Mapping[str, Verdict], now: float) -> None:
+        """Every verdict that holds, from any task or operator."""
+        for name in sorted(self._verdicts.keys() | verdicts.keys()):
+            if verdicts.get(name) != self._verdicts.get(name) and name not in self.to_store:
+                self._set(name, verdicts.get(name), now)
+
+    def _set(self, name: str, verdict: Verdict | None, now: float) -> None:
+        worker = self._fleet.named(name)
+        if verdict and not worker.verdict:
+            self.newly_out.append(worker)
+        worker.verdict, worker.is_suspect = verdict, False
+        self.probation.end(name)
+        self._reputation.forget(name)
+        self._fleet.recount()
+        if verdict is None:
+            del self._verdicts[name]
+            self._fleet.has_grown = True
+            return
+        self._verdicts[name] = verdict
+        if verdict.kind == "convicted":
+            self.probation.begin(verdict, now)
+
+    def score(self, block: Sequence[Entry], metrics: Sequence[str], now: float) -> None:
+        """The test tells only who differs, so it never quarantines half of the fleet."""
+        for name, metric, bet in self._reputation.score(block, metrics):
+            if 2 * (self._fleet.census(None, now).workers - 1) > len(self._fleet.live):
+                reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
+                verdict = Verdict(
+                    worker=name, kind="convicted", reason=reason, task=self._task, metric=metric, bet=bet
+                )
+                self._set(name, verdict, now)
+                self.to_store[name] = verdict
+
+    def end_trial(self, worker: Worker, values: Sequence[float] | None, now: float) -> None:
+        if self.probation.judge(worker.name, values, now):
+            self._set(worker.name, None, now)
+            self.to_store[worker.name] = None
+
+    def review(self, now: float) -> None:
+        """The fleet is in doubt until it has a record, and again whenever that record is alarming."""
+        for name in self._fleet.expire(now):
+            self._reputation.forget(name)
+        workers = [worker for worker, _ in self._fleet.able(None)]
+        evidence = self._reputation.evidence([worker.name for worker in workers])
+        for worker, is_suspect in zip(workers, (evidence > SUSPECT).tolist(), strict=True):
+            worker.is_suspect = is_suspect
+        self.is_in_doubt = len(workers) >= MIN_WORKERS and (
+            statistics.median_high([worker.shards for worker in workers]) < RECORD_SHARDS
+            or is_alarming(evidence)
+        )
+
+    def records(self) -> bytes:
+        """What a later scheduler needs, to carry on with each worker's record."""
+        latest = sorted(self._fleet.known.values(), key=lambda worker: -worker.heard_at)[:MAX_STORED_WORKERS]
+        return msgspec.msgpack.encode(
+            {
+                each.name: (each.shards, each.failures, self._reputation.record_of(each.name))
+                for each in latest
+            }
+        )
+
+    def restore(self, records: bytes) -> None:
+        try:
+            decoded = msgspec.msgpack.decode(records, type=_Records)
+        except msgspec.DecodeError:  # they only save time
+            return
+        for name, (shards, failures, evidence) in decoded.items():
+            worker = self._fleet.named(name)
+            worker.shards += shards
+            worker.failures += failures
+            self._reputation.restore(name, evidence)
+
+    def statuses(self) -> list[WorkerStatus]:
+        """Of the live workers, and of those that have a record and a verdict."""
+        return [
+            WorkerStatus(
+                name=worker.name,
+                task=self._task,
+                standing=self._standing(worker),
+                live=worker.name in self._fleet.live,
+                slots=worker.info.slots if worker.info else 0,
+                zone=worker.info.zone if worker.info else None,
+                task_version=worker.info.task_version if worker.info else None,
+                shards=worker.shards,
+                failures=worker.failures,
+                speed=None if worker.log_time is None else round(exp(-worker.log_time), 3),
+                reason=worker.verdict.reason if worker.verdict else None,
+            )
+            for worker in self._fleet.known.values()
+            if worker.name in self._fleet.live or (worker.verdict and worker.shards)
+        ]
+
+    def _standing(self, worker: Worker) -> Standing:
+        if worker.verdict:
+            return "probation" if self.probation.is_under_way(worker.name) else worker.verdict.kind
+        signs: dict[Standing, bool] = {
+            "suspect": worker.is_suspect,
+            "failing": worker.streak.is_wide,
+            "hasty": worker.is_hasty,
+            "slow": worker.is_shown_slow,
+            "new": worker.shards < RECORD_SHARDS,
+        }
+        return next((standing for standing, holds in signs.items() if holds), "good")

@@ -1,0 +1,439 @@
+"""The scheduler of one task. Feed it jobs, workers' messages and ticks, and carry out its `steps`."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from random import Random
+
+from msgspec import Raw
+
+from clippool.model import limits
+from clippool.model.codec import to_json
+from clippool.model.fleet import Verdict
+from clippool.model.report import Refusal, why_invalid
+from clippool.model.spec import Spec
+from clippool.scheduler import tickets
+from clippool.scheduler.blocks import Entry, comparable
+from clippool.scheduler.fleet import Fleet, Worker
+from clippool.scheduler.job import MIN_BEAT_S, Job, Shared
+from clippool.scheduler.order import Order as JobOrder
+from clippool.scheduler.outbox import Report, Save, Step
+from clippool.scheduler.parity import Assemblies
+from clippool.scheduler.probation import FIRST_ATTEMPT
+from clippool.scheduler.standing import Standings
+from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Assignment, Fragment, News, Order, Tell, WorkerInfo
+
+TICK_S = 0.025
+LISTEN_S = 1.2 * MAX_BEAT_S  # by then every running attempt has spoken
+STALL_S = 0.5
+REVIEW_S = 0.5
+MATCH_S = 0.1
+RESEND_S = 0.25  # a record that is not yet saved
+MAX_HOLD_SHARDS = 300  # for each worker of the fleet
+MAX_HOLD = 0.5  # of the deadline
+MAX_CLOSED_JOBS = 10_000
+MAX_REFERENCES = 16
+
+
+class TaskScheduler:
+    def __init__(self, task: str, secret: str, random: Random, now: float) -> None:
+        self.jobs: dict[str, Job] = {}
+        self.fleet = Fleet()
+        self.standings = Standings(task, self.fleet, random)
+        self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
+        self._secret = secret
+        self._order = JobOrder()
+        self._shared = Shared(self.fleet, random, self._order.running)
+        self._assemblies = Assemblies(secret)
+        self._params: dict[str, Raw] = {}
+        self._closed: OrderedDict[str, None] = OrderedDict()
+        self._unread: dict[str, Job] = {}  # no worker could run them yet, so they cost nothing
+        self._active: dict[str, Job] = {}  # with something to time
+        self._owing: dict[str, Job] = {}  # with a step to take, perhaps
+        self._held: dict[str, tuple[Job, int]] = {}  # with the number of deals when the hold began
+        self._hold_until: dict[str, float] = {}
+        self._references: dict[str, list[Entry]] = {}  # by job: a scored block, for trials
+        self._parked: dict[Hashable, tuple[WorkerInfo, float]] = {}
+        self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
+        self._deals = 0
+
+    @property
+    def is_idle(self) -> bool:
+        """Nothing will happen until a worker comes, so ticks may be rare."""
+        return not (self.fleet.live or self._active or self._parked)
+
+    @property
+    def parked(self) -> list[Hashable]:
+        return list(self._parked)
+
+    # Jobs
+
+    def open(
+        self,
+        id: str,
+        spec: Spec,
+        accepted_ms: int,
+        owner: str | None,
+        generation: int,
+        age_s: float,
+        now: float,
+    ) -> None:
+        if id in self._closed:
+            return
+        if job := self.jobs.get(id):
+            if generation > job.generation:
+                job.outbox.must_read = True
+                self._changed(job, now)
+            return
+        job = self.jobs[id] = Job(id, spec, accepted_ms, owner, self._shared, now)
+        job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
+        self._hold_until[id] = now - age_s + MAX_HOLD * spec.deadline_s
+        self._unread[id] = job
+        if self.fleet.census(spec.task_version, now).workers:
+            self._changed(job, now)
+
+    def close(self, id: str) -> None:
+        self.unknown_jobs.pop(id, None)
+        if job := self.jobs.pop(id, None):
+            job.shards.close()
+            self._order.file(job, is_ready=False)
+        for by_job in (self._unread, self._active, self._owing, self._held, self._hold_until):
+            by_job.pop(id, None)
+        self._params.pop(id, None)
+        self._references.pop(id, None)
+        self._closed[id] = None
+        if len(self._closed) > MAX_CLOSED_JOBS:
+            self._closed.popitem(last=False)
+
+    def set_verdicts(self, verdicts: Mapping[str, Verdict], now: float) -> None:
+        self.standings.set_verdicts(verdicts, now)
+        self._follow_up(now)
+
+    def _changed(self, job: Job, now: float) -> None:
+        self._unread.pop(job.id, None)
+        self._active[job.id] = self._owing[job.id] = job
+        job.check_end()
+        is_held = self._keeps_last(job, now) and job.undealt == 1 and not job.shards.wanting
+        if is_held:
+            self._held.setdefault(job.id, (job, self._deals))
+        if self._order.file(job, job.is_ready(now), is_held):
+            self._match_at = now
+
+    def _keeps_last(self, job: Job, now: float) -> bool:
+        return self.standings.is_in_doubt and now < self._hold_until[job.id]
+
+    def _follow_up(self, now: float) -> None:
+        """Spread to other jobs what one has learned of a worker."""
+        while self._shared.excused:
+            strike = self._shared.excused.pop()
+            if job := self.jobs.get(strike.job):
+                job.reconsider(strike.shard, now)
+                self._changed(job, now)
+        while self.standings.newly_out:
+            worker = self.standings.newly_out.pop()
+            for job in self.jobs.values():
+                if worker.name in job.paces.members or job.id in self._unread:
+                    job.drop(worker, now)
+                    self._changed(job, now)
+
+    # Workers
+
+    def _greet(self, info: WorkerInfo, now: float) -> Worker:
+        worker = self.fleet.named(info.name)
+        if info.name not in self.fleet.live or worker.info != info:
+            if (
+                not self.fleet.live and now > self._opens_at
+            ):  # the first of a fleet must not take it for itself
+                self._opens_at = now + LISTEN_S
+            self._review_at = min(self._review_at, now + MATCH_S)
+        self.fleet.greet(worker, info, now)
+        return worker
+
+    def tell(self, tell: Tell, now: float) -> list[Order]:
+        """Its tickets must have been checked."""
+        self._notice_stall(now)
+        info = tell.worker
+        worker = self.fleet.named(info.name) if tell.leaving else self._greet(info, now)
+        if tell.leaving:
+            self.fleet.leave(worker)
+            self._parked = {
+                key: (who, until * (who.name != info.name)) for key, (who, until) in self._parked.items()
+            }
+        orders = [order for news in tell.news if (order := self._hear(worker, info, news, now))]
+        for fragment in tell.fragments:
+            self._assemble(fragment, now)
+        self._follow_up(now)
+        for _ in range(0 if tell.leaving else tell.wants or 0):
+            if not (given := self._deal(worker, info, now)):
+                break
+            orders.append(Order(given.job, given.shard, given.attempt, given.beat_s, given))
+        return orders
+
+    def park(self, key: Hashable, info: WorkerInfo, now: float) -> Assignment | None:
+        """A `Take`. If there is no shard for it now, `match` answers it later."""
+        self._notice_stall(now)
+        if not (given := self._deal(self._greet(info, now), info, now)):
+            self._parked[key] = info, now + MAX_POLL_S
+        return given
+
+    def unpark(self, key: Hashable) -> None:
+        self._parked.pop(key, None)
+
+    def match(self, now: float) -> Iterator[tuple[Hashable, Assignment | None]]:
+        """Answers to parked takes, the longest waiting first."""
+        if now < self._match_at:
+            return
+        for key, (info, until) in list(self._parked.items()):
+            given = (
+                self._deal(self.fleet.named(info.name), info, now) if self._order and now < until else None
+            )
+            if given or now >= until:
+                del self._parked[key]
+                yield key, given
+        self._match_at = now + MATCH_S
+
+    def _deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
+        if now < self._opens_at or now < worker.rest_until:
+            return None
+        if worker.verdict:
+            return self._deal_trial(worker, info, now)
+        for job, may_finish in self._order.candidates(info.task_version):
+            if dealt := job.deal(worker, info, now, keep_last=not may_finish and self._keeps_last(job, now)):
+                break
+        else:
+            return None
+        self._deals += 1
+        self._order.note_deal(job)
+        self.standings.probation.note_deal()
+        self._score(job, now)
+        self._changed(job, now)
+        return self._assignment(job, dealt[0], dealt[1].number, worker.name, dealt[1].beat_s)
+
+    def _deal_trial(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
+        probation = self.standings.probation
+        if not probation.is_due(worker.name, now):
+            return None
+        for id, block in reversed(self._references.items()):
+            job = self.jobs[id]
+            if (
+                job.undealt > 1
+                and job.spec.task_version in (None, info.task_version)
+                and (sound := comparable(block))
+            ):
+                trial = probation.deal(worker.name, id, sound, job.metrics or ("",), now)
+                return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
+        return None
+
+    def _assignment(self, job: Job, shard: int, attempt: int, worker: str, beat_s: float) -> Assignment:
+        spec, policy = job.spec, job.policy
+        if job.id not in self._params:
+            self._params[job.id] = Raw(to_json(spec.params))
+        return Assignment(
+            job=job.id,
+            shard=shard,
+            attempt=attempt,
+            ticket=tickets.sign(self._secret, job.key, shard, attempt, worker, job.generation),
+            seed=spec.seed or 0,
+            rollouts=spec.rollouts_per_shard or 1,
+            params=self._params[job.id],
+            beat_s=beat_s,
+            parity=(policy.data, policy.parity) if policy.kind == "parity" else None,
+            metrics=job.metrics,
+        )
+
+    def _hear(self, worker: Worker, info: WorkerInfo, news: News, now: float) -> Order | None:
+        job, is_running = self.jobs.get(news.job), news.state == "running"
+        beat_s: float | None = None
+        if news.attempt >= FIRST_ATTEMPT:
+            beat_s = self._hear_trial(worker, job, news, now)
+        elif worker.verdict or news.job in self._closed:
+            pass
+        elif not job:
+            self.unknown_jobs[news.job] = now
+            beat_s = RESEND_S if is_running or news.record else None
+        elif news.shard < job.spec.shards:
+            beat_s = self._hear_attempt(worker, info, job, news, now)
+        return Order(news.job, news.shard, news.attempt, beat_s) if is_running or beat_s else None
+
+    def _hear_attempt(
+        self, worker: Worker, info: WorkerInfo, job: Job, news: News, now: float
+    ) -> float | None:
+        shard = job.shards.open.get(news.shard)
+        attempt = known = shard.attempt(news.attempt, worker) if shard else None
+        attempt = attempt or job.find(worker, info.zone, news, tickets.generation_of(news.ticket), now)
+        beat_s = None
+        if not attempt:
+            if not news.record or news.shard in job.outbox.unsaved:
+                return self._resend_s(job) if news.record else None
+            if not job.paces.member(worker.name).finished:
+                job.time(worker, None, news, now)
+            return None
+        if news.state == "running":
+            if (beat_s := job.hear_running(news.shard, attempt, news, now)) and known:
+                return beat_s
+        elif news.record:
+            values = news.record.values(job.metrics)
+            if shard and (news.attempt, worker.name) in shard.ended and _why_invalid(job.spec, values):
+                job.release(news.shard, attempt, now)
+            elif reason := _why_invalid(job.spec, values):
+                job.fail(news.shard, attempt, reason, now)
+            else:
+                job.time(worker, attempt, news, now)
+                report = Report(
+                    news.shard, news.attempt, attempt.generation, news.record.unscored, values, worker.name
+                )
+                job.accept(worker, attempt, report, now)
+                self._score(job, now)
+                beat_s = self._resend_s(job)
+        elif news.state == "released":
+            job.release(news.shard, attempt, now)
+        elif news.retry_s is None:
+            job.fail(news.shard, attempt, news.error, now)
+        else:
+            job.defer(news.shard, attempt, news.error, news.retry_s, now)
+        self._changed(job, now)
+        return beat_s
+
+    def _resend_s(self, job: Job) -> float:
+        """Parity peers pass a record on unless they soon hear that it is saved."""
+        if job.outbox.is_failing:
+            return MAX_BEAT_S
+        return MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S
+
+    def _hear_trial(self, worker: Worker, job: Job | None, news: News, now: float) -> float | None:
+        if not (job and (trial := self.standings.probation.trial(worker.name, news.attempt))):
+            return None
+        if news.state == "running":
+            trial.heard_at = now
+            return MAX_BEAT_S
+        values = news.record.values(job.metrics) if news.record else None
+        self.standings.end_trial(worker, None if values and _why_invalid(job.spec, values) else values, now)
+        return None
+
+    def _assemble(self, fragment: Fragment, now: float) -> None:
+        job = self.jobs.get(fragment.job)
+        if (
+            not job
+            or fragment.attempt >= FIRST_ATTEMPT
+            or not (report := self._assemblies.add(job, fragment))
+        ):
+            return
+        worker, shard = self.fleet.named(report.worker), job.shards.open.get(report.shard)
+        if not worker.verdict and not _why_invalid(job.spec, report.values):
+            job.accept(worker, shard.attempt(report.attempt, worker) if shard else None, report, now)
+            self._score(job, now)
+            self._changed(job, now)
+
+    def _score(self, job: Job, now: float) -> None:
+        while job.blocks.complete:
+            entries = job.blocks.complete.pop(0).entries
+            self.standings.score(entries, job.spec.metric_names or ("",), now)
+            self._references.pop(job.id, None)
+            self._references[job.id] = entries
+            if len(self._references) > MAX_REFERENCES:
+                del self._references[next(iter(self._references))]
+
+    # Time, and the replicas
+
+    def _notice_stall(self, now: float) -> None:
+        """A scheduler that has not been listening blames nobody. Another may even have had its task."""
+        late_s, self._ticked_at = now - self._ticked_at, now
+        if late_s < STALL_S or self.is_idle:
+            return
+        for worker in self.fleet.live.values():
+            worker.heard_at += late_s
+        for job in list(self._active.values()):
+            for shard in job.shards.open.values():
+                for attempt in shard.live:
+                    attempt.heard_at += late_s
+                    attempt.stepped_at += late_s
+        self._opens_at = now + min(late_s, LISTEN_S)
+        for job in self.jobs.values():
+            if job.id not in self._unread:
+                job.outbox.must_read = True
+                self._changed(job, now)
+
+    def tick(self, now: float) -> None:
+        """Call it every `TICK_S`, unless the scheduler is idle."""
+        self._notice_stall(now)
+        if now >= self._review_at:
+            self._review(now)
+        for job in list(self._active.values()):
+            if now >= job.tick_at:
+                wanting = len(job.shards.wanting)
+                job.tick(now)
+                self._score(job, now)
+                self._changed(job, now)
+                if len(job.shards.wanting) > wanting:
+                    self._match_at = now
+                if not (job.shards.open or job.outbox.is_failing or now < job.opens_at):
+                    del self._active[job.id]
+        self._follow_up(now)
+
+    def _review(self, now: float) -> None:
+        self._review_at = now + REVIEW_S
+        was_in_doubt = self.standings.is_in_doubt
+        self.standings.review(now)
+        if self.standings.is_in_doubt and not was_in_doubt:
+            for job in [job for job in self.jobs.values() if job.undealt == 1]:
+                self._changed(job, now)
+        for id, (job, deals) in list(self._held.items()):
+            if self._deals - deals > MAX_HOLD_SHARDS * len(self.fleet.live):
+                self._hold_until[id] = now
+            if not self._keeps_last(job, now):
+                del self._held[id]
+                self._changed(job, now)
+        if self.fleet.has_grown:
+            self.fleet.has_grown = False
+            for job in list(self._unread.values()):
+                if self.fleet.census(job.spec.task_version, now).workers:
+                    self._changed(job, now)
+
+    def steps(self, now: float) -> list[tuple[Job, Step]]:
+        """What to ask of jobs' replicas now. Answer each with `done`, `saved`, `read` or `failed`."""
+        self._follow_up(now)
+        owing, self._owing = self._owing, {}
+        return [(job, step) for job in owing.values() if (step := job.outbox.next_step(now)) is not None]
+
+    def done(self, job: Job, now: float) -> None:
+        job.outbox.done()
+        if self.jobs.get(job.id) is job:
+            self._changed(job, now)
+
+    def failed(self, job: Job, step: Step, now: float) -> None:
+        job.outbox.failed(step, now)
+        if self.jobs.get(job.id) is job:
+            self._changed(job, now)
+
+    def saved(self, job: Job, step: Save, refused: Sequence[Refusal], now: float) -> None:
+        for report in step.reports:
+            if job.outbox.unsaved.get(report.shard) is report:
+                del job.outbox.unsaved[report.shard]
+        for refusal in refused:
+            if refusal.code == "void":
+                job.outbox.must_read = True
+            else:
+                job.give_up(step.reports[refusal.index], refusal.detail[: limits.MAX_FAILURE_CHARS], now)
+        self.done(job, now)
+
+    def read(
+        self, job: Job, generation: int, shards: Sequence[int], workers: Sequence[str], now: float
+    ) -> None:
+        if self.jobs.get(job.id) is job:
+            job.reconcile(generation, shards, workers)
+            for name in sorted(self.standings.quarantined & job.paces.members.keys()):
+                job.drop(self.fleet.named(name), now)
+        self.done(job, now)
+
+
+def _why_invalid(spec: Spec, values: Sequence[float]) -> str | None:
+    if not spec.metrics:
+        return why_invalid(values[0], values[1], values[2], spec.value_range)
+    headline = next(iter(spec.metrics))
+    for at, name in enumerate(spec.metric_names):
+        estimate, precision, n = values[3 * at : 3 * at + 3]
+        if (n or name == headline) and (
+            reason := why_invalid(estimate, precision, n, spec.metrics[name].value_range)
+        ):
+            return f"metric {name!r}: {reason}"
+    return None

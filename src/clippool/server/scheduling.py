@@ -1,0 +1,266 @@
+"""The routes for workers and about them. Any reducer takes a call, and passes it to the task's scheduler."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from random import Random
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from clippool.model.codec import from_json, to_json
+from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailable
+from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
+from clippool.model.spec import Spec
+from clippool.server.routing import Request, Response, Route
+from clippool.server.schedulers import Schedulers
+from clippool.server.scheduling_port import Fleet, OpenJob, SchedulingPort
+from clippool.server.verdicts import Verdicts
+from clippool.wire.work import MAX_POLL_S, Order, Take, TaskName, Tell, WorkerInfo, encode
+
+ASK_TIMEOUT_S = 1.0
+FLEET_TIMEOUT_S = 0.25
+MOVE_S = 1.0  # how long a call waits for a scheduler that is moving
+SAVE_TIMEOUT_S = 3.0
+RETRY_S = 0.02
+MAX_QUEUED_BYTES = 8 * 2**20
+LOOK_BACK_MS = 7 * 86_400_000  # before a verdict, for closed jobs that counted the worker
+
+T = TypeVar("T")
+
+
+class _Message(Struct, tag=True, array_like=True):
+    """From one reducer to another."""
+
+
+class _Tells(_Message):
+    bodies: list[bytes]
+
+
+class _Take(_Message):
+    worker: WorkerInfo
+
+
+class _ParityPeers(_Message):
+    worker: WorkerInfo
+
+
+class _Fleet(_Message):
+    task: str
+    version: str | None
+    job: str
+
+
+class _Statuses(_Message):
+    pass
+
+
+class _Changed(_Message):
+    worker: str
+    verdict: Verdict | None
+
+
+class _Answer(Struct, array_like=True):
+    """JSON for the caller, or an error's code and detail."""
+
+    body: bytes = b""
+    code: str = ""
+    detail: str = ""
+
+    def unwrap(self) -> bytes:
+        if self.code:
+            raise BY_CODE.get(self.code, ClippoolError)(self.detail)
+        return self.body
+
+
+class _Sender(Struct):
+    task: TaskName
+
+
+class _Envelope(Struct):
+    """All that a reducer reads of a `Tell` that it passes on."""
+
+    worker: _Sender
+    wants: int | None = None
+
+
+_pack = msgspec.msgpack.Encoder().encode
+_message = msgspec.msgpack.Decoder(_Tells | _Take | _ParityPeers | _Fleet | _Statuses | _Changed).decode
+_answers = msgspec.msgpack.Decoder(list[_Answer]).decode
+
+
+class Scheduling:
+    """Make it inside a running event loop."""
+
+    def __init__(self, port: SchedulingPort, secret: str, random: Random | None = None) -> None:
+        self._port = port
+        self._verdicts = Verdicts(port)
+        self._schedulers = Schedulers(port, secret, self._verdicts, random or Random())
+        self._queues: dict[str, list[tuple[bytes, asyncio.Future[_Answer]]]] = {}  # tells, by reducer
+        self._queued_bytes = 0
+        port.listen(self)
+
+    def routes(self) -> list[Route]:
+        return [
+            Route("POST", "/v1/work/take", "report", self._take),
+            Route("POST", "/v1/work/tell", "report", self._tell),
+            Route("POST", "/v1/work/mates", "report", self._parity_peers),
+            Route("GET", "/v1/workers", "read", self._list, bulky=True),
+            Route("POST", "/v1/workers/ban", "admin", self._ban),
+            Route("POST", "/v1/workers/clear", "admin", self._clear),
+        ]
+
+    def on_job(self, job: OpenJob) -> None:
+        self._schedulers.on_job(job)
+
+    def on_closed(self, job: str) -> None:
+        self._schedulers.on_closed(job)
+
+    async def fleet(self, job: str, spec: Spec) -> Fleet:
+        with suppress(Unavailable):
+            if reducer := self._port.scheduler_of(task := spec.task or ""):
+                answer = await self._ask(reducer, _Fleet(task, spec.task_version, job), FLEET_TIMEOUT_S)
+                return msgspec.json.decode(answer, type=Fleet)
+        return Fleet()
+
+    async def on_ask(self, body: bytes) -> bytes:
+        message = _message(body)
+        if isinstance(message, _Tells):
+            return _pack(list(map(self._hear, message.bodies)))
+        try:
+            return _pack([_Answer(await self._serve(message))])
+        except ClippoolError as error:
+            return _pack([_Answer(b"", error.code, str(error))])
+
+    def _hear(self, body: bytes) -> _Answer:
+        try:
+            return _Answer(encode(self._schedulers.tell(from_json(body, Tell))))
+        except ClippoolError as error:
+            return _Answer(b"", error.code, str(error))
+
+    async def _serve(self, message: _Message) -> bytes:
+        if isinstance(message, _Take):
+            return encode(await self._schedulers.take(message.worker))
+        if isinstance(message, _ParityPeers):
+            return encode(self._schedulers.parity_peers(message.worker))
+        if isinstance(message, _Fleet):
+            return encode(self._schedulers.fleet(message.task, message.version, message.job))
+        if isinstance(message, _Changed):
+            self._verdicts.learn(message.worker, message.verdict)
+            return b""
+        return encode(self._schedulers.statuses())
+
+    async def _ask(self, reducer: str, message: _Message, timeout_s: float = ASK_TIMEOUT_S) -> bytes:
+        if reducer == self._port.name:
+            return await self._serve(message)
+        return _answers(await self._port.ask(reducer, _pack(message), timeout_s))[0].unwrap()
+
+    async def _ask_all(self, message: _Message) -> list[bytes | None]:
+        async def ask(reducer: str) -> bytes | None:
+            with suppress(Unavailable):
+                return await self._ask(reducer, message)
+            return None
+
+        return await asyncio.gather(*map(ask, self._port.live_reducers()))
+
+    async def _to_scheduler(self, task: str, call: Callable[[str], Awaitable[T]]) -> T:
+        """A call that waits here reaches the next scheduler sooner than its worker's retry would."""
+        give_up_at = None
+        while reducer := self._port.scheduler_of(task):
+            try:
+                return await call(reducer)
+            except Unavailable as error:
+                give_up_at = give_up_at or self._port.now() + MOVE_S
+                if isinstance(error, Overloaded) or self._port.now() > give_up_at:
+                    raise
+            await asyncio.sleep(RETRY_S)
+        raise Unavailable("this reducer cannot reach the others")
+
+    async def _take(self, request: Request) -> Response:
+        take, timeout_s = _Take(from_json(request.body, Take).worker), MAX_POLL_S + ASK_TIMEOUT_S
+        return Response(await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s)))
+
+    async def _parity_peers(self, request: Request) -> Response:
+        message = _ParityPeers(from_json(request.body, WorkerInfo))
+        return Response(await self._to_scheduler(message.worker.task, lambda to: self._ask(to, message)))
+
+    async def _tell(self, request: Request) -> Response:
+        envelope = from_json(request.body, _Envelope)
+        task, give_up_at = envelope.worker.task, self._port.now() + SAVE_TIMEOUT_S
+        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, request.body))
+        while envelope.wants is None and _has_unsaved(request.body, answer):
+            if self._port.now() > give_up_at:
+                raise Unavailable("a record is not saved yet")
+            await asyncio.sleep(RETRY_S)
+            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, request.body))
+        return Response(answer)
+
+    async def _pass_on(self, reducer: str, body: bytes) -> bytes:
+        if reducer == self._port.name:
+            return encode(self._schedulers.tell(from_json(body, Tell)))
+        if self._queued_bytes > MAX_QUEUED_BYTES:
+            raise Overloaded("too many workers' messages are waiting for their scheduler")
+        if reducer not in self._queues:
+            self._queues[reducer] = []
+            self._port.spawn(self._send(reducer))
+        answer: asyncio.Future[_Answer] = asyncio.get_running_loop().create_future()
+        self._queues[reducer].append((body, answer))
+        self._queued_bytes += len(body)
+        return (await answer).unwrap()
+
+    async def _send(self, reducer: str) -> None:
+        """One batch is in flight at a time, so batches grow with the load."""
+        while batch := self._queues[reducer]:
+            self._queues[reducer], bodies = [], [body for body, _ in batch]
+            try:
+                answers = _answers(await self._port.ask(reducer, _pack(_Tells(bodies)), ASK_TIMEOUT_S))
+            except Unavailable as error:
+                answers = [_Answer(b"", Unavailable.code, str(error))] * len(batch)
+            self._queued_bytes -= sum(map(len, bodies))
+            for (_, future), answer in zip(batch, answers, strict=True):
+                if not future.done():
+                    future.set_result(answer)
+        del self._queues[reducer]
+
+    async def _list(self, _request: Request) -> Response:
+        answers, _ = await asyncio.gather(self._ask_all(_Statuses()), self._verdicts.refresh())
+        workers = [
+            one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
+        ]
+        verdicts, closed_jobs, is_partial = self._verdicts.all, {}, None in answers
+        for name in verdicts.keys() - {worker.name for worker in workers}:
+            verdict = verdicts[name]
+            workers.append(
+                WorkerStatus(name=name, task=verdict.task, standing=verdict.kind, reason=verdict.reason)
+            )
+        if verdicts:
+            since_ms = min(verdict.at_ms for verdict in verdicts.values()) - LOOK_BACK_MS
+            try:
+                closed_jobs = await self._port.closed_jobs_counting(sorted(verdicts), since_ms)
+            except Unavailable:
+                is_partial = True
+        workers = [replace(worker, closed_jobs=closed_jobs.get(worker.name, [])) for worker in workers]
+        workers.sort(key=lambda worker: (worker.task or "", worker.name))
+        return Response(to_json(WorkerList(workers, is_partial)))
+
+    async def _ban(self, request: Request) -> Response:
+        worker, at_ms = from_json(request.body, WorkerChoice).worker, int(self._port.wall_s() * 1000)
+        return await self._change(
+            worker, Verdict(worker=worker, kind="banned", reason="by an operator", at_ms=at_ms)
+        )
+
+    async def _clear(self, request: Request) -> Response:
+        return await self._change(from_json(request.body, WorkerChoice).worker, None)
+
+    async def _change(self, worker: str, verdict: Verdict | None) -> Response:
+        await self._verdicts.change(worker, verdict)
+        await self._ask_all(_Changed(worker, verdict))
+        return Response(b"{}")
+
+
+def _has_unsaved(tell: bytes, orders: bytes) -> bool:
+    finished = {(news.job, news.shard, news.attempt) for news in from_json(tell, Tell).news if news.record}
+    waiting = msgspec.json.decode(orders, type=list[Order])
+    return any(order.beat_s and (order.job, order.shard, order.attempt) in finished for order in waiting)

@@ -1,0 +1,138 @@
+"""What workers and their task's scheduler say to each other, through any reducer. It travels as JSON."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Raw, Struct
+
+from clippool.model import limits
+
+MAX_SLOTS = 512
+MAX_ITEMS = 4096
+MAX_POLL_S = 2.0
+MAX_BEAT_S = 1.0
+MAX_RETRY_S = 86_400
+
+Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_WORKER_CHARS)]
+TaskName = Annotated[str, Meta(min_length=1, max_length=256)]
+Count = Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)]
+Seconds = Annotated[float, Meta(ge=0, le=limits.MAX_DEADLINE_S)]
+
+
+class Mailbox(Struct, frozen=True, gc=False):
+    """Where a worker takes other workers' fragments. It drops datagrams that lack its `cookie`."""
+
+    host: Name
+    port: Annotated[int, Meta(ge=1, le=65535)]
+    cookie: Name
+
+
+class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
+    """`zone` names what fails together with this worker. `code` is a fingerprint of the task's source."""
+
+    name: Name
+    task: TaskName
+    zone: Name
+    slots: Annotated[int, Meta(ge=1, le=MAX_SLOTS)] = 1
+    mailbox: Mailbox | None = None
+    task_version: TaskName | None = None
+    code: Name | None = None
+
+
+class Take(Struct, gc=False):
+    """Wait for a shard for one free slot."""
+
+    worker: WorkerInfo
+
+
+class Assignment(Struct, omit_defaults=True, gc=False):
+    """`metrics` are the job's names, with its headline first."""
+
+    job: str
+    shard: int
+    attempt: int
+    ticket: str
+    seed: int
+    rollouts: int
+    params: Raw
+    beat_s: float
+    parity: tuple[int, int] | None = None
+    metrics: tuple[str, ...] = ()
+
+
+class Record(Struct, frozen=True, omit_defaults=True, gc=False):
+    """The top-level values are the headline's. `others` has the same three for each other metric."""
+
+    estimate: float
+    precision: float | None
+    n: float
+    unscored: Count = 0
+    others: dict[str, tuple[float, float | None, float]] | None = None
+
+    def values(self, metrics: tuple[str, ...]) -> list[float]:
+        """Flat, as a packed report has them: by sorted name, and with a precision of inf for no spread."""
+        flat: list[float] = []
+        for name in sorted(metrics) or [""]:
+            if metrics and name != metrics[0]:
+                estimate, precision, n = (self.others or {}).get(name, (0, None, 0))
+            else:
+                estimate, precision, n = self.estimate, self.precision, self.n
+            flat += estimate, float("inf") if precision is None else precision, n
+        return flat
+
+
+class News(Struct, omit_defaults=True, gc=False):
+    """How an attempt stands. `steps` counts the rollouts so far, and `elapsed_s` is on the worker's clock.
+
+    A failure with `retry_s` is the task's `RetryLater`.
+    """
+
+    job: Name
+    shard: Count
+    attempt: Count
+    ticket: Name
+    state: Literal["running", "finished", "failed", "released"]
+    steps: Count = 0
+    elapsed_s: Seconds = 0
+    record: Record | None = None
+    error: Annotated[str, Meta(max_length=limits.MAX_FAILURE_CHARS)] = ""
+    retry_s: Annotated[float, Meta(ge=0, le=MAX_RETRY_S)] | None = None
+
+
+class Fragment(Struct, frozen=True, gc=False):
+    """A piece of another worker's record, as `coding.records.split` made it."""
+
+    job: Name
+    shard: Count
+    attempt: Count
+    worker: Name
+    piece: Annotated[bytes, Meta(max_length=512)]
+
+
+class Tell(Struct, omit_defaults=True, gc=False):
+    """With `wants`, it asks for that many shards and is answered at once.
+
+    Without, it is answered once every finished record in it is saved or refused.
+    """
+
+    worker: WorkerInfo
+    news: Annotated[list[News], Meta(max_length=MAX_ITEMS)] = []
+    fragments: Annotated[list[Fragment], Meta(max_length=MAX_ITEMS)] = []
+    leaving: bool = False
+    wants: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] | None = None
+
+
+class Order(Struct, omit_defaults=True, gc=False):
+    """Speak of this attempt again in `beat_s`; or, if that is None, stop it. With `start`, it is a new one.
+
+    A finished attempt gets an order only while its record is not yet saved.
+    """
+
+    job: str
+    shard: int
+    attempt: int
+    beat_s: float | None
+    start: Assignment | None = None
+
+
+encode = msgspec.json.Encoder().encode
