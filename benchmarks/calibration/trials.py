@@ -1,5 +1,6 @@
 """One cell of the calibration: many jobs of one kind, pooled, and summed up as one row."""
 
+import inspect
 import warnings
 from dataclasses import dataclass
 
@@ -9,6 +10,7 @@ from statsmodels.stats.meta_analysis import combine_effects
 import clippool
 from benchmarks.calibration.attacks import MANY_LIARS, ONE_LIAR
 from benchmarks.calibration.families import HELD_OUT, REVEALING, TUNING
+from benchmarks.calibration.setups import SETUPS
 from tests.pooling.hostile import hostile_case, largest_move
 
 FAMILIES = TUNING | REVEALING | HELD_OUT
@@ -16,26 +18,56 @@ SEARCH_TRIES = 100
 NO_SPREAD_VARIANCE = 1e-12  # of the largest variance; the peers cannot take 0
 
 
+KEYWORDS = inspect.signature(clippool.pool).parameters
+GROUPS = 5
+
+
+def pool(*columns, **keywords):
+    """An older release, run for comparison, is given the keywords that it has."""
+    return clippool.pool(*columns, **{name: value for name, value in keywords.items() if name in KEYWORDS})
+
+
 @dataclass(frozen=True)
 class Cell:
-    family: str
+    family: str  # or a set-up
     shards: int
-    workers: int  # 0 for no ids; one per shard if as many as the shards; else shards are dealt at random
+    workers: int  # 0 for no ids; one per shard if as many as the shards
     trials: int
     seed: int
     liars: str = ""  # "report", "worker" or "10%"
     lie: str = ""
+    dealing: str = "at random"  # or "round robin", or "in ranges"
+    declared: str = ""  # "assignment", "groups", or five groups as "blocks" or "strides"
+
+    def generator(self):
+        """What is declared does not change the jobs."""
+        words = repr((self.family, self.shards, self.workers, self.liars, self.lie, self.dealing))
+        return np.random.default_rng([self.seed, *words.encode()])
 
     def jobs(self):
-        rng = np.random.default_rng([self.seed, *repr(self).encode()])
+        """Workers get their numbers at random, so that the lowest tenth are a random tenth."""
+        rng, ids = self.generator(), np.arange(self.shards)
         for _ in range(self.trials):
-            dealt = 0 < self.workers < self.shards
-            owners = rng.integers(self.workers, size=self.shards) if dealt else np.arange(self.shards)
+            if not 0 < self.workers < self.shards:
+                owners = rng.permutation(self.shards)
+            elif self.dealing == "at random":
+                owners = rng.integers(self.workers, size=self.shards)
+            else:
+                turns = (
+                    ids % self.workers if self.dealing == "round robin" else ids * self.workers // self.shards
+                )
+                owners = rng.permutation(self.workers)[turns]
             yield rng, FAMILIES[self.family](rng, self.shards), owners
 
     def pool(self, estimates, precisions, ns, owners):
-        """With nothing declared."""
-        return clippool.pool(estimates, precisions, ns, workers=owners if self.workers else None)
+        ids = np.arange(self.shards)
+        declared = {
+            "": {},
+            "assignment": {"assignment": "random"},
+            "blocks": {"groups": ids * GROUPS // self.shards},
+            "strides": {"groups": ids % GROUPS},
+        }[self.declared]
+        return pool(estimates, precisions, ns, workers=owners if self.workers else None, **declared)
 
 
 def rms(errors):
@@ -91,35 +123,64 @@ def honest(cell):
 
 
 def attacked(cell):
-    """Error is in units of the root-mean-square error of the same jobs with no lie."""
+    """Error is in units of the root-mean-square error of the plain mean of the same jobs with no lie."""
     rows = []
     for rng, reports, owners in cell.jobs():
         if cell.liars == "10%":
             lying = owners < (cell.workers or cell.shards) // 10
         else:
-            lying = owners == owners[0] if cell.liars == "worker" else np.arange(cell.shards) == 0
+            lying = owners == rng.choice(owners) if cell.liars == "worker" else np.arange(cell.shards) == 0
         lie = (MANY_LIARS if cell.liars == "10%" else ONE_LIAR)[cell.lie]
-        clean = cell.pool(reports.estimates, reports.precisions, reports.ns, owners)
+        plain = np.average(reports.estimates, weights=reports.ns)
         result = cell.pool(*lie(reports, lying, rng), owners)
         liars, named = set(map(str, owners[lying])), set(result.suspect_workers)
         flagged = np.zeros(cell.shards, bool)
         flagged[[shard for shards in result.flags.values() for shard in shards]] = True
         rows.append(
             (
-                *(clean.estimate - reports.truth, result.estimate - reports.truth),
+                *(plain - reports.truth, result.estimate - reports.truth),
                 result.interval[0] <= reports.truth <= result.interval[1],
                 *(flagged[lying].mean(), len(named & liars) / len(liars), len(named - liars)),
+                np.ptp(result.interval),
             )
         )
-    clean, errors, *shares = np.array(rows).T
+    clean, errors, *shares, widths = np.array(rows).T
     names = ("interval", "flagged", "named", "wrongly_named")
-    return {"error": rms(errors) / rms(clean)} | {
+    return {"error": rms(errors) / rms(clean), "width": float(np.median(widths)) / (3.92 * rms(clean))} | {
         name: float(values.mean()) for name, values in zip(names, shares, strict=True)
     }
+
+
+def scheduled(cell):
+    """Bias and width are in standard errors of the plain mean, by groups where those are declared."""
+    rng, rows = cell.generator(), []
+    for _ in range(cell.trials):
+        job = SETUPS[cell.family](rng, cell.shards)
+        reports, counted, ids = job.reports, job.counted, np.arange(cell.shards)
+        declared = {"groups": job.suites[counted]} if cell.declared else {}
+        result = pool(
+            *(column[counted] for column in (reports.estimates, reports.precisions, reports.ns)),
+            **{"workers": job.workers[counted], "shards": ids[counted], "total_shards": cell.shards},
+            **declared | ({} if job.unscored is None else {"unscored": job.unscored}),
+        )
+        sound = job.workers != job.broken
+        x, n, suite = reports.estimates[sound], reports.ns[sound], declared.get("groups", ids * 0)[sound]
+        means = np.bincount(suite, n * x) / np.maximum(np.bincount(suite, n), 1)
+        named = set(result.suspect_workers)
+        rows.append(
+            (
+                *(result.estimate - reports.truth, np.linalg.norm(n * (x - means[suite])) / n.sum()),
+                *(np.ptp(result.interval), result.interval[0] <= reports.truth <= result.interval[1]),
+                *(bool(named - {str(job.broken)}), str(job.broken) in named),
+            )
+        )
+    error, stderr, width, *shares = np.mean(rows, axis=0).tolist()
+    names = ("interval", "accused", "named")
+    return {"bias": error / stderr, "width": width / (3.92 * stderr)} | dict(zip(names, shares, strict=True))
 
 
 def search(seed):
     """The largest move that a search finds on one hostile job, over that job's bound."""
     rng = np.random.default_rng(seed)
     case = hostile_case(rng, counts=(3, 4, 5, 8, 12, 20, 30, 50, 100, 200, 400, 2000))
-    return largest_move(case, rng, SEARCH_TRIES)[0] / case.pool().clip_bound
+    return largest_move(case, rng, SEARCH_TRIES)[0] / (case.pool().clip_bound or np.inf)

@@ -18,16 +18,47 @@ EXTREMES = (
 class Case:
     reports: list[tuple[float, float, float, str]]  # estimate, precision, n, worker
     settings: dict
+    ids: list[int] | None = None
+
+    @property
+    def shards(self):
+        return self.ids or list(range(len(self.reports)))
 
     def pool(self):
         estimates, precisions, ns, workers = zip(*self.reports, strict=True)
-        return pool(estimates, precisions, ns, workers=workers, **self.settings)
+        if "metrics" in self.settings:
+            # A second metric that tells against other workers, and has no score where the precision is low.
+            estimates = {
+                "first": estimates,
+                "second": np.abs(np.array(estimates) - 1) * (np.array(ns) % 3) / 2,
+            }
+            ns = {"first": ns, "second": np.where(np.array(precisions) < 1, 0, ns)}
+        return pool(estimates, precisions, ns, workers=workers, shards=self.shards, **self.settings)
 
     def with_report(self, index, report):
         """A report of None removes the one at `index`."""
-        return replace(
-            self, reports=self.reports[:index] + [report][: bool(report)] + self.reports[index + 1 :]
-        )
+        reports, ids = list(self.reports), list(self.shards)
+        if report:
+            reports[index] = report
+        else:
+            del reports[index], ids[index]
+        return replace(self, reports=reports, ids=ids)
+
+
+def declarations(rng, count):
+    """Some of the settings that any job may have."""
+    settings = {"total_shards": count}
+    if rng.random() < 0.4:
+        ids, groups = np.arange(count), rng.choice([2, 2, 3, 10])
+        group = [ids % groups, ids * groups // count, np.minimum(ids // 3, groups)][rng.integers(3)]
+        settings["groups"] = {f"g{one}": np.flatnonzero(group == one).tolist() for one in set(group.tolist())}
+    if rng.random() < 0.4:
+        settings["assignment"] = "random"
+    if rng.random() < 0.1:
+        settings["weighting"] = "shards"
+    if rng.random() < 0.15:
+        settings["metrics"] = {"first": {}, "second": {}}
+    return settings
 
 
 def honest_columns(rng, count):
@@ -58,6 +89,10 @@ def hostile_case(rng, counts=(3, 4, 5, 8, 12, 20, 30, 50, 100, 200, 400)):
     estimates, precisions, ns = honest_columns(rng, count)
     pool_size = int(rng.choice([1, 4, 5, 6, 10, count // 3 + 1, count // 3 + 1, count // 2, count]))
     workers = rng.integers(pool_size, size=count) if rng.random() < 0.7 else np.arange(count) % pool_size
+    if rng.random() < 0.2:
+        workers.sort()
+    if rng.random() < 0.15:  # one worker takes much of the job
+        workers[rng.random(count) < rng.uniform(0.05, 0.8)] = 0
     spread = estimates.std() or 0.05
     for _ in range(rng.integers(3)):
         lying = [
@@ -70,7 +105,7 @@ def hostile_case(rng, counts=(3, 4, 5, 8, 12, 20, 30, 50, 100, 200, 400)):
         estimates[lying] = shift + (estimates[lying] if rng.random() < 0.5 else np.median(estimates))
         precisions[lying] *= rng.choice([1, 1, 3, 1e3, 1e9, 1e-4, np.inf])
         ns[lying] *= rng.choice([1, 1, 1, 2, 1000, 10**6])
-    settings = {"weighting": "precision"} if rng.random() < 0.2 else {}
+    settings = declarations(rng, count) | ({"weighting": "precision"} if rng.random() < 0.2 else {})
     if rng.random() < 0.3:
         settings["rollouts_per_shard"] = int(rng.choice([20, 20, 100_000]))
     if rng.random() < 0.3:
@@ -95,7 +130,7 @@ def brittle_case(rng):
         estimates += 3 * (rng.permutation(count) % 2)
     ns = rng.choice([[20], [20], [1], [5, 20, 22]][rng.integers(4)], count).astype(float)
     precisions = rng.choice([1, 100]) / sigmas**2
-    settings = {"rollouts_per_shard": [20, 20, 1000, None][rng.integers(4)]}
+    settings = declarations(rng, count) | {"rollouts_per_shard": [20, 20, 1000, None][rng.integers(4)]}
     names = [f"w{worker}" for worker in workers]
     return Case(list(zip(estimates.tolist(), precisions.tolist(), ns.tolist(), names, strict=True)), settings)
 
@@ -109,7 +144,7 @@ def extreme_case(rng):
         return rng.choice(rng.choice(values, rng.choice([1, 2, 3, 5])), count).tolist()
 
     reports = list(zip(*map(some, EXTREMES), rng.choice(workers, count).tolist(), strict=True))
-    settings = {
+    settings = declarations(rng, count) | {
         "weighting": ["auto", "auto", "precision"][rng.integers(3)],
         "rollouts_per_shard": [None, None, 1, 20, 2**53][rng.integers(5)],
     }

@@ -14,7 +14,7 @@ from clippool.model.report import CountedReport
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import ESTIMATOR_VERSION, pool
-from clippool.pooling.uncertainty import t_975
+from clippool.pooling.chance import t_975
 
 # Another processor or numpy build may round the last digits differently.
 RELATIVE_TOLERANCE = 1e-9

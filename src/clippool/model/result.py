@@ -15,6 +15,7 @@ DoubtCause = Literal[
     "far_cut",  # a few far reports were cut, but may be honest
     "far_counted",  # a set of far reports was counted, but may be lies
     "n_clipped",  # a few reports claim far more rollouts than the rest, perhaps truly
+    "sizes",  # n varies with the score, so the mean over shards differs from the mean over rollouts
     "precision",  # the mean by precision differs from the mean by n
     "missing",  # shards or rollouts gave no score
 ]

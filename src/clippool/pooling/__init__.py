@@ -2,5 +2,6 @@
 
 from clippool.pooling.counted import ESTIMATOR_VERSION, pool_counted
 from clippool.pooling.intake import pool
+from clippool.pooling.missing import rollout_coverage
 
-__all__ = ["ESTIMATOR_VERSION", "pool", "pool_counted"]
+__all__ = ["ESTIMATOR_VERSION", "pool", "pool_counted", "rollout_coverage"]

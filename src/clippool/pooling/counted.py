@@ -1,161 +1,189 @@
 """Turn a job's counted reports into its result.
 
-The result's bits depend on neither the order of the reports nor the processor: sums run in an order that
-the values themselves fix, and use only operations that IEEE 754 rounds exactly. Add with `total`, since
-the order of numpy's own long sums differs between its releases.
+The result's bits depend on neither the order of arrival nor the processor: sums run in the order of the
+shards, and use only operations that IEEE 754 rounds exactly.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from clippool.model.job import Result
+from clippool.model.result import Doubt, GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import Weighting
-from clippool.pooling._by_report import (
-    above,
-    arrange,
-    hashes,
-    members_of,
-    plain_terms,
-    set_of,
-    shard_ranges,
-    total,
-)
-from clippool.pooling.estimator import Evidence, Fit, fit_with_bound
-from clippool.pooling.spans import Floats, ReportSet
-from clippool.pooling.uncertainty import uncertainty
-from clippool.pooling.verdicts import (
-    Verdicts,
-    no_spread,
-    outlying,
-    precision_cap,
-    surprising_certainty,
-    verdicts,
-)
-from clippool.pooling.workers import Workers
+from clippool.model.spec import Assignment, Weighting
+from clippool.pooling.doubt import Interval
+from clippool.pooling.estimator import Fit, clip_bound, fit
+from clippool.pooling.missing import rollout_coverage, widen
+from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
+from clippool.pooling.reports import MAX_N, Range, Reports, Settings, Workers
+from clippool.pooling.spans import HI, HUGE, LO, MID, Floats, Ints, Mask, total
+from clippool.pooling.verdicts import flags, verdicts
 
 # Raise it with any change that alters a result's bits: `clippool verify` recomputes stored results.
-ESTIMATOR_VERSION = 1
+ESTIMATOR_VERSION = 2
 
-MAX_N = 2.0**40
 MAX_SUSPECTS = 1000
-FLOAT = np.dtype(np.float64)
+_NONE = ShardSet()
+
+
+class Plan(Struct, frozen=True):
+    total_shards: int
+    group_names: Sequence[str]  # empty for a job with no groups
+    group_shards: Ints  # planned for each group. Any others are missing, and of no known group.
+    metrics: Mapping[str, Range | None] | None
+    value_range: Range | None
 
 
 def pool_counted(
-    shards: NDArray[Any],
-    estimates: NDArray[Any],
-    precisions: NDArray[Any],
-    ns: NDArray[Any],
-    worker_keys: NDArray[np.uint64],
+    shard: NDArray[Any],
+    values: NDArray[Any],
+    worker: NDArray[np.uint64],
     name_of: Callable[[int], str],
     *,
     total_shards: int,
-    rollouts_per_shard: int | None,
-    value_range: tuple[float, float] | None,
-    weighting: Weighting,
+    unscored: NDArray[Any] | None = None,
+    group: NDArray[Any] | None = None,
+    group_names: Sequence[str] = (),
+    metrics: Mapping[str, Range | None] | None = None,
+    rollouts_per_shard: int | None = None,
+    value_range: Range | None = None,
+    weighting: Weighting = "auto",
+    assignment: Assignment = "unknown",
+    conflicting: ShardSet = _NONE,
+) -> Result:
+    """Pool valid reports, sorted by shard and one per shard. Never raises.
+
+    `values` has the shape (reports, metrics, 3): estimate, precision and n, where an n of 0 is no score for a
+    metric after the first. Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
+    """
+    planned, of_report = np.array([total_shards]), None
+    if group is not None and len(group_names):
+        planned, of_report = np.bincount(group, minlength=len(group_names)), group[shard]
+    plan = Plan(total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range)
+    settings = Settings(rollouts_per_shard, weighting, assignment)
+    return pool_planned(shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting)
+
+
+def pool_planned(
+    shard: NDArray[Any],
+    values: NDArray[Any],
+    unscored: NDArray[Any] | None,
+    group: NDArray[Any] | None,
+    worker: NDArray[np.uint64],
+    name_of: Callable[[int], str],
+    plan: Plan,
+    settings: Settings,
     conflicting: ShardSet,
 ) -> Result:
-    """Pool valid reports, sorted by shard and one per shard. Worker key 0 is anonymous. Never raises."""
-    counted = ShardSet.of_sorted(shards)
-    coverage, missing = len(shards) / total_shards, counted.complement(total_shards)
-    if not len(shards):
-        return Result(coverage=coverage, counted=counted, missing=missing)
+    """As `pool_counted`, but `group` has one value for each report."""
+    counted, count = ShardSet.of_sorted(shard), len(shard)
+    missing = counted.complement(plan.total_shards)
+    if not count:
+        return Result(coverage=0.0, rollout_coverage=0.0, counted=counted, missing=missing)
 
-    x, p, n = np.asarray(estimates, FLOAT), np.asarray(precisions, FLOAT), np.asarray(ns, FLOAT)
-    by_hash = hashes(x, p, n, worker_keys)  # ties go by shard, and `argsort` would be slower
-    by_hash.sort()
-    order, estimates, precisions, ns, keys, any_named = arrange(by_hash, x, p, n, worker_keys, MAX_N)
-    workers, forced = Workers.group(keys) if any_named else None, weighting == "precision"
-    evidence = Evidence(estimates, precisions, ns, workers, rollouts_per_shard, value_range, forced)
+    shard, values = np.asarray(shard, np.int64), np.asarray(values, float)
+    lost = np.zeros(count) if unscored is None else np.asarray(unscored, float)
+    rows = np.arange(count) if group is None else group.argsort(kind="stable")
+    group = np.zeros(count, np.int64) if group is None else np.asarray(group, np.int64)
+    workers = Workers.number(np.ascontiguousarray(worker))
+    ranges: list[Range | None] = list(plan.metrics.values()) if plan.metrics else [None]
+    ranges[0] = ranges[0] or plan.value_range
+
+    def laid_out(rows: Ints, columns: Floats, ends: Range | None) -> Reports:
+        return Reports(rows, shard, columns, lost, group, plan.group_shards, workers, ends)
+
+    scored = {0: laid_out(rows, values[:, 0], ranges[0])}
+    for index in range(1, len(ranges)):
+        if len(own := rows[values[:, index, 2][rows] > 0]):
+            scored[index] = laid_out(own, values[:, index], ranges[index])
+    job = scored[0] if len(scored) == 1 else laid_out(rows, values.max(axis=1), None)
+    if settings.n_counted and not settings.rollouts_per_shard:
+        settings = structs.replace(settings, rollouts_per_shard=int(job.rollouts.max()))
+
+    figures = [MetricResult(coverage=0.0, rollout_coverage=0.0)] * len(ranges)
+    accused = np.zeros(len(workers.keys), bool)
     with np.errstate(over="ignore", under="ignore"):
-        fit, bound = fit_with_bound(evidence)
-        judged = verdicts(fit, order)
-        spread = uncertainty(fit, judged)
-        share = 1.0 if forced else _precision_share(fit)
-        flags = _flags(fit, judged, share) | {"undecided": spread.undecided}
+        for index, fitted in zip(scored, fit(list(scored.values()), settings, job), strict=True):
+            if len(scored[index].present) < len(
+                job.present
+            ):  # a new report could give a group its first score
+                fitted.estimate[[LO, HI]] = -HUGE, HUGE
+            figures[index], of_liars = _figures(fitted, plan)
+            accused[scored[index].worker[of_liars]] = True
 
-    def shards_of(flagged: ReportSet) -> ShardSet:
-        """Natively, since sorting for `ShardSet.of_sorted` would add 5% to pooling a job of 2,000 shards."""
-        if not flagged:
-            return ShardSet()
-        firsts, lasts, count = shard_ranges(shards, order, flagged)
-        return ShardSet(map(list, zip(firsts[:count].tolist(), lasts[:count].tolist(), strict=True)))
-
-    low, high = value_range or (-np.inf, np.inf)
-    interval = max(spread.interval[0], low), min(spread.interval[1], high)
-    rollouts = total(fit.reports.sizes)
-    unseen = (total_shards - len(shards)) * (rollouts_per_shard or _largest_sound_size(fit, n))
+    first = structs.asdict(figures[0])
+    first["flags"] = first["flags"] | {"conflicting": conflicting, "invalid": ShardSet()}
     return Result(
-        estimate=fit.estimate.mid,
-        stderr=spread.stderr,
-        interval=interval,
-        interval_with_missing=value_range
-        and _with_missing(interval, value_range, unseen / (unseen + rollouts)),
-        clip_bound=bound,
-        plain_mean=_plain_mean(x, n),
-        precision_share=share,
-        precision_cap=precision_cap(fit),
+        **first,
+        interval_with_missing=figures[0].interval if ranges[0] else None,
         estimator_version=ESTIMATOR_VERSION,
-        coverage=coverage,
-        rollouts=int(min(rollouts, 2.0**62)),
         counted=counted,
         missing=missing,
-        flags={name: shards_of(flagged) for name, flagged in flags.items()}
-        | {"conflicting": conflicting, "invalid": ShardSet()},
-        suspect_workers=_suspects(keys, judged.lies, name_of),
+        suspect_workers=sorted(name_of(key) for key in workers.keys[accused].tolist() if key)[:MAX_SUSPECTS],
+        unscored=int(min(lost.sum(), 2.0**62)),
+        metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )
 
 
-def _plain_mean(x: Floats, n: Floats) -> float:
-    """Summed in sorted order, so that its bits do not depend on which worker sent which report."""
-    terms, shares = plain_terms(x, n)
-    terms.sort()
-    shares.sort()
-    return total(terms) / total(shares)
+def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
+    """And which reports' workers to name."""
+    survey, reports = fit.fence.survey, fit.fence.survey.reports
+    judged = verdicts(fit)
+    interval = Interval(fit, judged)
+    low, high, doubts, assumed = interval.low, interval.high, list(interval.doubts.values()), None
+    if widened := widen(interval, plan.total_shards - int(reports.planned.sum())):
+        low, high, *assumed = widened
+        doubts.append(
+            Doubt("missing", float(interval.low[-1] - low[-1]), float(high[-1] - interval.high[-1]))
+        )
+    if ends := reports.value_range:
+        low, high = np.maximum(low, ends[0]), np.minimum(high, ends[1])
+
+    def shards_of(flagged: Mask) -> ShardSet:
+        return ShardSet.of_sorted(np.sort(reports.shard[flagged])) if flagged.any() else ShardSet()
+
+    flagged = flags(fit, judged) | {"undecided": interval.undecided}
+    claim, n = float(fit.high_claim.max()), np.minimum(reports.n, 1e200)
+    n_cap = MAX_N if fit.fence.settings.weighting == "shards" else survey.size_cap
+    figures = MetricResult(
+        estimate=float(fit.estimate[MID]),
+        stderr=float(interval.chance.stderr[-1]),
+        interval=(float(low[-1]), float(high[-1])),
+        other_reading=interval.other_reading,
+        doubts=sorted(doubts, key=lambda doubt: -doubt.below - doubt.above),
+        missing_range=assumed[0] if assumed else None,  # type: ignore[arg-type]
+        missing_range_basis=assumed[1] if assumed else None,  # type: ignore[arg-type]
+        clip_bound=clip_bound(fit),
+        plain_mean=float(total(n * reports.x) / total(n)),
+        precision_share=fit.precision_share,
+        precision_cap=CAP_HEADROOM * claim if claim > NO_CLAIM else None,
+        coverage=reports.count / plan.total_shards,
+        rollout_coverage=rollout_coverage(reports.n, reports.unscored, plan.total_shards),
+        rollouts=int(min(total(np.minimum(reports.n, n_cap)), 2.0**62)),
+        flags={name: shards_of(mask) for name, mask in flagged.items()},
+        by_group=_by_group(fit, plan, interval.chance.stderr, low, high) if plan.group_names else {},
+    )
+    return figures, judged.accused | interval.outvoting
 
 
-def _precision_share(fit: Fit) -> float:
-    """How far the estimate is on the way from the mean by size to the mean by precision."""
-    by_size = fit.by_size.value.mid
-    if not fit.precise or fit.estimate.mid == by_size or fit.precise.mean.value.mid == by_size:
-        return 0.0
-    return min(abs((fit.estimate.mid - by_size) / (fit.precise.mean.value.mid - by_size)), 1.0)
-
-
-def _flags(fit: Fit, judged: Verdicts, precision_share: float) -> dict[str, ReportSet]:
-    evidence, reports, cap, downweighted = fit.evidence, fit.reports, precision_cap(fit), judged.downweighted
-    if fit.precise and precision_share:
-        downweighted |= set_of(fit.precise.keep < 1)
-    if evidence.force_precision:
-        clipped = no_spread(fit) | above(reports.claims, cap or 0.0)
-    else:
-        clipped = surprising_certainty(fit, downweighted, evidence.value_range or (0.0, 1.0))
-        clipped |= above(reports.claims, min(cap or np.inf, reports.absurd_claim.mid))
-    return {
-        "precision_clipped": clipped,
-        "n_clipped": above(evidence.ns, reports.size_cap),
-        "downweighted": downweighted,
-        "outlying": outlying(fit, judged.explained),
-    }
-
-
-def _largest_sound_size(fit: Fit, ns: Floats) -> float:
-    smallest, largest = fit.reports.size_range
-    return largest if largest < fit.reports.size_cap else float(ns.max(initial=smallest, where=ns <= largest))
-
-
-def _with_missing(
-    interval: tuple[float, float], ends: tuple[float, float], missing_share: float
-) -> tuple[float, float]:
-    """The missing rollouts may all have scored the least, or all the most."""
-    low, high = (bound + missing_share * (end - bound) for bound, end in zip(interval, ends, strict=True))
-    return low, high
-
-
-def _suspects(keys: NDArray[np.uint64], lies: ReportSet, name_of: Callable[[int], str]) -> list[str]:
-    liars = set(keys.take(members_of(len(keys), lies)).tolist()) - {0} if lies else ()
-    return sorted(map(name_of, liars))[:MAX_SUSPECTS]
+def _by_group(fit: Fit, plan: Plan, stderr: Floats, low: Floats, high: Floats) -> dict[str, GroupResult]:
+    reports, groups = fit.fence.survey.reports, fit.fence.survey.reports.groups
+    rollouts = plan.group_shards * (total(fit.shares.rollouts) / reports.planned.sum())
+    rollouts[reports.present] = fit.shares.rollouts
+    shares = (rollouts / total(rollouts)).tolist()
+    found = [GroupResult(coverage=0.0, rollout_coverage=0.0, share=share) for share in shares]
+    means = fit.means.clip(groups.min(reports.x), groups.max(reports.x))
+    for place, index in enumerate(reports.present.tolist()):
+        own, planned = slice(groups.starts[place], groups.ends[place]), int(reports.planned[place])
+        found[index] = GroupResult(
+            estimate=float(means[place]),
+            stderr=float(stderr[place]),
+            interval=(float(low[place]), float(high[place])),
+            coverage=int(groups.counts[place]) / planned,
+            rollout_coverage=rollout_coverage(reports.n[own], reports.unscored[own], planned),
+            share=shares[index],
+        )
+    return dict(zip(plan.group_names, found, strict=True))

@@ -1,151 +1,116 @@
-"""Step 2: set a fence on a report's pull, wide enough for every extreme that credible sources vouch for.
+"""Step 2: down-weight a report that pulls harder than any that other workers bear out.
 
-Honest extremes scatter, so they turn up at workers whose other reports are ordinary. Those workers vote.
+Honest extremes scatter, so they turn up at workers whose other reports are ordinary. Such sound workers vote,
+each for its largest pull, and the fence stands beyond both the third vote and several typical pulls.
 """
 
-import math
-
 import numpy as np
-from msgspec import Struct
 
-from clippool.pooling._by_report import credible, keep_shares
-from clippool.pooling._by_worker import count_near, largest_chosen
-from clippool.pooling.spans import (
-    ROUNDING,
-    Floats,
-    Mask,
-    Span,
-    at_rank,
-    each,
-    exactly,
-    greatest,
-    least,
-    loosened,
-    magnitude,
-    nth,
-    ordered,
-    times,
-    widened,
-)
-from clippool.pooling.survey import EXPLAINED_ERRORS, WITNESSES, Distances, Survey
-from clippool.pooling.workers import Workers
+from clippool.pooling.reports import WITNESSES, Settings
+from clippool.pooling.spans import HI, HUGE, LO, SIDES, Floats, Span, fade, loosened, middle_rank
+from clippool.pooling.survey import EXPLAINED_ERRORS, Survey
 
-FENCE_TYPICALS = 7.0  # 8 standard deviations, for Gaussian shards
-FENCE_VOUCHED = 2.5
-FENCE_UNITS = 4.0  # rollouts' worth of score, where the reports show no scale of their own
-FENCE_END = 2.0  # a report's weight is gone at this many fences
-OVERCLAIM_TYPICALS = 3.0
-FAR_END = 1.3
-NEAR_TYPICALS = 1.55  # not a simple fraction, at which the means of whole scores would tie
-FAR_BY_CHANCE = 6  # workers
-VOTES_FOR_A_SCALE = 7
-COMMON_REACH = 4.0  # times the pull that 1% of reports exceed
-GARBAGE_TYPICALS = 1000.0
-ANONYMOUS_GARBAGE_TYPICALS = 10_000.0
-TIPPING = Span(0.0, 0.0, 0.5)  # in near reports: the removal of a far one may give its worker a vote
+NEAR_TYPICALS = 1.55
+FENCE_TYPICALS, FENCE_VOTES, FENCE_UNITS, FENCE_END = 7.0, 2.5, 4.0, 2.0
+ABSURD_TYPICALS = 3.0  # the fence for a report with an absurd claim
+GARBAGE_TYPICALS = 1e4  # no witness can bear out a pull past this, unless its own error explains it
+CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
+SMALL_JOB = 1000
+# A change can take two workers' votes away. It can add only the gainer's, since `sound[HI]` already
+# has each worker that losing a report would make sound.
+TOUCHED = np.array([[2], [0], [1]])
 
 
-class Voters(Struct, frozen=True):
-    """A worker votes if it has several reports and at least half are near the centre."""
+class Fence:
+    def __init__(self, survey: Survey, settings: Settings) -> None:
+        reports, groups, cells = survey.reports, survey.reports.groups, survey.reports.cells
+        self.survey, self.settings = survey, settings
+        limit = groups.each(NEAR_TYPICALS * survey.typical_stray + SIDES * survey.stray_slack)
+        self.near = np.array([reports.cell_sum(row) for row in survey.stray <= limit])  # by cell
+        near = reports.worker_sum(self.near)
+        sound = (reports.sent > 1) & (2 * near >= reports.sent - (SIDES > 0))
+        self.sound = reports.to_cells(sound) & cells.each(reports.judged)
+        all_far = ((reports.sent > 1) & (near[::-1] == 0)).sum(axis=1, keepdims=True) + 2 * SIDES
+        self.has_liars = all_far > CHANCE_ALL_FAR
+        # Some liars look sound by luck, so the more there are, the more votes it takes.
+        share = (groups.counts + SIDES) / (reports.count - SIDES + (reports.count == 1))
+        extra = np.maximum(all_far - CHANCE_ALL_FAR, 0) * np.minimum(share, 1) // 2
+        self.quorum = (WITNESSES + extra.astype(np.int64))[::-1]
 
-    workers: Workers
-    near: Span[Floats]  # how many of each worker's reports
-    nearest: Floats  # each worker's smallest stray
-    may_vote: Span[Mask]
-    quorum: Span[int]  # how many votes make a value believed: more, where many workers have no near report
+        pulls = groups.sorted(survey.pull)
+        rank = np.minimum(WITNESSES + groups.counts // 100, np.maximum(middle_rank(groups.counts), 2))
+        self.common = self._loosened(groups.at(pulls, rank))
+        self.tied, self.unit = survey.is_nil(survey.typical), survey.unit()
+        garbage = np.where(self.tied, HUGE, GARBAGE_TYPICALS * survey.typical)
+        self.mostly_tied = survey.is_nil(self._loosened(groups.at(pulls, middle_rank(groups.counts))))
 
-    @classmethod
-    def among(cls, workers: Workers, strays: Distances) -> "Voters":
-        lo, mid, hi = times(NEAR_TYPICALS, strays.typical)
-        limit = loosened(Span(lo * (1 - ROUNDING), mid, hi * (1 + ROUNDING)), strays.slack)
-        near, nearest, may_vote, fewest, far, most = count_near(workers, strays.values, limit, TIPPING)
-        quorum = each(lambda n: WITNESSES + max(n - FAR_BY_CHANCE, 0) // 2, Span(fewest - 2, far, most + 2))
-        return cls(workers, near, nearest, may_vote, quorum)
+        largest = reports.cell_max(survey.pull)
+        votes = cells.sorted(largest * self.sound)
+        self.vouched = np.minimum(self._loosened(cells.at(votes, self.quorum, TOUCHED)), garbage)
+        seventh = self._loosened(cells.at(votes, 2 * WITNESSES + 1, TOUCHED))
+        explained = np.minimum(survey.pull, EXPLAINED_ERRORS * survey.error)
+        if (self.quorum[LO] > WITNESSES).any() or (self.vouched >= garbage[LO]).any():
+            by_workers = cells.nth(reports.cell_max(explained) * self.sound, WITNESSES, TOUCHED)
+            self.vouched = np.maximum(self.vouched, self._loosened(by_workers))
+        if not reports.judged[LO].all():
+            # With nobody to judge, every report votes. Liars can too, so votes are held to a common pull.
+            reach = garbage if settings.n_counted else np.minimum(garbage, 3 * self.common)
+            third = np.minimum(self._loosened(groups.at(pulls, WITNESSES)), reach)
+            third = np.maximum(third, self._loosened(groups.nth(explained, WITNESSES)))
+            unjudged = ~reports.judged[::-1]
+            self.vouched = np.maximum(self.vouched, third * unjudged)
+            seventh = np.maximum(seventh, self._loosened(groups.at(pulls, 2 * WITNESSES + 1)) * unjudged)
 
-
-class Votes(Struct, frozen=True):
-    """Each voter's largest credible distance, largest first. Without `voters`, each report votes."""
-
-    descending: Span[Floats]
-    slack: float
-    can_fall: int  # a report that changes workers can silence both, but raise only one
-
-    @classmethod
-    def of(cls, distances: Distances, chosen: Span[Mask], voters: Voters | None) -> "Votes":
-        workers, may_vote = (voters.workers, voters.may_vote) if voters else (None, None)
-        votes = largest_chosen(distances.values, chosen, workers, may_vote)
-        return cls(each(ordered, votes), distances.slack, 2 if voters else 1)
-
-    def at_rank(self, rank: Span[int]) -> Span[float]:
-        lo, mid, hi = self.descending.lo, self.descending.mid, self.descending.hi
-        return widened(
-            Span(nth(lo, rank.hi + self.can_fall), nth(mid, rank.mid), nth(hi, rank.lo - 1)), self.slack
+        floor = FENCE_UNITS * self.unit * (self.tied & survey.is_nil(seventh))
+        self.limit = np.maximum(
+            np.maximum(FENCE_TYPICALS * survey.typical, FENCE_VOTES * self.vouched), floor
         )
+        self.max_pull = self.limit[HI]  # of any report after its down-weighting, a new one included
+        self.keep = self._within(self.limit)
+        self._spare_values_in_range()
+        self.claim_keep = self._doubt_absurd_claims()
+        self.keep = np.minimum(self.keep, self.claim_keep)
 
+        # What a report keeps if its shard proves to lie in a suite, where any three workers are witnesses.
+        self.keep_in_suite = self.keep
+        if settings.assignment == "unknown" and reports.is_named:
+            limit = FENCE_VOTES * np.minimum(self._loosened(cells.nth(largest, WITNESSES)), garbage)
+            self.max_pull = np.maximum(self.max_pull, limit[HI])
+            inside = self._within(np.maximum(limit, self.limit))
+            self.keep_in_suite = np.maximum(self.keep, np.minimum(inside, self.claim_keep))
 
-class Fence(Struct, frozen=True):
-    limit: Span[float]
-    keep: Span[Floats]  # the share of its weight that each report keeps
-    weights: Span[Floats]  # its size times that
-    vouched: Span[float]  # the largest pull that enough voters match
-    unit: float  # what one odd rollout is likely to add
-    stray_votes: Votes
+    def _loosened(self, pull: Floats) -> Span:
+        return loosened(pull, self.survey.pull_slack)
 
+    def _within(self, limit: Span, end: float = FENCE_END) -> Span:
+        survey, groups = self.survey, self.survey.reports.groups
+        if (groups.max(survey.pull) + survey.pull_slack <= limit[LO]).all():
+            return np.ones((3, 1))
+        return fade(loosened(survey.pull, groups.each(survey.pull_slack)), groups.each(limit), end)
 
-def fence(reports: Survey, voters: Voters | None, value_range: tuple[float, float] | None) -> Fence:
-    pulls, strays, witnesses = reports.pulls, reports.strays, exactly(WITNESSES)
-    believed = _credible(reports, voters is not None, value_range or (0.0, 1.0))
-    votes = Votes.of(pulls, believed, voters)
-    vouched = votes.at_rank(voters.quorum if voters else witnesses)
-    if voters and voters.quorum.hi > WITNESSES:  # liars do not make rare events harder to believe
-        vouched = greatest(vouched, Votes.of(pulls, reports.explained, voters).at_rank(witnesses))
+    def _spare_values_in_range(self) -> None:
+        """Where most shards tie, the others are the finding, and the scores' range bounds each of them.
 
-    # Where all but a few reports tie, they show no scale, and the score's likely unit stands in.
-    scale = least(vouched, greatest(pulls.typical, votes.at_rank(exactly(VOTES_FOR_A_SCALE))))
-    unit, noise = _unit(reports.centre, value_range), reports.noise
-    lo, mid, hi = times(FENCE_UNITS, unit)
-    floor = Span(lo * (scale.hi <= noise.lo), mid * (scale.mid <= noise.mid), hi * (scale.lo <= noise.hi))
-    if reports.count < WITNESSES:  # no majority, so no outlier
-        floor = greatest(floor, exactly(float(pulls.descending[0])))
+        A pass rate shows its own range. That is not taken up in a large job whose workers vouch for its
+        extremes, since there it would loosen the bound past a standard error.
+        """
+        survey, reports = self.survey, self.survey.reports
+        spares, (low, high) = self.mostly_tied, reports.value_range or (0.0, 1.0)
+        if not reports.value_range:
+            spares = spares & (survey.centre[::-1] <= high) & (survey.centre >= low)
+            spares &= ~reports.judged[::-1] | (reports.count - SIDES <= SMALL_JOB)
+        self.spared = np.zeros((3, 1), bool)
+        if spares.any():
+            self.spared = reports.groups.each(spares) & (
+                bool(reports.value_range) or reports.are_pass_rates()
+            )
+            self.keep = np.maximum(self.keep, self.spared)
+            width = np.maximum(survey.centre[HI] - low, high - survey.centre[LO])
+            self.max_pull = np.maximum(self.max_pull, survey.cap * np.minimum(width, high - low) * spares[HI])
 
-    limit = greatest(greatest(times(FENCE_TYPICALS, pulls.typical), times(FENCE_VOUCHED, vouched)), floor)
-    odd_rollout = vouched.mid if vouched.mid > noise.mid else unit.mid
-    stray_votes = Votes.of(strays, believed, voters) if voters and strays is not pulls else votes
-    return Fence(limit, *_keep(reports, limit), vouched, odd_rollout, stray_votes)
-
-
-def _keep(reports: Survey, limit: Span[float]) -> tuple[Span[Floats], Span[Floats]]:
-    """Weight fades from one fence to two. An absurd claim forfeits the room made for honest extremes."""
-    pulls, absurd = reports.pulls, reports.absurd_claim if reports.count >= WITNESSES else exactly(math.inf)
-    overclaim = reports.claims, absurd, times(OVERCLAIM_TYPICALS, pulls.typical), reports.errors
-    return keep_shares(
-        pulls.values, pulls.slack, limit, FENCE_END, *overclaim, EXPLAINED_ERRORS, FAR_END, reports.sizes
-    )
-
-
-def _credible(reports: Survey, has_workers: bool, ends: tuple[float, float]) -> Span[Mask]:
-    """A report may vote if it explains itself, or if neither its claim nor its pull is beyond belief."""
-    pulls, noise, count = reports.pulls, reports.noise, reports.count
-    rank = min(WITNESSES + count // 100, (count + 1) // 2)
-    common = times(COMMON_REACH, widened(at_rank(pulls.descending, rank), pulls.slack))
-    lo, mid, hi = pulls.typical
-    scale = Span(lo, mid if mid > noise.mid else math.inf, hi if lo > noise.hi else math.inf)
-    if has_workers:
-        reach, claims = greatest(common, times(GARBAGE_TYPICALS, scale)), reports.claims
-    else:
-        reach = least(common, times(ANONYMOUS_GARBAGE_TYPICALS, scale))
-        oddly_certain = (
-            (reports.claims == 0) & (reports.estimates != ends[0]) & (reports.estimates != ends[1])
-        )
-        claims = np.where(oddly_certain, math.inf, reports.claims)
-    return credible(
-        reports.explained, pulls.values, loosened(reach, pulls.slack), claims, reports.absurd_claim
-    )
-
-
-def _unit(centre: Span[float], value_range: tuple[float, float] | None) -> Span[float]:
-    """A guess at a score's scale: the range's width, else the size of the centre, else 1."""
-    if value_range:
-        return exactly(value_range[1] - value_range[0])
-    lo, mid, hi = magnitude(centre)
-    return Span(lo if hi else 1.0, mid or 1.0, hi if lo else max(hi, 1.0))
+    def _doubt_absurd_claims(self) -> Span:
+        survey, groups = self.survey, self.survey.reports.groups
+        if (survey.claims_ascending[groups.ends - 1] <= survey.absurd_claim[LO]).all():
+            return np.ones((3, 1))
+        believable = survey.claim <= groups.each(survey.absurd_claim)
+        return np.maximum(self._within(ABSURD_TYPICALS * survey.typical, 1.3), believable)

@@ -1,69 +1,128 @@
-"""A weighted mean, and how far one report can move it."""
+"""Step 5: each group's weighted mean, their mean by planned shares, and how far one report can move it."""
 
-import math
-
+import numpy as np
 from msgspec import Struct
 
-from clippool.pooling._by_report import total, weighted_sum, worst_pulls
-from clippool.pooling._by_worker import touched_pulls
-from clippool.pooling.spans import Floats, Span
+from clippool.model.limits import MAX_ESTIMATE
+from clippool.pooling.fence import FENCE_END, Fence
+from clippool.pooling.spans import HI, LO, MID, Floats, Mask, Span, total
 from clippool.pooling.survey import Survey
 from clippool.pooling.trust import Trust
 
-MIN_SURE_WEIGHT = 1e-6  # as a share of the total; with less, rounding could spoil the span
+
+class Kept:
+    """The share of its weight that each report keeps, here and on neighbours."""
+
+    def __init__(self, fence: Fence, trust: Trust, excused: Mask) -> None:
+        reports = self.reports = fence.survey.reports
+        worker, least, most = reports.worker, fence.keep[LO], fence.keep_in_suite[HI]
+        self.trust = trust.level[MID].take(worker)
+        self.here = self.if_broken = fence.keep[MID] * self.trust
+        if excused.any():
+            self.here = np.maximum(
+                self.here, excused * fence.keep_in_suite[MID] * trust.in_suite[MID].take(worker)
+            )
+        highest = (trust.in_suite if fence.settings.assignment == "unknown" else trust.level)[HI]
+        self.low, self.high = least * trust.level[LO].take(worker), most * highest.take(worker)
+        # What the reports of the two touched workers can lose or regain beyond that.
+        self.losing = least * np.maximum(trust.level[LO] - trust.if_losing, 0.0).take(worker)
+        self.gaining = least * np.maximum(trust.level[LO] - trust.if_gaining, 0.0).take(worker)
+        self.regained = most * np.maximum(trust.if_touched - highest, 0.0).take(worker)
+
+    def slack(self, terms: Floats) -> float:
+        """The most that changes in what is kept can move the sum of these terms, each times its share."""
+        touched = np.maximum(np.maximum(self.losing, self.gaining), self.regained) * terms
+        return float(
+            total((self.high - self.low) * terms) + 2 * np.bincount(self.reports.worker, touched).max()
+        )
 
 
-class Mean(Struct, frozen=True):
-    value: Span[float]
-    weights: Floats
-    total_weight: float
-
-    @property
-    def is_bounded(self) -> bool:
-        return math.isfinite(self.value.hi - self.value.lo)
+class Shares(Struct, frozen=True):
+    rollouts: Floats  # planned for each group
+    of_job: Floats
+    slack: Floats  # the most that one report changes a group's rollouts, over the job's
 
 
-def weighted_mean(
-    reports: Survey,
-    fenced_weights: Span[Floats],
-    trust: Trust | None,
-    max_pull: float,
+def planned_shares(survey: Survey) -> Shares:
+    """A group's planned shards times the mean size of those counted. A clipped n says nothing of that."""
+    reports, groups, cap = survey.reports, survey.reports.groups, survey.size_cap
+    believed = reports.rollouts <= cap
+    count = groups.count(believed)
+    mean = np.where(count > 0, groups.sum(survey.size * believed) / np.maximum(count, 1), cap)
+    rollouts = reports.planned * mean
+    whole = total(rollouts)
+    if len(groups) == 1:
+        return Shares(rollouts, np.ones(1), np.zeros(1))
+    smallest, largest = groups.min(survey.size), groups.max(survey.size)
+    leverage = reports.planned / np.maximum(count - 1, 1)
+    replaced = leverage * np.maximum(cap - smallest, largest - 1)
+    change = np.maximum(
+        replaced, mean + leverage * (largest - smallest)
+    )  # or its shard is struck off the plan
+    change = np.maximum(change, rollouts * (groups.counts == 1))
+    return Shares(rollouts, rollouts / whole, change / np.maximum(whole - np.minimum(change, rollouts), 1))
+
+
+def group_means(survey: Survey, weights: Floats) -> tuple[Floats, Floats]:
+    """And each group's total weight. Offsets are summed, so that a large common part costs no digits."""
+    groups = survey.reports.groups
+    weight = groups.sum(weights)
+    return survey.centre[MID] + groups.sum(weights * survey.offset) / np.where(weight > 0, weight, 1), weight
+
+
+def combined(means: Floats, shares: Shares) -> float:
+    return float(means[0] + total(shares.of_job * (means - means[0])))
+
+
+def mean_span(
+    survey: Survey,
+    shares: Shares,
+    kept: Kept,
+    full: Span,
+    max_pull: Floats,
     max_weight: float,
-    least_weight: float = 0.0,
-) -> Mean:
-    """Weigh each report by its fenced weight times its worker's trust.
+    reach: Floats,
+) -> tuple[Span, Floats]:
+    """The span of the job's mean, and each group's mean.
 
-    With residuals r about this mean and a neighbour's weights v', that neighbour's mean lies
-    sum(v' r) / sum(v') away. The span takes every weight at its worse end, the most helpful report gone,
-    and a new one that pulls as hard as the fence lets it.
+    `full` is each report's weight before any is cut. No report pulls on its group's centre
+    by more than `max_pull`, weighs more than `max_weight`, or has any weight past `FENCE_END` times `reach`.
+    With residuals u about a group's mean and a neighbour's weights v, that mean moves by sum(v u) / sum(v).
     """
-    lo, mid, hi = trust.of_reports(fenced_weights) if trust else fenced_weights
-    weight, centre = total(mid), reports.centre
-    if not weight > 0:
-        return Mean(Span(-math.inf, centre.mid, math.inf), mid, 0.0)
-    offset = weighted_sum(mid, reports.offsets) / weight
-    mean = centre.mid + offset
+    reports, groups, cells = survey.reports, survey.reports.groups, survey.reports.cells
+    weights, low, high = full[MID] * kept.here, full[LO] * kept.low, full[HI] * kept.high
+    losing, gaining, regained = full[LO] * kept.losing, full[LO] * kept.gaining, full[HI] * kept.regained
+    means, weight = group_means(survey, weights)
+    estimate = combined(means, shares)
+    left = low - losing
 
-    residuals, upward, downward, highest, lowest, heaviest = worst_pulls(reports.offsets, offset, lo, hi)
-    gone_down, gone_up, sure_weight = -lowest, highest, total(lo) - heaviest
-    if trust:
-        gone_down, gone_up, lost = _touched_workers(residuals, fenced_weights.hi, trust, gone_down, gone_up)
-        sure_weight -= lost
-    if sure_weight < weight / 2:
-        sure_weight = max(sure_weight, trust.least_total(fenced_weights.lo) if trust else least_weight)
-    if not sure_weight > MIN_SURE_WEIGHT * weight:
-        return Mean(Span(-math.inf, mean, math.inf), mid, weight)
-    new_up, new_down = (max_pull + max_weight * max(gap, 0.0) for gap in (centre.hi - mean, mean - centre.lo))
-    rise, fall = max(upward + gone_down + new_up, 0.0), max(-downward + gone_up + new_down, 0.0)
-    return Mean(Span(mean - fall / sure_weight, mean, mean + rise / sure_weight), mid, weight)
+    sure = groups.sum(low) - groups.max(reports.cell_sum(losing).take(reports.cell) + left)
+    sure -= cells.max(reports.cell_sum(gaining))
+    steady = sure > weight / 8
+    leverage = np.where(steady, shares.of_job / np.where(steady, sure, 1), 0.0)
+    residual = (survey.offset - groups.each(means - survey.centre[MID])) * groups.each(leverage)
+    above, below = np.maximum(residual, 0.0), np.maximum(-residual, 0.0)
+    ends = reports.value_range or (-MAX_ESTIMATE, MAX_ESTIMATE)
 
+    def farthest(side: int, helps: Floats, hinders: Floats, extreme: Floats) -> float:
+        moved = total((high - weights) * helps + (weights - low) * hinders)
+        restored = regained * helps
+        loser = np.bincount(reports.worker, losing * hinders + restored).take(reports.worker) + left * hinders
+        gainer = np.bincount(reports.worker, gaining * hinders + restored)
+        centre = side * (survey.centre[MID + side] - means)
+        new = leverage * (max_pull + max_weight * np.maximum(centre, 0.0))
+        if not steady.all():
+            # Little weight is sure to remain. The mean still lies among the reports, and within the fence.
+            anywhere = np.minimum(centre + FENCE_END * reach, side * (ends[side > 0] - means)) * ~steady
+            among_reports = np.minimum(side * (extreme - means), anywhere) * ~steady
+            moved += total(shares.of_job * among_reports)
+            new = np.maximum(new, shares.of_job * (anywhere - among_reports))
+        return float(moved + loser.max() + gainer.max() + new.max())
 
-def _touched_workers(
-    residuals: Floats, weights: Floats, trust: Trust, gone_down: float, gone_up: float
-) -> tuple[float, float, float]:
-    """The most that the lost report and the two touched workers add to the rise and the fall, or weigh."""
-    if_touched = trust.least_if_losing, trust.least_if_gaining, trust.most_if_touched
-    rise, fall, lost = touched_pulls(
-        trust.workers, residuals, weights, trust.level, *if_touched, gone_down, gone_up
+    fall, rise = (
+        farthest(-1, below, above, groups.min(reports.x)),
+        farthest(1, above, below, groups.max(reports.x)),
     )
-    return rise, fall, 2 * lost
+    reshared = (shares.slack * (np.abs(means - estimate) + max(fall, rise) * (1 + 1 / shares.of_job))).max()
+    lowest, highest = max(estimate - fall - reshared, ends[0]), min(estimate + rise + reshared, ends[1])
+    return np.array([lowest, estimate, highest]), means

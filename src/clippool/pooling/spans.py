@@ -1,143 +1,107 @@
-"""Spans: a quantity's value on these reports, with the least and the most it can be on any neighbour.
+"""Spans, which prove `clip_bound`, and segments, which let one array operation serve every group.
 
-A neighbour is the same reports with one removed, or replaced by any valid report from any worker.
-Each step of the estimator maps spans to spans, so the estimate's own span proves `clip_bound`.
-To learn what the estimator does, read only `mid`. A span of arrays covers the reports, or the workers,
-that the change leaves alone.
+A neighbour is the same job with one report removed, or replaced by any valid report from any worker. A span
+is an array of three rows: the least that a quantity can be on any neighbour, its value here, and the most.
+A span of booleans reads: surely, here, possibly. Spans over reports or workers cover those that the change
+leaves alone. A rising function maps a span to a span, and a falling one does if its argument is flipped with
+`[::-1]`. To learn what the estimator does, ignore the flips and every term in `SIDES`.
 """
 
-import math
-from collections.abc import Callable, Iterator
-from typing import Generic, TypeVar
+from typing import Any
 
 import numpy as np
-from msgspec import Struct
 from numpy.typing import NDArray
 
-Floats = NDArray[np.float64]
+Floats = NDArray[Any]  # float64; the stubs lose track of that in sums with masks and counts
+Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
-Indexes = NDArray[np.intp]
-Hashes = NDArray[np.uint64]
-ReportSet = int  # bit i stands for report i: on an int, `&`, `|` and `~` cost far less than on a mask
-T = TypeVar("T")
-U = TypeVar("U")
+Span = NDArray[Any]
 
-LO, MID, HI = SIDES = range(3)
-ROUNDING = 1e-12
+LO, MID, HI = range(3)
+SIDES = np.array([[-1], [0], [1]])
+HUGE = 1e70  # past every valid pull, and unlike infinity safe to multiply by 0
+TINY = 1e-150
 
 
-class Span(Struct, Generic[T], frozen=True, gc=False):
-    """A fit makes about a hundred, and a `Struct` is quicker to make than a named tuple."""
+def fade(value: Span, start: Span, end: float) -> Span:
+    """1 up to `start`, 0 from `end` times `start`, and linear between."""
+    faded: Span = value[::-1] * (-1 / (end - 1) / start)
+    faded += end / (end - 1)
+    faded[value[::-1] <= start] = 1.0  # exactly, whatever the rounding
+    return np.maximum(faded, 0.0, out=faded)
 
-    lo: T
-    mid: T
-    hi: T
+
+def loosened(value: Floats, slack: Any) -> Span:
+    """The span of a value that is never negative and moves by at most `slack`."""
+    return np.maximum(value + SIDES * slack, 0.0)
+
+
+def magnitude(span: Span) -> Span:
+    low, high = np.maximum(span[LO], -span[HI]), np.maximum(-span[LO], span[HI])
+    return np.array([np.maximum(low, 0.0), np.abs(span[MID]), high])
+
+
+class Segments:
+    """Consecutive parts of an array, none empty, such as each group's reports. All work on the last axis."""
+
+    def __init__(self, counts: Ints) -> None:
+        self.counts, self.ends = counts, counts.cumsum()
+        self.starts = self.ends - counts
 
     def __len__(self) -> int:
-        return len(SIDES)
+        return len(self.counts)
 
-    def __iter__(self) -> Iterator[T]:
-        return iter((self.lo, self.mid, self.hi))
+    def each(self, values: NDArray[Any]) -> NDArray[Any]:
+        """Repeat each segment's value for its members. One segment is left to broadcasting."""
+        return values if len(self) == 1 else values.repeat(self.counts, axis=-1)
 
-    def __getitem__(self, side: int) -> T:
-        return (self.lo, self.mid, self.hi)[side]
+    def sum(self, values: Floats) -> Floats:
+        """Unlike `np.sum` and `@`, this adds in the same order on every processor and release of numpy."""
+        return np.add.reduceat(values, self.starts, axis=-1)
 
-    @property
-    def flipped(self) -> "Span[T]":
-        """For the argument of a function that falls as that argument rises."""
-        return Span(self.hi, self.mid, self.lo)
+    def count(self, mask: Mask) -> Ints:
+        return np.add.reduceat(mask, self.starts, axis=-1, dtype=np.int64)
 
+    def max(self, values: Floats) -> Floats:
+        return np.maximum.reduceat(values, self.starts, axis=-1)
 
-def exactly(value: T) -> Span[T]:
-    return Span(value, value, value)
+    def min(self, values: Floats) -> Floats:
+        return np.minimum.reduceat(values, self.starts, axis=-1)
 
+    def sorted(self, values: Floats) -> Floats:
+        values = values.copy()
+        for start, end in zip(self.starts.tolist(), self.ends.tolist(), strict=True):
+            values[..., start:end].sort()
+        return values
 
-def each(function: Callable[[T], U], span: Span[T]) -> Span[U]:
-    """Apply a function that never falls as its argument rises."""
-    lo, mid, hi = span.lo, span.mid, span.hi
-    value = function(mid)
-    return Span(value if lo is mid else function(lo), value, value if hi is mid else function(hi))
+    def at(self, ascending: Floats, rank: Any, changes: Any = 1, past_end: float = 0.0) -> Span:
+        """Each segment's value at a rank, where the largest has rank 1. The values may be a span.
 
+        Adding, removing or changing a value moves the value at a rank by at most one place. That holds too
+        where the rank grows with the count, by at most 1 for each value.
+        """
+        ranks = rank - SIDES * changes
+        places = self.ends - ranks
+        if ascending.ndim == 2:
+            places += (SIDES + 1) * ascending.shape[1]
+        found: Span = ascending.take(places, mode="clip")
+        np.copyto(found, HUGE, where=ranks < 1)
+        found[ranks > self.counts] = past_end
+        return found
 
-def loosened(limit: Span[float], slack: float) -> Span[float]:
-    """The limit that a value must be within surely, here and possibly, if the value can move by `slack`."""
-    return Span(limit.lo - slack, limit.mid, limit.hi + slack)
-
-
-def times(factor: float, span: Span[float]) -> Span[float]:
-    return Span(factor * span.lo, factor * span.mid, factor * span.hi)
-
-
-def product(left: Span[Floats], right: Span[Floats]) -> Span[Floats]:
-    """Of arrays that are never negative."""
-    mid = left.mid * right.mid
-    lo = mid if left.lo is left.mid and right.lo is right.mid else left.lo * right.lo
-    hi = mid if left.hi is left.mid and right.hi is right.mid else left.hi * right.hi
-    return Span(lo, mid, hi)
-
-
-def ratio(above: Span[float], below: Span[float]) -> Span[float]:
-    """Of numbers that are never negative."""
-    return Span(*(a / b if b > 0 else math.inf for a, b in zip(above, below.flipped, strict=True)))
+    def nth(self, values: Floats, rank: Any, changes: Any = 1, past_end: float = 0.0) -> Span:
+        return self.at(self.sorted(values), rank, changes, past_end)
 
 
-def widened(span: Span[float], slack: float) -> Span[float]:
-    """Allow a number that is never negative to move `slack` further."""
-    return Span(max(span.lo - slack, 0.0), span.mid, span.hi + slack)
+def total(values: Floats) -> Any:
+    """The sum over the last axis, which must not be empty, in the same order as `Segments.sum`."""
+    return np.add.reduceat(values, [0], axis=-1)[..., 0]
 
 
-def magnitude(span: Span[float]) -> Span[float]:
-    return Span(max(span.lo, -span.hi, 0.0), abs(span.mid), max(-span.lo, span.hi))
+def middle_rank(count: Any) -> Any:
+    return (count + 1) // 2
 
 
-def greatest(one: Span[float], other: Span[float]) -> Span[float]:
-    a, b, c, x, y, z = one.lo, one.mid, one.hi, other.lo, other.mid, other.hi
-    return Span(x if x > a else a, y if y > b else b, z if z > c else c)
-
-
-def least(one: Span[float], other: Span[float]) -> Span[float]:
-    a, b, c, x, y, z = one.lo, one.mid, one.hi, other.lo, other.mid, other.hi
-    return Span(x if x < a else a, y if y < b else b, z if z < c else c)
-
-
-def ordered(values: Floats) -> Floats:
-    """Largest first."""
-    values = values.copy()
-    values.sort()
-    return values[::-1]
-
-
-def nth(descending: Floats, rank: int, past_end: float = 0.0) -> float:
-    """The value at a rank, where the largest has rank 1."""
-    return math.inf if rank < 1 else descending.item(rank - 1) if rank <= len(descending) else past_end
-
-
-def at_rank(descending: Floats, rank: int, past_end: float = 0.0) -> Span[float]:
-    """Adding, removing or changing one value moves the value at a rank by at most one place.
-
-    That holds too if the rank depends on the count, so long as it gains at most 1 per value added.
-    """
-    if 1 < rank < len(descending):
-        return Span(descending.item(rank), descending.item(rank - 1), descending.item(rank - 2))
-    return Span(
-        nth(descending, rank + 1, past_end),
-        nth(descending, rank, past_end),
-        nth(descending, rank - 1, past_end),
-    )
-
-
-def at_rank_of(descending: Span[Floats], rank: int, changes: int, past_end: float = 0.0) -> Span[float]:
-    """`at_rank` for several changes, where the unchanged values have spans of their own."""
-    lo, mid, hi = descending.lo, descending.mid, descending.hi
-    return Span(
-        nth(lo, rank + changes, past_end), nth(mid, rank, past_end), nth(hi, rank - changes, past_end)
-    )
-
-
-def upper_quartile_rank(count: int) -> int:
-    """Never the largest, which one report could set."""
-    return max(count // 4 + 1, 2)
-
-
-def sum_of_two_largest(values: Floats) -> float:
-    return sum(ordered(values)[:2].tolist(), 0.0)
+def quartile_rank(count: Any) -> Any:
+    """The upper quartile. Never the largest, which one report could set."""
+    return np.maximum(count // 4 + 1, 2)

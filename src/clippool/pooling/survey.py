@@ -1,127 +1,123 @@
-"""Step 1: measure each report against the rest, with medians and quartiles that liars cannot set."""
+"""Step 1: cap each report's n, and measure how far it lies from its group's median."""
 
 import math
 
 import numpy as np
-from msgspec import Struct
 
-from clippool.pooling._by_report import measure_claims, measure_pulls, within_errors
-from clippool.pooling._by_worker import largest_up_to
+from clippool.pooling.reports import MAX_N, MIN_WORKERS, WITNESSES, Reports, Settings
 from clippool.pooling.spans import (
-    ROUNDING,
+    HI,
+    HUGE,
+    LO,
+    MID,
+    SIDES,
+    TINY,
     Floats,
-    Mask,
+    Ints,
+    Segments,
     Span,
-    at_rank,
-    at_rank_of,
-    each,
-    exactly,
-    greatest,
+    loosened,
     magnitude,
-    ordered,
-    times,
-    upper_quartile_rank,
-    widened,
+    middle_rank,
+    quartile_rank,
 )
-from clippool.pooling.workers import Workers
 
-WITNESSES = 3  # a value is believed once this many sources show one like it
-ABSURD = 1000.0  # times the upper quartile, for a claimed n or precision
-SIZE_HEADROOM = 1.5
-EXPLAINED_ERRORS = 4.0  # a report within this many of its own errors of the centre explains itself
-MAX_PRECISION = 1e100  # beyond it, or under 1 / it, sums of squares would overflow
-FLOAT_NOISE = 1e-13  # a claimed error under this share of the estimate is the rounding of equal scores
+WILD_N = 1000.0  # times the upper quartile: no number of witnesses makes it believed
+ABSURD_CLAIM = 1e5  # times the upper quartile of precision per rollout
+EXPLAINED_ERRORS = 4.0  # one wild rollout moves a shard's mean by about the error that the shard then claims
+ROUNDING = 1e-13
 
 
-def size_cap(ns: Floats, planned: int | None, workers: Workers | None) -> Span[float]:
-    """The most rollouts that one report may count for.
+def size_caps(reports: Reports, settings: Settings) -> list[float]:
+    """The most that a report is believed to weigh: first here, then each other value on a neighbour.
 
-    With no plan it is a power of two, so that few values lie in its span and each can be tried.
+    It is a power of two, so that it seldom has other values. The fit is run once for each.
     """
-    if planned:
-        return exactly(float(planned))
-    sizes = ordered(ns)
-    believed = at_rank(sizes, upper_quartile_rank(len(ns)) if len(ns) >= WITNESSES else 1, past_end=1.0)
-    if sizes[0] > believed.lo:
-        votes, _ = largest_up_to(ns, times(ABSURD, believed), workers)
-        rank = WITNESSES if workers else WITNESSES + len(ns) // 100
-        believed = greatest(believed, at_rank_of(each(ordered, votes), rank, 1))
-    return each(lambda n: math.ldexp(1.0, math.frexp(SIZE_HEADROOM * n)[1]), believed)
+    if settings.weighting == "shards":
+        return [1.0]
+    n, count = reports.rollouts, reports.count
+    if n.min() == n.max():
+        believed = [float(n[0])] * 3
+    else:
+        job, fleet = Segments(np.array([count])), Segments(np.array([reports.workers]))
+        usual = job.nth(n, quartile_rank(count), past_end=1.0)
+        plausible = n * (n <= WILD_N * usual)
+        largest = reports.worker_max(np.array([reports.cell_max(row) for row in plausible]), 0.0)
+        rank = WITNESSES + (np.count_nonzero(reports.sent == 1) - 2 * SIDES) // 100
+        vouched = fleet.nth(largest, rank)
+        few_workers = np.count_nonzero(reports.sent) - SIDES < MIN_WORKERS
+        common = job.nth(plausible, WITNESSES + count // 100) * few_workers
+        groups = reports.groups
+        of_groups = groups.nth(plausible, np.maximum(middle_rank(groups.counts), 2))
+        believed = np.hstack([usual, vouched, common, of_groups]).max(axis=1).tolist()
+    lowest, here, highest = (math.frexp(1.5 * min(value, MAX_N))[1] for value in believed)
+    powers = [here, *range(lowest, highest + 1)] if count >= WITNESSES else [here]
+    return list(dict.fromkeys(min(2.0**power, settings.rollouts_per_shard or math.inf) for power in powers))
 
 
-class Distances(Struct, frozen=True):
-    """How far each report is from the centre, in some unit. Moving the centre moves each by `slack`."""
-
-    values: Floats
-    slack: float
-    descending: Floats
-    claimed: Span[float]  # the median of the errors that the reports claim
-    typical: Span[float]  # the upper quartile of the distances, or `claimed` if that is more
-
-    @classmethod
-    def of(cls, values: Floats, slack: float, errors: Floats) -> "Distances":
-        descending = ordered(values)
-        claimed = at_rank(ordered(errors), (len(values) + 1) // 2)
-        quartile = widened(at_rank(descending, upper_quartile_rank(len(values))), slack)
-        return cls(values, slack, descending, claimed, greatest(quartile, claimed))
+def _among(span: Span, values: Floats, groups: Segments) -> Span:
+    """However the reference changes, one new report cannot carry its median past all the others."""
+    return np.where(groups.counts < WITNESSES, span, span.clip(groups.min(values), groups.max(values)))
 
 
-class Survey(Struct, frozen=True):
-    count: int
-    estimates: Floats
-    sizes: Floats  # n, clipped
-    size_cap: float
-    size_range: tuple[float, float]
-    centre: Span[float]  # the median estimate
-    drift: float  # the most that the centre can move
-    offsets: Floats  # estimate - centre
-    pulls: Distances  # size x |offset|: what the report adds to the total score
-    strays: Distances  # in proportion to sqrt(size) x |offset|: as large for small shards as for big ones
-    extremes: tuple[float, float]  # the lowest and highest estimate
-    noise: Span[float]  # a smaller pull is only rounding
-    errors: Floats  # the standard error that each report claims for its pull; 0 for no spread
-    claims: Floats  # precision per rollout; 0 for no spread
-    claims_descending: Floats  # without the zeros
-    absurd_claim: Span[float]
-    # One wild rollout moves a shard's mean by just the error that the shard then claims.
-    explained: Span[Mask]
+class Survey:
+    """Arrays have one value for each report, and spans one column for each group."""
 
+    def __init__(self, reports: Reports, settings: Settings, cap: float) -> None:
+        self.reports, self.cap = reports, cap
+        groups, reference, changes = reports.groups, reports.reference, reports.changes
+        middle, quartile = middle_rank(reference.counts), quartile_rank(reference.counts)
 
-def survey(estimates: Floats, precisions: Floats, ns: Floats, cap: float) -> Survey:
-    by_value = ordered(estimates)
-    centre = _median(by_value)
-    drift = max(centre.hi - centre.mid, centre.mid - centre.lo)
-    if drift:
-        drift += ROUNDING * (drift + abs(centre.mid))
-    sizes, offsets, pulled, smallest, largest = measure_pulls(estimates, ns, cap, centre.mid)
-    errors, claims, with_spread = measure_claims(estimates, precisions, ns, sizes, MAX_PRECISION, FLOAT_NOISE)
-    descending = ordered(claims)[:with_spread]
+        def usual(values: Floats, rank: Ints, past_end: float = 0.0) -> Span:
+            span = reference.nth(values[reports.in_reference], rank, changes, past_end)
+            return _among(span, values, groups) if changes.max() > 1 else span
 
-    pulls = strays = Distances.of(pulled, largest * drift, errors)
-    if smallest < largest:
-        boost = np.sqrt(largest / sizes)
-        strays = Distances.of(pulls.values * boost, pulls.slack, errors * boost)
-    return Survey(
-        *(len(estimates), estimates, sizes, cap, (smallest, largest), centre, drift, offsets, pulls, strays),
-        extremes=(by_value.item(-1), by_value.item(0)),
-        noise=times(1e-9 * cap, magnitude(centre)),
-        errors=errors,
-        claims=claims,
-        claims_descending=descending,
-        absurd_claim=_absurd_claim(descending),
-        explained=within_errors(pulled, pulls.slack, errors, EXPLAINED_ERRORS),
-    )
+        # A report weighs `size`. It is judged by `heft`, so that a shard known to be large is not far for it.
+        self.size_cap = cap if settings.weighting == "shards" else float(settings.rollouts_per_shard or cap)
+        self.heft, self.size = np.minimum(reports.rollouts, cap), np.minimum(reports.rollouts, self.size_cap)
+        self.heaviest = groups.max(self.heft)
+        root = np.sqrt(self.heft)
 
+        ascending = reference.sorted(reports.x[reports.in_reference])
+        above = reference.at(ascending, middle, changes, -HUGE)
+        below = reference.at(ascending, reference.counts // 2 + 1, changes, -HUGE)
+        self.centre = np.array([below[LO], (below[MID] + above[MID]) / 2, above[HI]])
+        if changes.max() > 1:
+            self.centre = _among(self.centre, reports.x, groups)
+        self.drift = np.abs(self.centre - self.centre[MID]).max(axis=0) * (1 + 1e-6)
+        self.noise = ROUNDING * cap * magnitude(self.centre) + cap * TINY
 
-def _median(descending: Floats) -> Span[float]:
-    count = len(descending)
-    upper = at_rank(descending, (count + 1) // 2, -math.inf)
-    lower = at_rank(descending, count // 2 + 1, -math.inf)
-    middle = (upper.mid + lower.mid) / 2
-    return Span(lower.lo, middle, upper.hi) if count >= WITNESSES else exactly(middle)
+        self.offset = reports.x - groups.each(self.centre[MID])
+        self.stray = root * np.abs(self.offset)  # alike for small and large shards
+        self.pull = root * self.stray  # how hard the report pulls on the mean
+        self.stray_slack, self.pull_slack = np.sqrt(self.heaviest) * self.drift, self.heaviest * self.drift
 
+        # A precision too fine for a float to bear out says "no spread", as inf does.
+        sharpness = np.sqrt(np.maximum(reports.precision, 1e-100))
+        self.has_claim = sharpness * (ROUNDING * np.abs(reports.x) + 1e-50) < 1
+        self.error = (
+            self.has_claim * self.heft / sharpness
+        )  # the pull that the report's own noise accounts for
+        self.claim = np.where(self.has_claim, np.maximum(reports.precision, 1e-100) / reports.n, 0.0)
+        self.claims, self.claims_ascending = groups.count(self.has_claim), groups.sorted(self.claim)
+        usual_claim = groups.at(self.claims_ascending, quartile_rank(self.claims))
+        self.absurd_claim = ABSURD_CLAIM * usual_claim
+        self.absurd_claim[self.claims - SIDES < 2] = np.inf
 
-def _absurd_claim(descending: Floats) -> Span[float]:
-    """With under two claims there is nothing to compare one with."""
-    lo, mid, hi = times(ABSURD, at_rank(descending, upper_quartile_rank(len(descending))))
-    return Span(lo, mid if len(descending) >= 2 else math.inf, hi if len(descending) >= 3 else math.inf)
+        seen = loosened(usual(self.stray, quartile), self.stray_slack)
+        self.typical_stray = np.maximum(np.maximum(seen, usual(self.error / root, middle)), TINY)
+        self.typical = self.typical_stray * usual(root, quartile, 1.0)
+
+    def is_nil(self, pull: Span) -> Span:
+        nil: Span = pull[::-1] <= self.noise
+        return nil
+
+    def unit(self) -> Span:
+        """How much one odd rollout is taken to differ, where the reports tie and so give no scale."""
+        if ends := self.reports.value_range:
+            return np.full_like(self.centre, ends[1] - ends[0])
+        unit = magnitude(self.centre)
+        unit[HI] = np.maximum(unit[HI], unit[LO] == 0)
+        unit[MID] += unit[MID] == 0
+        unit[LO] = np.where(self.drift == 0, unit[MID], np.minimum(unit[LO], 1.0))
+        return unit

@@ -1,198 +1,158 @@
-"""Step 3: give each worker a trust from 0 to 1. It fades gradually, so no one report swings a busy worker.
-
-Two tests apply. One asks whether all of a worker's reports are far off, which shows in two or three.
-The other asks whether they lean one way, which shows in many even if each is plausible.
-"""
-
-import math
-import operator
+"""Step 3: judge each worker across all its groups and metrics. Each report is compared with its own group."""
 
 import numpy as np
 from msgspec import Struct
 
-from clippool.pooling._by_report import scaled, total
-from clippool.pooling._by_worker import (
-    clip_pulls,
-    excesses,
-    fade_excesses,
-    fade_nearest,
-    lesser_trust,
-    mean_offsets,
-    squares_within,
-    times_trust,
-    totals,
-)
-from clippool.pooling.fence import FAR_END, NEAR_TYPICALS, Fence, Voters
+from clippool.pooling.fence import NEAR_TYPICALS, TOUCHED, Fence
+from clippool.pooling.reports import MIN_WORKERS, WITNESSES
 from clippool.pooling.spans import (
-    ROUNDING,
+    HI,
+    HUGE,
+    LO,
+    MID,
     SIDES,
     Floats,
+    Segments,
     Span,
-    at_rank_of,
-    each,
-    exactly,
-    greatest,
-    least,
-    ordered,
-    sum_of_two_largest,
-    times,
+    fade,
+    loosened,
+    middle_rank,
 )
-from clippool.pooling.survey import WITNESSES, Survey
-from clippool.pooling.workers import Workers
 
-LONE_VOUCHED = 1.2
-LONE_TYPICALS = 3.0
-PAIR_TYPICALS = 2.2
-LEAN_DEVIATIONS = 4.0
-LEAN_MEDIANS = 5.0  # where all workers differ, one must differ this many times more than the median one
-LEAN_END = 1.5
-MIN_TRUST = 1e-30  # keeps the total weight above 0
-HALF_TRUST = Span(0.5 + ROUNDING, 0.5, 0.5 - ROUNDING)  # workers may tie at a half, and rounding tip them all
-OTHER_LIARS = Span(WITNESSES - 2, WITNESSES, WITNESSES + 2)  # the two touched workers may join them or leave
-NO_LIMIT = exactly(math.inf)
+PAIR_TYPICALS, LONE_TYPICALS, ALL_FAR_END = 1.8, 2.5, 1.3
+LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_CLIPS, LEAN_END = 4.0, 5.0, 1.2, 1.35
+LEAST_TRUST = 1e-30  # so that a group whose workers are all cut still has a mean
 
 
 class Trust(Struct, frozen=True):
-    voters: Voters
-    level: Span[Floats]
-    # For the worker that loses the changed report and the one that gains it, `level` does not hold.
-    least_if_losing: Floats
-    least_if_gaining: Floats
-    most_if_touched: Floats
-    least_unless_leaning: Floats
+    """From 0 to 1, for each worker."""
 
-    @property
-    def workers(self) -> Workers:
-        return self.voters.workers
+    level: Span
+    in_suite: Span  # the most that it regains if its shards prove to be a suite
+    # For the two workers that a neighbour's change touches: the least for each, and the most for either.
+    if_losing: Floats
+    if_gaining: Floats
+    if_touched: Floats
 
-    def of_reports(self, terms: Span[Floats]) -> Span[Floats]:
-        """Each report's term, times the trust in its worker."""
-        return times_trust(self.workers, terms, self.level)
-
-    def least_total(self, terms: Floats) -> float:
-        """A floor on a neighbour's trusted sum: over half of its workers do not lean. Two are touched."""
-        sums = np.sort(totals(self.workers, terms) * self.least_unless_leaning)
-        return total(sums[: (len(sums) - 1) // 2 - 1])
-
-    def touched_share(self, terms: Floats) -> float:
-        """A limit to how much the two touched workers' trust can change the sum of these terms."""
-        return sum_of_two_largest(totals(self.workers, terms) * (self.most_if_touched - self.least_if_losing))
-
-
-class ClippedPulls(Struct, frozen=True):
-    """Signed pulls, clipped at the fence and added up by worker.
-
-    A neighbour's pulls are taken as measured from this centre. Then those inside the fence do not move.
-    """
-
-    sums: Floats
-    sizes: Floats
-    plays: Floats  # how far each sum can move as the fence and the centre do
-    highest: Floats  # the largest pull upward, or 0
-    lowest: Floats  # the size of the largest pull downward, or 0
-    widest: float  # the most that any worker's `highest` and `lowest` add up to
-    total_size: float
-    squares: float  # about each worker's own mean
-    root_play: float  # how far the root of `squares` can move
-
-    @classmethod
-    def of(cls, reports: Survey, limit: Span[float], workers: Workers) -> "ClippedPulls":
-        pulls, sums, plays, highest, lowest, widest, play_squares = clip_pulls(
-            workers, reports.sizes, reports.offsets, limit, reports.pulls.slack
+    def least(self, other: "Trust") -> "Trust":
+        return Trust(
+            *(np.minimum(getattr(self, name), getattr(other, name)) for name in self.__struct_fields__)
         )
-        root_play, (smallest, largest) = math.sqrt(play_squares), reports.size_range
-        sizes = scaled(workers.reports, largest) if smallest == largest else totals(workers, reports.sizes)
-        if reports.drift and smallest < largest:  # uneven sizes move unevenly with the centre
-            root_play += reports.drift * math.sqrt(squares_within(workers, reports.sizes, sizes))
-        squares = squares_within(workers, pulls, sums)
-        return cls(sums, sizes, plays, highest, lowest, widest, total(sizes), squares, root_play)
 
 
-def trust(reports: Survey, fenced: Fence, voters: Voters) -> Trust:
-    far = _not_all_far(reports, fenced, voters)
-    lean, least_lean, most_lean = _not_leaning(reports, fenced, voters.workers)
-    level, losing, gaining, most = lesser_trust(far, lean, least_lean, most_lean, voters.near.lo, MIN_TRUST)
-    return Trust(voters, level, losing, gaining, most, far.lo)
+def judge(fence: Fence) -> Trust:
+    reports = fence.survey.reports
+    if reports.sent.max() == 1:
+        ones = np.ones((3, reports.workers))
+        return Trust(ones, ones, *ones)
+    trust = _all_far(fence).least(_leaning(fence))
+    return Trust(*(np.maximum(getattr(trust, name), LEAST_TRUST) for name in trust.__struct_fields__))
 
 
-def _not_all_far(reports: Survey, fenced: Fence, voters: Voters) -> Span[Floats]:
-    """Compare a worker's nearest report with a level that chance rarely puts all of its reports beyond.
+def _all_far(fence: Fence) -> Trust:
+    """Cut a worker whose every report is farther out than sound workers' often are. Few reports suffice."""
+    survey, reports = fence.survey, fence.survey.reports
+    cells, typical, count = reports.cells, survey.typical_stray, reports.groups.counts - SIDES
+    votes = cells.sorted(reports.cell_max(survey.stray) * fence.sound)
 
-    A worker with one report is judged only once several others have failed.
+    def vote(rank: Span) -> Span:
+        return loosened(cells.at(votes, rank, TOUCHED), survey.stray_slack)
+
+    several = np.maximum(vote(WITNESSES + count // 25), NEAR_TYPICALS * typical)
+    pair = np.maximum(vote(WITNESSES + count // 200), PAIR_TYPICALS * typical)
+    lone = np.maximum(np.maximum(1.2 * vote(fence.quorum), LONE_TYPICALS * typical), pair)
+    levels = np.array([np.where(fence.has_liars[::-1], lone, HUGE), pair, several])
+    levels = np.where(reports.judged[::-1], levels, 1e30 * HUGE)
+
+    sent, nearest = reports.to_cells(reports.sent), -reports.cell_max(-survey.stray)
+    nearest = loosened(nearest, cells.each(survey.stray_slack))
+    for_lone, for_pair, for_several = cells.each(levels)
+    level = np.where(sent > 2, for_several, np.where(sent == 2, for_pair, for_lone))
+    trust = reports.worker_max(fade(nearest, level, ALL_FAR_END), 0.0)
+    trust[:, reports.sent == 0] = 1.0  # with no score for this metric
+    if_gaining = reports.worker_max(fade(nearest[HI:], for_several[:MID], ALL_FAR_END)[0], 0.0)
+    safe = np.where(cells.each(reports.judged[HI]), fence.near[LO], reports.cell_sent)
+    # A worker with no score yet may be judged on the one that it gains.
+    return Trust(trust, np.ones((3, 1)), 1.0 * (reports.worker_sum(safe) >= 2), if_gaining, np.ones(1))
+
+
+def _leaning(fence: Fence) -> Trust:
+    """Cut a worker whose pulls add up to more than chance allows. With many reports, a small shift shows."""
+    survey, reports = fence.survey, fence.survey.reports
+    excess, clip, step, touched_excess = _excess(fence)
+    total, count = survey.heft.sum(), reports.count  # exact, since hefts are whole numbers
+    per_heft = (count + SIDES) / np.maximum(total - SIDES * survey.cap, 1)
+    heft = reports.worker_sum(reports.cell_sum(survey.heft))
+    load = np.sqrt(np.maximum(np.maximum(reports.sent, 1), heft * per_heft))
+    fleet = Segments(np.array([reports.workers]))
+    # Workers who all differ accuse nobody. Those with no score for this metric would not be on a neighbour.
+    present = np.count_nonzero(reports.sent)
+    usual = fleet.nth(excess / load[::-1], middle_rank(present), 2)
+    deviations = np.maximum(LEAN_DEVIATIONS, LEAN_MEDIANS * usual)
+
+    def allowed(load: Span) -> Span:
+        return deviations * load + LEAN_CLIPS * clip + 1e-9
+
+    usual_allowance = allowed(load)
+    level = np.maximum(fade(excess, usual_allowance, LEAN_END), reports.sent < WITNESSES)
+    touched_load = np.sqrt(np.maximum(reports.sent + SIDES, (heft + SIDES * survey.cap) * per_heft).clip(1))
+    touched_allowance = allowed(touched_load)
+    touched = fade(touched_excess, touched_allowance, LEAN_END)
+    if_gaining = fade(excess[HI:] + step, usual_allowance[:MID], LEAN_END)[0]
+
+    # A suite takes three workers, so none of them can lean far more than the third.
+    third = fleet.nth(np.array([excess[LO], excess[MID], touched_excess[HI]]), WITNESSES, TOUCHED)
+    in_suite = np.maximum(fade(excess, 2 * third + 1e-9, LEAN_END), level)
+    most = np.maximum(touched[HI], reports.sent <= WITNESSES)
+    if fence.settings.assignment == "unknown":
+        most = np.maximum(most, fade(touched_excess[:MID], 2 * third[HI:] + 1e-9, LEAN_END)[0])
+    return Trust(level, in_suite, touched[LO], if_gaining, most)
+
+
+def _excess(fence: Fence) -> tuple[Span, Span, float, Span]:
+    """Each worker's total of clipped pulls beyond the usual, the clip, and the most that one report adds.
+
+    All are in standard deviations of the group's clipped pulls. There are two usual rates, the mean and the
+    median worker's: liars drag the one and skew the other, so the nearer counts.
     """
-    strays, votes, count = reports.strays, fenced.stray_votes, voters.workers.with_several
+    survey, reports = fence.survey, fence.survey.reports
+    groups, cells, reference, changes = reports.groups, reports.cells, reports.reference, reports.changes
+    clip = np.maximum(3 * survey.typical, fence.common)
+    pull = np.copysign(np.minimum(survey.pull, groups.each(clip[MID])), survey.offset)
+    drift = groups.each(survey.pull_slack)
+    slack = drift + groups.each(clip[HI] - clip[LO]) * (survey.pull + drift > groups.each(clip[LO]))
 
-    def level(one_in: int, typicals: float) -> Span[float]:
-        rank = each(lambda voters: WITNESSES + voters // one_in, Span(count - 1, count, count + 1))
-        return greatest(votes.at_rank(rank), times(typicals, strays.typical))
+    def usual_sum(values: Floats) -> Floats:
+        return reference.sum(values[reports.in_reference])
 
-    pair, many = level(60, PAIR_TYPICALS), level(12, NEAR_TYPICALS)
-    nearest = voters.workers.reports, voters.nearest, strays.slack
-    trusted, *failing = fade_nearest(*nearest, NO_LIMIT, pair, many, FAR_END, HALF_TRUST)
-    if count < len(voters.nearest) and any(liars_about := list(map(operator.ge, failing, OTHER_LIARS))):
-        lone = greatest(
-            times(LONE_VOUCHED, votes.at_rank(voters.quorum)), times(LONE_TYPICALS, strays.typical)
-        )
-        lone = Span(*(lone[side] if liars_about[side] else math.inf for side in SIDES))
-        trusted = fade_nearest(*nearest, lone, pair, many, FAR_END, HALF_TRUST)[0]
-    return trusted
+    size = loosened(np.sqrt(usual_sum(pull * pull)), np.sqrt(usual_sum(slack * slack)))
+    squares = loosened(size * size, changes * clip[HI] ** 2)
+    deviation = np.sqrt(squares / np.maximum(reference.counts - SIDES * changes, 1))
+    deviation = np.maximum(np.maximum(deviation, survey.typical / 2), fence.unit / 4 * fence.tied)
+    scale = (cells.counts + SIDES >= MIN_WORKERS) / deviation[::-1]
 
+    heft = usual_sum(survey.heft)
+    mean = usual_sum(pull) / heft
+    moved = usual_sum(slack) + changes * (2 * clip[HI] + survey.cap * np.abs(mean))
+    mean = mean + SIDES * moved / np.maximum(heft - changes * survey.heaviest, 1)
+    totals, hefts = reports.cell_sum(pull) + SIDES * reports.cell_sum(slack), reports.cell_sum(survey.heft)
+    median = cells.nth(totals / hefts, middle_rank(cells.counts), 2, -HUGE)
+    highest, lowest = (pick(mean, median).clip(-clip[HI], clip[HI]) for pick in (np.maximum, np.minimum))
 
-def _not_leaning(reports: Survey, fenced: Fence, workers: Workers) -> tuple[Span[Floats], Floats, Floats]:
-    """Sum a worker's pulls, less its largest: one extreme is an accident. Compare that with chance.
+    def by_worker(lean: Span) -> Span:
+        lean = lean * np.where(lean > 0, cells.each(scale), cells.each(scale[::-1]))
+        if reports.cells_are_workers:
+            return lean
+        # A change lies in one group, and all of the above depends only on a group's own reports.
+        return reports.worker_sum(lean[MID]) + SIDES * reports.worker_max(np.abs(lean - lean[MID]), 0.0)
 
-    Returns a span, then the least and the most for a worker that loses or gains a report.
-    """
-    limit, sent, cap, slack = fenced.limit, workers.reports, reports.size_cap, reports.pulls.slack
-    pulls = ClippedPulls.of(reports, limit, workers)
-    by_worker = pulls.sizes, pulls.highest, pulls.lowest, pulls.plays
-    new_slack = cap * reports.drift  # the new report may be larger than any here
-    new_pull = limit.hi + new_slack
-
-    upper, lower = _usual_offsets(reports, pulls, pulls.widest + new_pull)
-    excess, leans = excesses(sent, pulls.sums, *by_worker, upper, lower, slack)
-    deviation = _deviation_within_workers(reports, pulls, pulls.widest, 2 * limit.hi)
-    step = greatest(times(LEAN_DEVIATIONS, deviation), times(LEAN_MEDIANS, _median_worker(leans, 0.0)))
-    # A heavy tail or a rare event needs room for two more extremes.
-    room = Span(*map(lambda top, sd: 2 * max(top - 3 * sd, 0.0), fenced.vouched, deviation.flipped))
-
-    # Big shards count as more reports.
-    per_size = reports.count / pulls.total_size
-    most_per_size = reports.count / (pulls.total_size - reports.size_range[1])
-    own_slack = 2 * slack + new_slack + max(upper.hi, -lower.lo) * cap
-    return fade_excesses(
-        *(excess, sent, *by_worker, per_size, most_per_size, cap),
-        *(step, room, times(0.25, limit), own_slack, new_pull, LEAN_END),
-    )
-
-
-def _median_worker(values: Span[Floats], past_end: float) -> Span[float]:
-    return at_rank_of(each(ordered, values), (len(values.mid) + 1) // 2, 2, past_end)
-
-
-def _usual_offsets(
-    reports: Survey, pulls: ClippedPulls, swapped_pulls: float
-) -> tuple[Span[float], Span[float]]:
-    """The higher and the lower of two ideas of the honest mean. A worker must lean away from both.
-
-    The mean of all clipped pulls leans toward liars. The median worker's mean misses a skewed job's.
-    """
-    mean, least_size = total(pulls.sums) / pulls.total_size, pulls.total_size - reports.size_range[1]
-    move = (total(pulls.plays) + swapped_pulls + abs(mean) * reports.size_cap) / least_size
-    lo, median, hi = _median_worker(mean_offsets(pulls.sums, pulls.plays, pulls.sizes), -math.inf)
-    both = Span(mean - move, mean, mean + move), Span(max(lo, -swapped_pulls), median, min(hi, swapped_pulls))
-    return greatest(*both), least(*both)
-
-
-def _deviation_within_workers(
-    reports: Survey, pulls: ClippedPulls, lost: float, gained: float
-) -> Span[float]:
-    """The standard deviation of a pull about its own worker's mean, which a shifted worker cannot inflate.
-
-    Removing a report takes at most `lost` squared from the sum of squares, and adding one adds `gained`.
-    """
-    squares, shift, freedom = pulls.squares, pulls.root_play, reports.count - len(pulls.sums)
-    fewest = max(math.sqrt(max(squares * (1 - ROUNDING) - lost * lost, 0.0)) - shift, 0.0)
-    most = math.sqrt(squares) + shift
-    lo, hi = fewest / math.sqrt(freedom + 1), math.sqrt((most * most + gained * gained) / (freedom - 1))
-    return greatest(Span(lo, math.sqrt(squares / freedom), hi), times(0.5, reports.pulls.claimed))
+    up = by_worker(totals - cells.each(highest[::-1]) * hefts)
+    down = by_worker(cells.each(lowest) * hefts - totals[::-1])
+    step = (clip[HI] + survey.cap * np.maximum(highest[HI], -lowest[LO])) * scale[HI]
+    # Taking a report away moves a total by that report's own pull, which skew keeps small on one side.
+    taken_up = ((groups.max(slack - pull) + survey.cap * np.maximum(highest[HI], 0)) * scale[HI]).max()
+    taken_down = ((groups.max(slack + pull) + survey.cap * np.maximum(-lowest[LO], 0)) * scale[HI]).max()
+    taken = np.maximum([[taken_down], [0], [taken_up]], 0)
+    touched = np.maximum(up + SIDES * (step.max() + taken), down + SIDES * (step.max() + taken[::-1]))
+    excess = np.maximum(np.maximum(up, down), 0.0)
+    return excess, (clip * scale).max(axis=1, keepdims=True), step.max(), np.maximum(touched, 0.0)

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 
+import numpy as np
 from msgspec.structs import replace
 
 from clippool.ledger.records import Closed, Entry, pack_job
@@ -35,12 +36,14 @@ def conclude(
     if status == "final":
         result = pool_counted(
             rows["shard"],
-            rows["estimate"],
-            rows["precision"],
-            n,
+            np.stack([rows["estimate"], rows["precision"], n], axis=-1)[:, None],
             rows["worker"],
             names.__getitem__,
             total_shards=spec.shards,
+            unscored=unscored,
+            group=spec.group_index() if spec.groups else None,
+            group_names=list(spec.groups or ()),
+            assignment=spec.assignment or "unknown",
             rollouts_per_shard=spec.rollouts_per_shard,
             value_range=spec.value_range,
             weighting=spec.weighting,

@@ -1,0 +1,186 @@
+"""The interval: chance, widened to hold every other reading that the evidence leaves open.
+
+Nothing here moves the estimate, so nothing here bears on the bound. As in a `Reading`, an array has a value
+for every group, and then the job's.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from clippool.model.result import Doubt, DoubtCause
+from clippool.pooling.chance import Z_975, read
+from clippool.pooling.estimator import Fit
+from clippool.pooling.reports import WITNESSES
+from clippool.pooling.spans import MID, TINY, Floats, Mask, Segments, total
+from clippool.pooling.verdicts import MAX_HONEST_CAPS, Verdicts
+
+FAR_TYPICALS, MAX_FAR_SHARE = 3.0, 0.2
+CLEAR_DEVIATIONS = 4.0
+LYING_SHARE = 0.1
+
+
+class Interval:
+    def __init__(self, fit: Fit, judged: Verdicts) -> None:
+        self.fit, self.weights = fit, fit.full_weights * fit.kept.here
+        self.chance = read(fit, self.weights)
+        self.low, self.high = self.chance.mean - self.chance.margin, self.chance.mean + self.chance.margin
+        self.doubts: dict[DoubtCause, Doubt] = {}
+        self.other_reading: float | None = None
+        self.undecided, self.outvoting = np.zeros((2, len(self.weights)), bool)
+
+        # No test can rule out a bias in P about as large as N's error, so P earns no narrower interval.
+        estimates = np.append(fit.means, fit.estimate[MID])
+        self._hold("precision", estimates, estimates)
+        self._if_cut_are_honest(judged)
+        self._if_cut("workers_counted", fit.kept.here > fit.kept.if_broken, fit.kept.if_broken)
+        self._if_cut("workers_counted", _accomplices(fit, judged), 0.0)
+        for apart in _counted_apart(fit, judged):
+            self._if_cut("far_counted", apart, 0.0)
+        self._if_large_n_is_true()
+        self._if_size_follows_score()
+        self._if_outvoted()
+        self._if_workers_differ()
+
+    def _hold(self, cause: DoubtCause, low: Floats, high: Floats) -> None:
+        self.low, self.high = np.minimum(self.low, low), np.maximum(self.high, high)
+        mean, margin = float(self.chance.mean[-1]), float(self.chance.margin[-1])
+        known = self.doubts.get(cause, Doubt(cause, 0.0, 0.0))
+        below, above = max(mean - margin - low[-1], known.below), max(high[-1] - (mean + margin), known.above)
+        if below or above:
+            self.doubts[cause] = Doubt(cause, float(below), float(above))
+
+    def _consider(self, cause: DoubtCause, undecided: Mask, weights: Floats, is_whole: bool = True) -> None:
+        other = read(self.fit, weights)
+        self._hold(cause, other.mean - other.margin, other.mean + other.margin)
+        self.undecided |= undecided
+        mean, here = float(other.mean[-1]), self.chance.mean[-1]
+        if is_whole and (self.other_reading is None or abs(mean - here) > abs(self.other_reading - here)):
+            self.other_reading = mean
+
+    def _if_cut(self, cause: DoubtCause, chosen: Mask, kept: Floats | float) -> None:
+        if chosen.any():
+            self._consider(cause, chosen, np.where(chosen, self.fit.full_weights * kept, self.weights))
+
+    def _if_cut_are_honest(self, judged: Verdicts) -> None:
+        cut, survey = judged.of_cut_workers | judged.far, self.fit.fence.survey
+        if not cut.any():
+            return
+        lost = (self.fit.full_weights - self.weights) * np.abs(survey.offset)
+        by_workers = total(lost * judged.of_cut_workers) > total(lost * judged.far)
+        cause: DoubtCause = "workers_cut" if by_workers else "far_cut"
+        self._consider(cause, cut, np.where(cut, self.fit.full_weights, self.weights))
+        # Those above may be honest and those below not. A worker's reports go together.
+        lean = np.bincount(survey.reports.worker, survey.offset * cut).take(survey.reports.worker)
+        if (above := cut & (lean > 0)).any() and (below := cut & ~above).any():
+            for side in (above, below):
+                self._consider(
+                    cause, side, np.where(side, self.fit.full_weights, self.weights), is_whole=False
+                )
+
+    def _if_large_n_is_true(self) -> None:
+        survey, settings = self.fit.fence.survey, self.fit.fence.settings
+        if not settings.rollouts_per_shard and settings.weighting != "shards":
+            factor = survey.reports.rollouts / survey.size
+            if (large := (factor > 1) & (factor <= MAX_HONEST_CAPS)).any():
+                self._consider("n_clipped", large, np.where(large, factor, 1.0) * self.weights)
+
+    def _if_size_follows_score(self) -> None:
+        """Where quick passes earn a shard more rollouts, the mean by rollout is not the mean by task."""
+        survey = self.fit.fence.survey
+        if self.fit.fence.settings.weighting == "auto" and survey.size.min() < survey.size.max():
+            alike, share = (
+                read(self.fit, self.fit.kept.here),
+                survey.reports.groups.each(self.fit.shares.of_job),
+            )
+            error = np.sqrt(total(np.square(share * (alike.terms - self.chance.terms))))
+            if abs(alike.mean[-1] - self.chance.mean[-1]) > CLEAR_DEVIATIONS * error + 1e-12 * abs(
+                alike.mean[-1]
+            ):
+                self._hold("sizes", alike.mean - alike.margin, alike.mean + alike.margin)
+
+    def _if_outvoted(self) -> None:
+        """A worker that ran much of the job, and disagrees with others too few to have it cut."""
+        reports = self.fit.fence.survey.reports
+        if not np.count_nonzero(reports.sent) > 1 or reports.sent.max() < max(reports.count / 3, 10):
+            return
+        own = reports.worker == reports.sent.argmax()
+        rest = self.weights * ~own
+        shared = reports.groups.each(reports.groups.sum(rest) > 0)  # a group that it ran alone shows nothing
+        if (
+            np.count_nonzero(rest) < 2 * WITNESSES
+            or not (own & shared).any()
+            or self.fit.kept.here[own].max() < 0.5
+        ):
+            return
+        rest = np.where(shared, rest, self.weights)
+        alone = np.where(reports.groups.each(reports.groups.sum(self.weights * own) > 0), own, True)
+        theirs, its = read(self.fit, rest), read(self.fit, self.weights * alone)
+        error = np.sqrt(theirs.margin[-1] ** 2 + its.margin[-1] ** 2) / Z_975
+        if abs(theirs.mean[-1] - its.mean[-1]) > CLEAR_DEVIATIONS * error:
+            self._consider("outvoted", own & shared, rest)
+            others = np.count_nonzero(reports.sent) - 1
+            if others > 1 and reports.sent.max() > 1.5 * (reports.count - reports.sent.max()) / others:
+                self.outvoting = own
+
+    def _if_workers_differ(self) -> None:
+        """Shifts too small to pin on any one worker still show in the workers' totals."""
+        reports, share = self.fit.fence.survey.reports, self.fit.shares.of_job
+        if reports.sent.max() == 1:
+            return
+        groups, terms = reports.groups, self.chance.terms
+        parts = self.weights / groups.each(np.maximum(groups.sum(self.weights), 1e-300))
+        sums = np.array([reports.cell_sum(row) for row in (terms, terms * terms, parts, parts * parts)])
+        whole = widening = _shift(reports.cells, *sums)
+        if len(groups) > 1:
+            sums = reports.worker_sum(sums * reports.cells.each(np.array([share, share * share] * 2)))
+            whole = _shift(Segments(np.array([reports.workers])), *sums)
+        if widening.any() or whole.any():
+            margin = np.maximum(np.append(widening, whole), self.chance.margin)
+            self._hold("workers_differ", self.chance.mean - margin, self.chance.mean + margin)
+
+
+def _shift(workers: Segments, terms: Floats, squares: Floats, parts: Floats, square_parts: Floats) -> Floats:
+    """The margin that allows for differences between workers, or 0 where they differ only by chance."""
+    by_worker, own = workers.sum(terms * terms), workers.sum(square_parts)
+    excess, unit = by_worker - workers.sum(squares), workers.max(squares) + 1e-300
+    chance = unit * np.sqrt(2 * workers.sum(np.square(squares / workers.each(unit))))
+    if not (differ := excess > CLEAR_DEVIATIONS * chance).any():
+        return np.zeros(len(workers))
+    variance = np.maximum(excess, 0) / np.maximum(np.maximum(workers.sum(parts * parts) - own, own), 1e-12)
+    by_worker *= workers.counts / np.maximum(workers.counts - 1, 1)
+    # Were a tenth of the workers shifted, their variance would be 9 times the squared bias.
+    margin: Floats = Z_975 * np.sqrt(by_worker) + np.sqrt(variance * LYING_SHARE / (1 - LYING_SHARE))
+    return margin * differ
+
+
+def _accomplices(fit: Fit, judged: Verdicts) -> Mask:
+    """Where several workers are named, others with only far reports on that side may be lying too."""
+    survey, reports = fit.fence.survey, fit.fence.survey.reports
+    if not fit.fence.has_liars[MID] or len(np.unique(reports.worker[judged.accused])) < WITNESSES:
+        return np.zeros(1, bool)
+    all_far = (reports.worker_sum(fit.fence.near[MID]) == 0).take(reports.worker)
+    side = np.sign(np.sign(survey.offset[judged.accused]).sum())
+    accomplices: Mask = all_far & (side * survey.offset > 0) & (fit.kept.here > 1e-6)
+    return accomplices
+
+
+def _counted_apart(fit: Fit, judged: Verdicts) -> Iterator[Mask]:
+    """With no workers to judge, counted reports past a gap on one side could be hard tasks or lies.
+
+    A heavy tail has no gap: more of it lies from L/2 to L than beyond L.
+    """
+    fence, survey, reports = fit.fence, fit.fence.survey, fit.fence.survey.reports
+    if reports.judged[MID].all() or fence.settings.n_counted:
+        return
+    each = reports.groups.each
+    distance = survey.pull / each(np.where(fence.tied[MID], fence.unit[MID] / 2 + TINY, survey.typical[MID]))
+    far = (distance > FAR_TYPICALS) & judged.unexplained & (fit.kept.here > 0.5)
+    far &= ~fence.spared[MID] & ~each(reports.judged[MID])
+    for side in (survey.offset > 0, survey.offset < 0):
+        if WITNESSES <= np.count_nonzero(far & side) <= MAX_FAR_SHARE * reports.count:
+            levels, ascending = np.sort(distance[far & side])[::-1], np.sort(distance[side])
+            in_gap = ascending.searchsorted(levels) - ascending.searchsorted(levels / 2)
+            apart = (3 * in_gap <= np.arange(len(levels))).nonzero()[0]
+            if len(apart) and apart[-1] + 1 >= WITNESSES:
+                yield side & ~each(reports.judged[MID]) & (distance > levels[apart[-1]] / 2)

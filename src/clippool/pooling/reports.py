@@ -1,0 +1,137 @@
+"""What the estimator is given: one metric's reports, laid out by group and by worker."""
+
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from clippool.model.spec import Assignment, Weighting
+from clippool.pooling.spans import HI, HUGE, LO, MID, SIDES, Floats, Ints, Mask, Segments, Span, middle_rank
+
+WITNESSES = 3  # a far value or a large n is believed once this many workers show one like it
+MIN_WORKERS = 5  # fewer cannot outvote a liar and still leave three witnesses
+MAX_N = 2.0**40
+
+Range = tuple[float, float]
+
+
+class Settings(Struct, frozen=True):
+    rollouts_per_shard: int | None = None
+    weighting: Weighting = "auto"
+    assignment: Assignment = "unknown"
+    n_counted: bool = False
+
+
+class Workers(Struct, frozen=True):
+    """Numbered from 0. Each anonymous report has a worker of its own, with key 0."""
+
+    of_report: Ints
+    keys: NDArray[np.uint64]
+
+    @classmethod
+    def number(cls, keys: NDArray[np.uint64]) -> "Workers":
+        order = keys.argsort()
+        ascending = keys[order]
+        order[: np.count_nonzero(ascending == 0)].sort()  # `argsort` leaves ties in any order
+        is_first = np.ones(len(keys), bool)
+        is_first[1:] = (ascending[1:] != ascending[:-1]) | (ascending[1:] == 0)
+        of_report = np.empty(len(keys), np.int64)
+        of_report[order] = is_first.cumsum() - 1
+        return cls(of_report, ascending[is_first])
+
+
+class Reports:
+    """The reports that have a score, by group and then by shard. A cell is one worker's part of one group."""
+
+    def __init__(
+        self,
+        rows: Ints,
+        shard: Ints,
+        values: Floats,
+        unscored: Floats,
+        group: Ints,
+        planned: Ints,
+        workers: Workers,
+        value_range: Range | None,
+    ) -> None:
+        self.rows, self.count, self.value_range = rows, len(rows), value_range  # `rows` picks from the job's
+        self.shard, self.worker, self.workers = shard[rows], workers.of_report[rows], len(workers.keys)
+        self.x, self.precision, self.n = (values[:, column][rows] for column in range(3))
+        self.unscored = unscored[rows]
+        self.rollouts = np.minimum(self.n + self.unscored, MAX_N)
+        self.sent = np.bincount(self.worker, minlength=self.workers)
+        self.is_named = bool(workers.keys[-1])
+
+        group = group[rows]
+        counts = np.bincount(group, minlength=len(planned))
+        self.present = counts.nonzero()[0]
+        self.groups, self.planned = Segments(counts[self.present]), planned[self.present]
+        if len(self.present) == 1 and self.sent.all():
+            self.cell, self.cell_worker, self.cell_sent = self.worker, np.arange(self.workers), self.sent
+            self.cells = Segments(np.array([self.workers]))
+        else:
+            pairs, self.cell = np.unique(group * self.workers + self.worker, return_inverse=True)
+            self.cell_worker, self.cell_sent = pairs % self.workers, np.bincount(self.cell)
+            self.cells = Segments(np.bincount(pairs // self.workers)[self.present])
+        self.cells_are_workers = self.cell is self.worker
+        self.judged = self._are_judged()
+        self._choose_reference()
+
+    def _are_judged(self) -> Span:
+        """Whether a group's workers can vouch for each other: most reports must be one of several."""
+        alone = self.cells.count(self.sent[self.cell_worker] == 1)
+        several = self.cells.counts - alone + SIDES
+        judged: Span = (several >= MIN_WORKERS) & (2 * alone - 5 * SIDES < self.groups.counts)
+        return judged
+
+    def _choose_reference(self) -> None:
+        """The reports that say what is usual: each worker's first few, so that none outvotes the rest."""
+        sent, cells = self.cell_sent.astype(float), self.cells
+        usual = cells.nth(sent, middle_rank(cells.counts)) + SIDES
+        quota = np.floor(1.5 * usual + 10 + (self.groups.counts + SIDES) / 200)
+        quota[cells.counts - SIDES < MIN_WORKERS - 1] = HUGE
+        self.in_reference: Mask | slice = slice(None)
+        self.reference, self.changes = self.groups, np.ones(len(cells), np.int64)
+        self.outvotes = sent > cells.each(quota[MID])
+        if (near_quota := cells.max(sent) >= quota[LO]).any():
+            place = np.empty(self.count, np.int64)
+            first = Segments(self.cell_sent).starts.repeat(self.cell_sent)
+            place[self.cell.argsort(kind="stable")] = np.arange(self.count) - first
+            within = place < self.groups.each(quota)
+            self.in_reference, self.reference = within[MID], Segments(self.groups.count(within[MID]))
+            # A change also lets one of the loser's reports in, and pushes one of the gainer's out.
+            self.changes += 2 * near_quota + self.groups.count(within[HI] & ~within[LO])
+
+    def cell_sum(self, values: Any) -> Floats:
+        return np.bincount(self.cell, values, len(self.cell_sent))
+
+    def cell_max(self, values: Floats) -> Floats:
+        largest = np.full(len(self.cell_sent), -np.inf)
+        np.maximum.at(largest, self.cell, values)
+        return largest
+
+    def worker_sum(self, by_cell: Floats) -> Floats:
+        if self.cells_are_workers:
+            return by_cell
+        sums = [np.bincount(self.cell_worker, row, self.workers) for row in np.atleast_2d(by_cell)]
+        return np.array(sums).reshape(*by_cell.shape[:-1], -1)
+
+    def worker_max(self, by_cell: Floats, if_none: float) -> Floats:
+        """The values must not be under `if_none`."""
+        if self.cells_are_workers:
+            return by_cell
+        largest = np.full((*by_cell.shape[:-1], self.workers), if_none)
+        for row, values in zip(np.atleast_2d(largest), np.atleast_2d(by_cell), strict=True):
+            np.maximum.at(row, self.cell_worker, values)
+        return largest
+
+    def to_cells(self, by_worker: NDArray[Any]) -> NDArray[Any]:
+        return by_worker if self.cells_are_workers else by_worker.take(self.cell_worker, axis=-1)
+
+    def are_pass_rates(self) -> Mask:
+        """Which reports could be a count of passes over n, as a file might round it."""
+        passes = self.x * np.minimum(self.n, MAX_N)
+        return (
+            (self.x >= 0) & (self.x <= 1) & (np.abs(passes - np.rint(passes)) <= 0.01 * np.minimum(passes, 1))
+        )
