@@ -24,11 +24,12 @@ from clippool.model.cluster import EXIT_LOG_UNTRUSTED, ReducerSettings
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
-from clippool.server.assigning import Assigning
 from clippool.server.auth import Auth
 from clippool.server.http import Http
+from clippool.server.scheduled_jobs import ScheduledJobs
 from clippool.server.network import TcpNetwork
 from clippool.server.routing import Router
+from clippool.server.scheduling import Scheduling
 from clippool.server.stream import Opening
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
@@ -74,7 +75,7 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router.add(reports.routes(reducer.ingest, settings.secret))
     router.add(jobs.routes(reducer, router.buffers))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
-    router.add(Assigning(reducer, settings.secret).routes())
+    router.add(Scheduling(ScheduledJobs(reducer), settings.secret).routes())
     router.add([*metrics.routes(reducer, router.buffers), *openapi.routes(router), *dashboard.routes()])
     return router
 
