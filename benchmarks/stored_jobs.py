@@ -15,11 +15,11 @@ from collections import defaultdict
 
 import numpy as np
 import uvloop
+from clippool.reducer.admission import MAX_LEDGER_SHARE
 
 import clippool
 from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
-from clippool.reducer.admission import MAX_LEDGER_SHARE
 
 SIZED_JOBS = 2000
 AT_ONCE = 200

@@ -7,12 +7,12 @@ import timeit
 from collections.abc import Sequence
 
 import numpy as np
+from clippool.reducer.table import CONFLICTING, ROW
 from numpy.typing import NDArray
 
 from clippool.model.rows import REPORT, Rows, are_valid
 from clippool.model.spec import Spec
 from clippool.reducer import table
-from clippool.reducer.table import CONFLICTING, ROW
 
 _ATTEMPT = CONFLICTING - 1
 SPEC = Spec(shards=2000, deadline_s=1)

@@ -2,12 +2,12 @@
 
 import asyncio
 
+from clippool.reducer.catchup import CatchUp
+from clippool.reducer.placement import node_of
 from msgspec.structs import replace
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec, key_of
-from clippool.reducer.catchup import CatchUp
-from clippool.reducer.placement import node_of
 from tests.seeded.fakes import Disk
 from tests.seeded.world import World
 

@@ -4,12 +4,12 @@ import math
 import random
 
 import pytest
-
-from clippool.model.report import PACKED
-from clippool.model.spec import Spec
 from clippool.reducer.flight import Flight, Request, Route
 from clippool.reducer.messages import ABSTAIN, SEALED
 from clippool.reducer.table import limits_of, squeeze
+
+from clippool.model.report import PACKED
+from clippool.model.spec import Spec
 
 JOBS = range(6)
 LIMITS = limits_of(Spec(shards=10, deadline_s=1))

@@ -4,8 +4,8 @@ import asyncio
 import itertools
 
 import pytest
-
 from clippool.ledger.jobs import JobLedger
+
 from clippool.model.errors import Unavailable
 from clippool.model.report import PACKED
 from clippool.model.spec import Spec, key_of

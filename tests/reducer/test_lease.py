@@ -4,14 +4,14 @@ import asyncio
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
-
-from clippool.ledger.records import Entry
-from clippool.model.spec import Spec, key_of
 from clippool.reducer.held import LEASE_S, HeldJob
 from clippool.reducer.leases import HOOKS, Leases
 from clippool.reducer.messages import Append
 from clippool.reducer.table import ROW, Table, squeeze
+from msgspec.structs import replace
+
+from clippool.ledger.records import Entry
+from clippool.model.spec import Spec, key_of
 from tests.seeded.world import World
 
 EPOCH = 3

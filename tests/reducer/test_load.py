@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-
 from clippool.ledger.jobs import JobLedger
+
 from clippool.model.report import PACKED
 from clippool.model.spec import Spec, key_of
 from clippool.reducer import process, saver

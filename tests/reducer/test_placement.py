@@ -2,11 +2,11 @@ from collections import Counter, defaultdict
 from types import SimpleNamespace
 
 import pytest
-
-from clippool.model.cluster import Node, Tuning
 from clippool.reducer.admission import Admission
 from clippool.reducer.messages import Heartbeat
 from clippool.reducer.placement import Turns, node_of, reducers_of
+
+from clippool.model.cluster import Node, Tuning
 
 
 def held_by_node(turns, members):

@@ -2,13 +2,13 @@ import itertools
 
 import numpy as np
 import pytest
+from clippool.reducer.outcome import conclude
+from clippool.reducer.refusals import refusals, takes_all
+from clippool.reducer.table import ROW, split_by_job
 
 from clippool.ledger.records import Entry
 from clippool.model.report import PACKED
 from clippool.model.spec import Spec
-from clippool.reducer.outcome import conclude
-from clippool.reducer.refusals import refusals, takes_all
-from clippool.reducer.table import ROW, split_by_job
 
 
 def test_a_closed_job_with_a_task_still_wants_a_ticket():

@@ -1,10 +1,11 @@
 from random import Random
 
 from clippool.ledger.index import Indexed
-from clippool.ledger.values import dump
-from clippool.model.cluster import Node
 from clippool.reducer.placement import REPLICAS, holders, reducers_of
 from clippool.reducer.share import Share
+
+from clippool.ledger.values import dump
+from clippool.model.cluster import Node
 
 
 def test_a_share_agrees_with_holders_whichever_nodes_have_left_or_shrunk():

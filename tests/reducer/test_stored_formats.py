@@ -5,15 +5,15 @@ import shutil
 from pathlib import Path
 
 import pytest
-
-from clippool.ledger.records import Closed, Entry
-from clippool.ledger.values import load
-from clippool.model.spec import key_of
 from clippool.reducer.archive import SqliteArchive
 from clippool.reducer.held import Contents
 from clippool.reducer.log import FileLog
 from clippool.reducer.messages import Reports
 from clippool.reducer.replay import Replayed
+
+from clippool.ledger.records import Closed, Entry
+from clippool.ledger.values import load
+from clippool.model.spec import key_of
 
 FIXTURES = Path(__file__).parent.parent / "fixtures" / "reducer-v1"
 KEY = key_of("fixture")

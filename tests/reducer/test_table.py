@@ -5,10 +5,10 @@ import random
 
 import numpy as np
 import pytest
+from clippool.reducer.table import CONFLICTING, ROW, Table, keep_valid, limits_of, split_by_job, squeeze
 
 from clippool.model.report import PACKED, why_invalid
 from clippool.model.spec import Spec
-from clippool.reducer.table import CONFLICTING, ROW, Table, keep_valid, limits_of, split_by_job, squeeze
 
 SHARDS = 12
 NAMES = {1: "a", 2: "b", 3: "c"}

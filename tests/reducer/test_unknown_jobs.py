@@ -3,9 +3,10 @@
 import asyncio
 
 from clippool.ledger.jobs import JobLedger
+from clippool.reducer.directory import LOOKUPS_AT_ONCE, Directory
+
 from clippool.model.report import PACKED
 from clippool.model.spec import Spec, key_of
-from clippool.reducer.directory import LOOKUPS_AT_ONCE, Directory
 from tests.reducer.test_keeper import NAME, run
 
 SLOW_READ_S = 0.3

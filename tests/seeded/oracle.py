@@ -6,12 +6,12 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
+from clippool.reducer.table import CONFLICTING, ROW
 
 import clippool
 from clippool.ledger.records import Closed, Entry
 from clippool.ledger.values import load
 from clippool.model.spec import Spec, key_of
-from clippool.reducer.table import CONFLICTING, ROW
 from tests.seeded.loop import Violation
 
 

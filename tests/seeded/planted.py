@@ -7,8 +7,6 @@ from functools import partial
 from typing import NamedTuple
 from unittest.mock import patch
 
-from msgspec.structs import replace
-
 from clippool.ledger.jobs import JobLedger
 from clippool.reducer.desk import Desk
 from clippool.reducer.held import Contents, HeldJob
@@ -16,6 +14,8 @@ from clippool.reducer.messages import Votes
 from clippool.reducer.replay import Replayed
 from clippool.reducer.replica import Replica
 from clippool.reducer.sealer import Sealer
+from msgspec.structs import replace
+
 from clippool.scheduler import job as dealing
 from tests.seeded.fakes import Log, Store
 

@@ -4,17 +4,17 @@ import asyncio
 from collections import Counter
 from random import Random
 
+from clippool.reducer.messages import decode_envelope
+from clippool.server.ledger_scheduling import LedgerScheduling
 from msgspec.structs import replace
 
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Unavailable
-from clippool.reducer.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
-from clippool.server.ledger_scheduling import LedgerScheduling
 from clippool.server.scheduling import Scheduling
 from tests.seeded import fakes
 from tests.seeded.loop import Loop, Scheduler

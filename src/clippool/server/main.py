@@ -26,9 +26,9 @@ from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
 from clippool.server.auth import Auth
 from clippool.server.http import Http
-from clippool.server.scheduled_jobs import ScheduledJobs
 from clippool.server.network import TcpNetwork
 from clippool.server.routing import Router
+from clippool.server.scheduled_jobs import ScheduledJobs
 from clippool.server.scheduling import Scheduling
 from clippool.server.stream import Opening
 from clippool.storage.archive import DiskArchive

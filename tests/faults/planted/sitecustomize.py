@@ -40,7 +40,6 @@ def no_dedup():
 def result_before_commit():
     """A result is served while its write to the ledger is still to come."""
     import msgspec
-
     from clippool.ledger.jobs import JobLedger
 
     def make(close):
