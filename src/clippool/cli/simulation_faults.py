@@ -12,7 +12,7 @@ from typer import Argument, Option
 
 from clippool.cli import simulation as shared
 from clippool.cli.options import EXIT_ERROR, AsJson
-from clippool.cli.render import print_json, say
+from clippool.cli.render import print_json, printable, say
 from clippool.model.errors import Invalid
 
 
@@ -136,10 +136,20 @@ def record(
     say(f"done. Next: clippool simulate check {folder}")
 
 
-def check(folder: Records, forge: Forge = False, as_json: AsJson = False) -> None:
+def check(
+    folder: Records,
+    forge: Forge = False,
+    job: Annotated[
+        str | None, Option(metavar="ID", help="Only print all that this job's clients saw.")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
     """Hold the records of a load against every promise. Exits 1 if one is broken."""
     from clippool.simulate.checker import check
 
+    if job:
+        print(*map(printable, check.story_of(folder, job)), sep="\n")
+        return
     _conclude(str(folder), check.check(folder, forge=forge), as_json)
 
 

@@ -22,14 +22,15 @@ def no_dedup():
     import msgspec
     import numpy as np
 
-    from clippool.reducer import outcome
+    from clippool.protocol import outcome
 
     def make(pool_counted):
         def twice(*args, **spec):
             *columns, name_of = args
             copies = 1 + np.isin(columns[0], list(spec["conflicting"]))
-            doubled = [np.arange(copies.sum()), *(column.repeat(copies) for column in columns[1:])]
-            wrong = pool_counted(*doubled, name_of, **spec | {"total_shards": int(copies.sum())})
+            doubled = [np.arange(copies.sum()), *(column.repeat(copies, axis=0) for column in columns[1:])]
+            plain = {"total_shards": int(copies.sum()), "unscored": None, "group": None, "group_names": ()}
+            wrong = pool_counted(*doubled, name_of, **spec | plain)
             return msgspec.structs.replace(pool_counted(*args, **spec), estimate=wrong.estimate)
 
         return twice
@@ -38,27 +39,34 @@ def no_dedup():
 
 
 def result_before_commit():
-    """A result is served while its write to the ledger is still to come."""
-    import msgspec
-    from clippool.ledger.jobs import JobLedger
+    """A result is served while it is only in its replicas' memory."""
+    from clippool.protocol.replica import Replica
+    from clippool.protocol.values import Closed
+    from clippool.storage.archive import Archive
 
-    def make(close):
-        async def early(self, key, entry, closed):
-            def write():
-                writes.append(asyncio.ensure_future(close(self, key, entry, closed)))
+    def unlogged(accept):
+        def vote(self, request, now):
+            answer = accept(self, request, now)
+            if isinstance(request.value, Closed) and self.out.records[-1:] == [request]:
+                self.out.records.pop()
+            return answer
 
-            asyncio.get_running_loop().call_later(LATE_S, write)
-            return msgspec.structs.replace(closed, revision=entry.revision + 1)
+        return vote
 
-        return early
+    def late(put):
+        async def slowly(self, jobs):
+            await asyncio.sleep(LATE_S)
+            await put(self, jobs)
 
-    writes = []
-    replace(JobLedger, "close", make)
+        return slowly
+
+    replace(Replica, "_accept", unlogged)
+    replace(Archive, "put", late)
 
 
 def saved_before_write():
     """A record counts as durable while it is still in memory."""
-    from clippool.reducer.log import FileLog
+    from clippool.storage.log import FileLog
 
     def make(append):
         return lambda self, *record: asyncio.get_running_loop().call_later(LATE_S, append, self, *record)
@@ -67,10 +75,20 @@ def saved_before_write():
 
 
 def no_catch_up():
-    """A replica that comes back votes without merging what the others hold."""
-    from clippool.reducer.replica import Replica
+    """A replica that comes back votes without merging the reports that the others hold."""
+    import msgspec
 
-    replace(Replica, "take_copy", lambda _: lambda *_: None)
+    from clippool.protocol.replica import Replica
+    from clippool.protocol.values import Reports
+
+    def make(on_copy):
+        def without_reports(self, copy, now):
+            is_from_a_seal = not copy.age_s
+            on_copy(self, copy if is_from_a_seal else msgspec.structs.replace(copy, reports=Reports()), now)
+
+        return without_reports
+
+    replace(Replica, "on_copy", make)
 
 
 def wrong_clock():

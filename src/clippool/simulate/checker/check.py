@@ -4,7 +4,7 @@ import gc
 import multiprocessing
 import os
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from clippool.model.errors import Invalid
@@ -20,13 +20,35 @@ def _check_part(part: int, parts: int) -> list[rules.Violation]:
     return list(rules.violations(_history, part, parts))
 
 
+def _records_in(folder: Path) -> list[Path]:
+    if not (paths := sorted(folder.glob("*.gz"))):
+        raise Invalid(f"{folder} has no records of a load")
+    return paths
+
+
+def story_of(folder: Path, job: str) -> Iterator[str]:
+    """Every call that concerned the job, and the faults meanwhile, in the order in which they started."""
+    lines, faults = [], []
+    for call in read_calls(_records_in(folder)):
+        if call.op == "fault":
+            faults.append(
+                (call.t0, f"fault {call.sent['name']} on {call.node} at {call.t0:.3f}..{call.t1:.3f}")
+            )
+        elif call.job == job:
+            lines.append((call.t0, f"{call}{f' for {call.sent}' if call.sent else ''}: {call.text}"))
+        elif call.op == "report" and any(report["job"] == job for report in call.sent["reports"]):
+            lines += [
+                (call.t0, f"{call}: {one.fate}: {one.worker} {one.report}")
+                for one in History([call]).jobs[job].sent
+            ]
+    yield from (line for _, line in sorted(lines + faults, key=lambda pair: pair[0]))
+
+
 def check(folder: Path, *, forge: bool = False, found: Sequence[rules.Violation] = ()) -> Json:
     """`found` is what went wrong outside the records. `forge` also tries whether each rule can fail."""
     global _history
-    if not (paths := sorted(folder.glob("*.gz"))):
-        raise Invalid(f"{folder} has no records of a load")
     gc.disable()  # the history is millions of objects, and all of them stay
-    _history = History(list(read_calls(paths)))
+    _history = History(list(read_calls(_records_in(folder))))
     parts = min(MAX_PROCESSES, len(os.sched_getaffinity(0)))
     with multiprocessing.get_context("fork").Pool(parts) as pool:
         by_part = pool.starmap(_check_part, [(part, parts) for part in range(parts)])

@@ -32,7 +32,7 @@ def redo_is_recorded(job: Story, _: History) -> Findings:
 
 @for_jobs
 def redo_takes_the_right_shards(job: Story, _: History) -> Findings:
-    """Those named, and those whose only reports are from the workers named."""
+    """Those named, and those of the workers named. Where workers' reports vie for a shard, it may go too."""
     authors = collections.defaultdict(set)
     for sent in job.sent if job.of("redo", 200) else []:
         authors[sent.shard].add(sent.worker)
@@ -42,7 +42,8 @@ def redo_takes_the_right_shards(job: Story, _: History) -> Findings:
         theirs = [sent for sent in job.sent if sent.worker in workers]
         saved = {sent.shard for sent in theirs if sent.fate == "saved" and sent.call.t1 < first}
         least = named | {shard for shard in saved if authors[shard] <= workers}
-        if not least <= set(shards_of(call.json["shards"])) <= named | {sent.shard for sent in theirs}:
+        contested = {shard for shard, its in authors.items() if workers and len(its) > 1}
+        if not least <= set(shards_of(call.json["shards"])) <= named | contested | {s.shard for s in theirs}:
             yield f"{call} with {call.json} for {call.sent}"
 
 
