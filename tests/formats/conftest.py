@@ -1,4 +1,5 @@
 import io
+from functools import partial
 
 import pytest
 
@@ -8,7 +9,11 @@ from clippool import formats
 @pytest.fixture(scope="session")
 def read():
     def read(content, metric=None, filter_name=None, **rules):
-        data = content.encode() if isinstance(content, str) else content
-        return formats.read(io.BytesIO(data), formats.Rules(**rules), metric, filter_name)
+        """`content` is one file's, or a list of several. `metric` is one name, or a tuple of them."""
+        files = content if isinstance(content, list) else [content]
+        data = [one.encode() if isinstance(one, str) else one for one in files]
+        sources = [formats.Source(f"file{at}", partial(io.BytesIO, one)) for at, one in enumerate(data)]
+        metrics = (metric,) if isinstance(metric, str) else metric or ()
+        return formats.read(sources, formats.Rules(metrics=metrics, filter_name=filter_name, **rules))
 
     return read

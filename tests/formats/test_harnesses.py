@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-import clippool
+from clippool import formats
 from clippool.formats.inspect_log import zipfile
 from clippool.model.errors import Invalid
 
@@ -32,7 +32,11 @@ def zipped(contents):
 
 
 def plain_mean(reports):
-    return clippool.pool(reports.rows["estimate"], reports.rows["precision"], reports.rows["n"]).plain_mean
+    return reports.rows["values"][:, 0, 0].mean()
+
+
+def rollouts(reports):
+    return reports.rows["values"][:, 0, 2].sum()
 
 
 @pytest.mark.parametrize("name", ["inspect_epochs.eval", "inspect_max.eval", "inspect_named.json"])
@@ -49,17 +53,18 @@ def test_plain_mean_is_inspects_own_number_for_every_scorer_and_reducer(read, na
 def test_epochs_form_one_shard_and_an_unscored_sample_is_missing(read):
     reports = read(fixture("inspect_epochs.eval"))
     assert reports.rows["shard"].tolist() == [0, 1, 2, 3, 4, 6, 7]
-    assert (reports.shards, reports.rollouts) == (8, 20)
+    assert (reports.shards, rollouts(reports), reports.rows["unscored"].sum()) == (8, 20, 1)
+    assert reports.metrics == ["match", "style/brevity", "style/polite"]
     assert read(fixture("inspect_epochs.eval"), "style/polite").rows["shard"].tolist() == [0, 1, 3, 4, 6, 7]
 
 
 def test_a_requeued_sample_counts_once_by_its_last_run(read):
     log = json.loads(fixture("inspect_named.json"))
-    expected = read(json.dumps(log)).rows.tolist()
+    expected = read(json.dumps(log)).rows.tobytes()
     log["samples"] = [sample | {"scores": {"match": {"value": "P"}}} for sample in log["samples"]] + log[
         "samples"
     ]
-    assert read(json.dumps(log)).rows.tolist() == expected
+    assert read(json.dumps(log)).rows.tobytes() == expected
 
 
 def test_samples_that_never_ran_are_missing_and_shift_no_other(read):
@@ -101,12 +106,53 @@ def test_plain_mean_is_lm_evals_own_number(read, task, name):
 
 def test_a_second_filter_or_copy_is_not_counted_twice(read):
     reports = read(fixture("lm_eval_filtered.jsonl") * 2)
-    assert (reports.rollouts, plain_mean(reports)) == (12, 0.25)
+    assert (rollouts(reports), plain_mean(reports)) == (12, 0.25)
 
 
 def test_documents_of_joined_tasks_stay_apart(read):
     samples = fixture("lm_eval_choice.jsonl")
-    assert read(samples + samples.replace(b'"doc_hash": "', b'"doc_hash": "other')).rollouts == 24
+    assert rollouts(read(samples + samples.replace(b'"doc_hash": "', b'"doc_hash": "other'))) == 24
+
+
+def lm_eval_folder(folder, *tasks, with_results=True):
+    """The files under the names that the harness gave them."""
+    time = "2026-01-02T03-04-05.678901"
+    for task in tasks:
+        (folder / f"samples_{task}_{time}.jsonl").write_bytes(fixture(f"lm_eval_{task}.jsonl"))
+    if with_results:
+        (folder / f"results_{time}.json").write_bytes(fixture("lm_eval_results.json"))
+    return formats.find([str(folder)], [])
+
+
+@pytest.mark.parametrize("with_results", [True, False])
+@pytest.mark.parametrize("metric", ["4096", "8192"])
+def test_documents_of_other_lengths_do_not_count(tmp_path, metric, with_results):
+    own = json.loads(fixture("lm_eval_results.json"))["results"]["lengths"][f"{metric},none"]
+    reports = formats.read(
+        lm_eval_folder(tmp_path, "lengths", with_results=with_results), formats.Rules(metrics=(metric,))
+    )
+    assert (plain_mean(reports), reports.shards) == (pytest.approx(own), 6)
+    assert "left out 6 of the documents" in reports.notes[0]
+
+
+def test_an_aggregate_that_is_no_mean_is_refused_and_a_score_of_minus_one_is_kept(tmp_path, read):
+    sources = lm_eval_folder(tmp_path, "odd")
+    with pytest.raises(Invalid, match=r"'middle' is not a mean.*results give 36, and the mean is 42.1"):
+        formats.read(sources, formats.Rules())
+    assert plain_mean(formats.read(sources, formats.Rules(metrics=("vote",)))) == 0
+    with pytest.raises(Invalid, match="its -1 may be a score"):
+        read(fixture("lm_eval_odd.jsonl"), "vote")
+
+
+def test_a_folder_of_tasks_has_a_group_for_each_and_one_without_the_metric_is_missing(tmp_path):
+    reports = formats.read(lm_eval_folder(tmp_path, "choice", "filtered"), formats.Rules())
+    assert (reports.groups.names, reports.shards, len(reports.rows)) == (["choice", "filtered"], 24, 12)
+
+
+def test_logs_of_two_models_are_not_mixed(read):
+    log = fixture("inspect_named.json")
+    with pytest.raises(Invalid, match="several models"):
+        read([log, log.replace(b"mockllm/model", b"mockllm/other")])
 
 
 REFUSED = [

@@ -22,7 +22,7 @@ GERMAN = CLEAN.replace(",", ";").replace(".", ",")
 
 
 def values(reports):
-    return reports.rows[["shard", "estimate", "precision", "n"]].tolist()
+    return [(int(row["shard"]), *row["values"][0].tolist()) for row in reports.rows]
 
 
 SAVED = {
@@ -46,6 +46,7 @@ SAVED = {
     "unknown columns": CLEAN.replace("\n", ',"a, b\nc"\n').replace('n,"a, b\nc"', "n,log"),
     "total row": CLEAN + "Total,0.85,1087.5,1240\n",
     "joined files": CLEAN + "\ufeff" + CLEAN,
+    "nan for no spread": CLEAN.replace(",,", ",NaN,"),
     "json lines": LINES,
     "json lines with gaps": "// run 7\n" + LINES.replace("\n", ",\r\n \n"),
     "python's infinity": LINES.replace("null", "Infinity"),
@@ -78,7 +79,6 @@ REFUSED = [
     (CLEAN + "3,,1,1\n", "line 5: estimate has no value"),
     (CLEAN + "3,nan,1,1\n", "line 5: estimate must be a finite number"),
     (CLEAN + "3,1,0,1\n", "line 5: precision must be positive"),
-    (CLEAN + "3,1,nan,5\n", "line 5: precision must be positive"),
     (CLEAN + "3,1,1,2.5\n", "line 5: n must be a whole number"),
     (CLEAN + "-3,1,1,2\n", "line 5: shard '-3' must be a whole number from 0 to 999,999"),
     (CLEAN + "3b,1,1,2\n", "line 5: shard '3b' is not a number"),
@@ -108,12 +108,12 @@ def test_a_bad_file_gets_its_line_and_cause(read, content, message):
 
 
 def test_stderr_and_variance_stand_for_precision(read):
-    assert read("estimate,stderr,n\n1,0.5,9\n1,0,9\n1,nan,1\n").rows["precision"].tolist() == [
+    assert read("estimate,stderr,n\n1,0.5,9\n1,0,9\n1,nan,1\n").rows["values"][:, 0, 1].tolist() == [
         4,
         math.inf,
         math.inf,
     ]
-    assert read("estimate,variance,n\n1,0.5,9\n").rows["precision"].tolist() == [2]
+    assert read("estimate,variance,n\n1,0.5,9\n").rows["values"][:, 0, 1].tolist() == [2]
 
 
 def test_skipped_rows_are_named_and_do_not_use_up_their_shard(read):
@@ -134,7 +134,7 @@ def test_a_repeated_shard_counts_once_by_lowest_attempt_then_earliest(read):
 def test_scores_become_one_report_per_shard(read):
     reports = read("shard,score\n1,TRUE\n0,0.25\n1,false\n1,\n2,n/a\n1,0\n1,1\n")
     assert values(reports) == [(0, 0.25, math.inf, 1), (1, 0.5, 12, 4)]
-    assert reports.shards == 3
+    assert (reports.shards, reports.rows["unscored"].tolist()) == (3, [0, 1])
 
 
 @pytest.mark.parametrize(
@@ -153,7 +153,7 @@ def test_scores_of_a_second_run_of_a_shard_are_not_added(read, content):
 def test_named_shards_get_numbers_that_ignore_the_order_of_rows(read):
     reports = read("task_id,Reward\nb,1\n10,0\na,0.5\n9,0.25\n", metric="reward")
     assert reports.names == ["9", "10", "a", "b"]
-    assert reports.rows["estimate"].tolist() == [0.25, 0, 0.5, 1]
+    assert reports.rows["values"][:, 0, 0].tolist() == [0.25, 0, 0.5, 1]
     assert not reports.has_own_ids
 
 
@@ -167,6 +167,86 @@ def test_one_job_is_read_out_of_several(read):
     assert (values(reports), reports.shards) == ([(0, 1, math.inf, 1)], 1)
     with pytest.raises(Invalid, match="no row is of job 'c'; found 'a', 'b'"):
         read(content, job="c")
+
+
+def groups(reports):
+    return reports.groups.ranges()
+
+
+def test_one_name_in_two_suites_is_two_shards(read):
+    for column in ("task_id", "shard"):
+        reports = read(f"Suite,{column},score\nshop,0,0\nair,0,1\nair,1,1\n")
+        assert (reports.names, groups(reports)) == (["air/0", "shop/0", "1"], {"air": [0, 2], "shop": [1]})
+
+
+def test_shards_with_no_row_or_no_group_share_one(read):
+    assert groups(read("shard,group,score\n0,a,1\n1,,1\n2,b,0\n", shards=4)) == {
+        "(none)": [1, 3],
+        "a": [0],
+        "b": [2],
+    }
+
+
+def test_any_column_can_name_groups_or_shards(read):
+    reports = read(
+        "domain,passage,task_id,score\nx,p,1,1\nx,p,2,0\ny,q,3,0\n", group_by="Domain", shard_by="passage"
+    )
+    assert (reports.names, groups(reports)) == (["p", "q"], {"x": [0], "y": [1]})
+    with pytest.raises(Invalid, match="no column is named 'topic'"):
+        read(CLEAN, group_by="topic")
+
+
+SEVERAL = [
+    "shard,Pass,cost\n0,1,2\n0,0,4\n0,,\n1,true,\n",
+    '{"shard": 0, "scores": [{"pass": 1, "cost": 2}, {"pass": 0, "cost": 4}, null]}'
+    '{"shard": 1, "scores": [{"pass": 1}]}',
+    '{"shard": 0, "pass": [1, 0, null], "cost": [2, 4]}{"shard": 1, "pass": 1}',
+    "unscored,pass.estimate,pass.se,pass.n,cost.estimate,cost.precision,cost.n\n1,0.5,0.5,2,3,1,2\n0,1,,1,,,0\n",
+]
+
+
+@pytest.mark.parametrize("content", SEVERAL)
+def test_several_metrics_read_alike_in_every_form(read, content):
+    reports = read(content, ("pass", "cost"))
+    assert reports.rows["values"].tolist() == [[[0.5, 4, 2], [3, 1, 2]], [[1, math.inf, 1], [0, math.inf, 0]]]
+    assert (reports.metrics, reports.rows["unscored"].tolist()) == (["pass", "cost"], [1, 0])
+
+
+def test_a_file_may_have_only_the_first_of_a_jobs_metrics(read):
+    assert read("score,tokens\n1,9\n", ("pass", "cost", "tokens"), metrics_of_job=True).metrics == [
+        "pass",
+        "tokens",
+    ]
+    with pytest.raises(Invalid, match="no column is named 'cost'"):
+        read("pass,tokens\n1,9\n", ("pass", "cost"))
+
+
+def test_each_of_several_files_has_its_own_decimal_mark_and_name(read):
+    files = ["shard;score\n0;0,5\n", "shard,score\n1,1.200\n"]
+    assert [row[1] for row in values(read(files))] == [0.5, 1.2]
+    with pytest.raises(Invalid, match="file2, line 2: score 'x' is not a number"):
+        read([*files, "shard,score\n2,x\n"])
+    with pytest.raises(Invalid, match="file0 has scores with a shard column, but file2 has reports"):
+        read([*files, CLEAN])
+
+
+@pytest.mark.parametrize(
+    ("content", "rules", "note"),
+    [
+        ("Run 7\n0,1\nshard,score\n1,1\n", {}, "the lines above it are left out"),
+        ("job,score\na,1\nb,0\n", {"job": "a"}, "left out 1 of the rows, which are of other jobs"),
+        ('score\n1\n""\n', {}, "1 of the 2 rollouts have no score"),
+        ("shard,epoch,score\n0,1,1\n0,1,1\n", {}, "a repeated rollout counts once"),
+        (CLEAN + "1,0.7,4,20\n", {}, "differ from another row of the same shard, as line 5 does from line 3"),
+    ],
+)
+def test_no_row_is_dropped_quietly(read, content, rules, note):
+    assert note in "\n".join(read(content, **rules).notes)
+
+
+def test_a_skipped_score_is_an_unscored_rollout_and_a_retry_fills_a_blank(read):
+    rows = read("shard,epoch,score\n0,1,x\n0,2,\n0,2,1\n", skip_invalid=True).rows
+    assert (rows["values"][0, 0, 2], rows["unscored"][0]) == (1, 1)
 
 
 @settings(derandomize=True, deadline=None, max_examples=60)
@@ -192,4 +272,4 @@ def test_a_damaged_file_gives_valid_reports_or_a_message(read, text, at, cut, in
     except Invalid as error:
         assert str(error).isprintable()
     else:
-        assert (rows["precision"] > 0).all() and (rows["n"] >= 1).all()
+        assert (rows["values"][:, 0, 1] > 0).all() and (rows["values"][:, 0, 2] >= 1).all()

@@ -1,32 +1,19 @@
 """`clippool pool` and `clippool report` as real commands."""
 
 import json
-import os
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
 import clippool
 from clippool.model.codec import to_json
+from tests.commands import as_csv, as_json, run
 
 INSPECT_LOG = Path(__file__).parents[1] / "fixtures" / "harness" / "inspect_epochs.eval"
 ESTIMATES = [0.3, 0.35, 0.25, 0.4, 0.3, 1.0]
 REPORTS = "shard,estimate,precision,n,worker\n" + "".join(
     f"{shard},{estimate},90,20,w{shard % 3}\n" for shard, estimate in enumerate(ESTIMATES)
 )
-
-
-def run(*arguments, stdin="", env=None):
-    done = subprocess.run(
-        [sys.executable, "-m", "clippool", *map(str, arguments)],
-        input=stdin.encode() if isinstance(stdin, str) else stdin,
-        capture_output=True,
-        env=os.environ | (env or {}),
-        timeout=120,
-    )
-    return done.returncode, done.stdout.decode(), done.stderr.decode()
 
 
 def test_pool_prints_what_the_library_returns(tmp_path):
@@ -53,7 +40,7 @@ def test_pool_reads_an_archive_from_a_pipe_and_names_the_missing_sample():
     code, out, err = run("pool", "--json", stdin=INSPECT_LOG.read_bytes())
     result = json.loads(out)
     assert (code, result["rollouts"], result["missing"]) == (0, 20, [[5, 5]])
-    assert result["plain_mean"] == pytest.approx(13 / 21)
+    assert result["estimate"] == pytest.approx(13 / 21)
     assert "missing shards, by their names in the file: 6" in err
 
 
@@ -106,3 +93,69 @@ def test_a_bad_token_saves_nothing_and_says_so(cluster):
     env = cluster.env() | {"CLIPPOOL_TOKEN": cluster.tokens["read"]}
     code, out, err = run("report", "--job", "file-no-right", stdin=REPORTS, env=env)
     assert (code, out, err.count("\n")) == (1, "", 1) and "token" in err
+
+
+def test_a_folder_reads_as_its_files_joined(tmp_path):
+    header, *rows = REPORTS.splitlines(keepends=True)
+    (tmp_path / "rest").mkdir()
+    (tmp_path / "first.csv").write_text(header + "".join(rows[:2]))
+    (tmp_path / "rest" / "second.CSV").write_text(header + "".join(rows[2:]))
+    (tmp_path / "notes.txt").write_text("not scores")
+    (tmp_path / ".hidden.csv").write_text("not scores")
+    result, notes = as_json("pool", tmp_path, tmp_path / "first.csv")
+    assert result == as_json("pool", stdin=REPORTS)[0]
+    assert "notes.txt" in notes and "repeated" not in notes
+
+
+SUITES = as_csv(
+    "suite,task_id,epoch,pass,cost",
+    [
+        (suite, task, epoch, int((task + epoch) % every == 0), task % 7 + every + epoch / 4)
+        for suite, every in (("math", 2), ("swe", 5))
+        for task in range(30)
+        for epoch in range(3)
+    ],
+)
+BOTH = ("--metric", "pass", "--metric", "cost")
+
+
+def test_the_terminal_shows_each_group_and_metric():
+    code, out, _ = run("pool", *BOTH, stdin=SUITES)
+    rows = {line.split()[0]: line.split()[1] for line in out.splitlines() if line}
+    assert code == 0
+    shown = [float(rows[name]) for name in ("math", "swe", "pass", "cost")]
+    assert shown == pytest.approx([0.5, 0.2, 0.35, 6.583], rel=0.01)
+
+
+def test_a_job_with_a_files_spec_gives_the_files_result(cluster, client, name, tmp_path):
+    pooled, _ = as_json("pool", *BOTH, "--value-range", 0, 1, stdin=SUITES)
+    (spec := tmp_path / "spec.json").write_text(
+        run("pool", *BOTH, "--value-range", 0, 1, "--print-spec", stdin=SUITES)[1]
+    )
+    assert run("submit", name, "--spec", spec, "--deadline-s", 600, env=cluster.env())[0] == 0
+    assert run("report", "--job", name, stdin=SUITES, env=cluster.env()) == (0, "saved 60 reports\n", "")
+    result = json.loads(to_json(client.job(name).result(timeout=60)))
+    again, _ = as_json("pool", stdin=client.call("GET", f"/v1/jobs/{name}/reports").body)
+    for metric in ("pass", "cost"):
+        for figure in ("estimate", "stderr", "interval"):
+            assert result["metrics"][metric][figure] == pytest.approx(pooled["metrics"][metric][figure])
+        assert again["metrics"][metric]["plain_mean"] == pytest.approx(
+            pooled["metrics"][metric]["plain_mean"]
+        )
+    assert result["by_group"]["swe"]["estimate"] == pytest.approx(0.2)
+    assert as_json("verify", name, env=cluster.env())[0]["matches"]
+
+
+def test_a_file_is_not_sent_into_the_wrong_groups(cluster, client, name):
+    job = client.submit(name, shards=60, deadline_s=600, groups={"math": range(30), "swe": range(30, 60)})
+    code, _, err = run(
+        "report",
+        "--job",
+        name,
+        "--metric",
+        "pass",
+        stdin=SUITES.replace("math,", "math,x").replace("swe,", "swe,a"),
+        env=cluster.env(),
+    )
+    assert code == 1 and "is of group 'swe', but is shard 0, which the job has in 'math'" in err
+    assert not job.status().progress.counted

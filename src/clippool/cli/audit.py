@@ -7,12 +7,12 @@ import typer
 
 import clippool
 from clippool.cli import render
+from clippool.cli.doubts import NOTICEABLE_STDERRS
 from clippool.cli.options import EXIT_ERROR, AsJson, JobId
 from clippool.model.codec import to_json
-from clippool.model.errors import Expired
 
 if TYPE_CHECKING:
-    from clippool.client.audit import Comparison
+    from clippool.client.compare import Comparison, Difference
 
 MAX_SHOWN_CHARS = 60
 
@@ -51,40 +51,54 @@ def _shown(value: object) -> str:
 def compare(
     a: Annotated[str, typer.Argument(metavar="A", help="The baseline job.")],
     b: Annotated[str, typer.Argument(metavar="B", help="The job to hold against it.")],
-    unpaired: Annotated[bool, typer.Option("--unpaired", help="Do not pair the jobs' shards.")] = False,
+    unpaired: Annotated[bool, typer.Option("--unpaired", help="Do not pair the jobs' tasks.")] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Give B minus A with a 95% interval, paired by shard where both ran the same shards."""
-    from clippool.client import audit
-
+    """Give B minus A with a 95% interval, for each metric and group, paired where both ran the same tasks."""
     with clippool.Client() as client:
-        first, second = client.job(a).status(), client.job(b).status()
-        comparison = audit.compare(first, second)
-        why_unpaired = "as asked" if unpaired else "the jobs did not count the same shards"
-        if not unpaired and first.spec.shards == second.spec.shards:
-            try:
-                comparison = audit.compare_paired(
-                    first, client.job(a).reports(), second, client.job(b).reports()
-                )
-            except Expired:
-                why_unpaired = "the counted reports have expired"
+        comparison = client.compare(a, b, paired=not unpaired)
     if as_json:
         render.print_json(comparison)
     else:
-        _print_comparison(comparison, why_unpaired)
+        _print_comparison(comparison)
 
 
-def _print_comparison(comparison: "Comparison", why_unpaired: str) -> None:
-    a, b, stderr, (low, high) = comparison.a, comparison.b, comparison.stderr, comparison.interval
+def _finding(b: str, difference: "Difference") -> str:
+    low, high = difference.interval
+    return f"{b} is higher" if low > 0 else f"{b} is lower" if high < 0 else "no clear difference"
+
+
+def _print_comparison(comparison: "Comparison") -> None:
+    a, b, stderr = comparison.a, comparison.b, comparison.stderr
     figure = partial(render.figure, stderr=stderr)
-    finding = f"{b} is higher" if low > 0 else f"{b} is lower" if high < 0 else "no clear difference"
-    paired = f"paired on {render.count(comparison.pairs, 'shard')}"
-    fields = [
+    paired = f"paired on {render.count(comparison.pairs, str(comparison.paired_by))}"
+    fields = [("metric", name) for name in list(comparison.metrics)[:1]]
+    fields += [
         ("difference", f"{figure(comparison.difference)}  (standard error {figure(stderr)})"),
         ("95% interval", render.span(comparison.interval, stderr)),
         ("estimates", f"{figure(comparison.estimate_a)} for {a}, {figure(comparison.estimate_b)} for {b}"),
-        ("method", paired if comparison.paired else f"unpaired ({why_unpaired})"),
+        ("method", paired if comparison.paired else f"unpaired ({comparison.why_unpaired})"),
     ]
+    if comparison.other_reading is not None:
+        fields.append(("other reading", figure(comparison.other_reading)))
     if comparison.left_out:
         fields.append(("left out", f"{render.shard_list(comparison.left_out)}  (a job distrusted them)"))
-    render.print_fields(f"{b} minus {a}: {finding}", fields)
+    render.print_fields(f"{b} minus {a}: {_finding(b, comparison)}", fields)
+    for heading, parts in (("GROUP", comparison.by_group), ("METRIC", comparison.metrics)):
+        header = (heading, "DIFFERENCE", "95% INTERVAL", "FINDING")
+        render.print_section(header, [_row(name, b, part) for name, part in parts.items()])
+    wide = {cause for cause, width in comparison.widened.items() if width > NOTICEABLE_STDERRS * stderr}
+    if "undecided" in wide:
+        other = comparison.other_reading
+        reading = "" if other is None else f" (the other reading is {figure(other)})"
+        print(
+            f"\nThe interval is wide because a job could not tell whether some reports were honest{reading}: "
+            "declare the suites as groups, or --assignment random if shards were dealt at random."
+        )
+    if "missing" in wide:
+        print("\nThe interval is wide because a job lacks some shards or rollouts: run them again.")
+
+
+def _row(name: str, b: str, part: "Difference") -> list[str]:
+    figures = render.figure(part.difference, part.stderr), render.span(part.interval, part.stderr)
+    return [name, *figures, _finding(b, part)]

@@ -1,10 +1,9 @@
-"""The verbs that read a team's file: `pool` and `report`."""
+"""The verbs that read a team's files: `pool` and `report`."""
 
 import sys
-from contextlib import nullcontext
 from enum import StrEnum
 from itertools import islice
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
@@ -12,30 +11,39 @@ import typer
 from clippool.cli import render
 from clippool.cli.options import AsJson
 from clippool.model import limits
-from clippool.model.errors import ClippoolError, Forbidden, Invalid
+from clippool.model.errors import ClippoolError, Invalid
+from clippool.model.result import Result
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import check_value_range
+from clippool.model.spec import check_value_range, key_of
 
 if TYPE_CHECKING:
-    from clippool.client import AsyncClient
-    from clippool.client.errors import Unsaved
     from clippool.formats import Reports, Rules
 
-MAX_OPEN_REPORTERS = 64
 MAX_LISTED_REFUSALS = 100
 
-File = Annotated[
-    str,
+Files = Annotated[
+    list[str] | None,
     typer.Argument(
-        metavar="FILE",
-        help="CSV, TSV, JSON, JSON Lines, an Inspect AI log or lm-eval samples; - for standard input.",
+        metavar="FILE...",
+        help="Files or folders of CSV, TSV, JSON, JSON Lines, Inspect AI logs or lm-eval samples. "
+        "With none, or -, standard input.",
     ),
 ]
-Metric = Annotated[
-    str | None, typer.Option(help="The harness's metric or scorer, or the column that holds the scores.")
+Metrics = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--metric",
+        help="A harness's metric or scorer, or a column of scores. Repeat it for more; the first leads.",
+    ),
 ]
 Filter = Annotated[
     str | None, typer.Option("--filter", "--reducer", help="lm-eval's filter, or Inspect's epoch reducer.")
+]
+GroupBy = Annotated[
+    str | None, typer.Option(help="The column, or key of a sample's metadata, that names suites.")
+]
+ShardBy = Annotated[
+    str | None, typer.Option(help="The column, or key of a sample's metadata, that names tasks.")
 ]
 SkipInvalid = Annotated[bool, typer.Option("--skip-invalid", help="Leave invalid rows out, and go on.")]
 
@@ -43,6 +51,12 @@ SkipInvalid = Annotated[bool, typer.Option("--skip-invalid", help="Leave invalid
 class Weighting(StrEnum):
     auto = "auto"
     precision = "precision"
+    shards = "shards"
+
+
+class Assignment(StrEnum):
+    unknown = "unknown"
+    random = "random"
 
 
 def register(app: typer.Typer) -> None:
@@ -50,17 +64,15 @@ def register(app: typer.Typer) -> None:
     app.command()(report)
 
 
-def _read(path: str, rules: "Rules", metric: str | None, filter_name: str | None) -> "Reports":
+def _read(paths: list[str] | None, rules: "Rules") -> "Reports":
     from clippool import formats
 
-    if path == "-" and sys.stdin.isatty():
+    paths = paths or ["-"]
+    if "-" in paths and sys.stdin.isatty():
         raise typer.BadParameter("give a path, or pipe a file in", param_hint="FILE")
-    try:
-        with nullcontext(sys.stdin.buffer) if path == "-" else open(path, "rb") as file:
-            reports = formats.read(file, rules, metric, filter_name)
-    except Invalid as error:
-        raise Invalid(f"{'standard input' if path == '-' else path}: {error}") from None
-    for note in reports.notes:
+    notes: list[str] = []
+    reports = formats.read(formats.find(paths, notes), rules)
+    for note in notes + reports.notes:
         _note(note)
     return reports
 
@@ -70,51 +82,99 @@ def _note(text: str) -> None:
 
 
 def pool(
-    file: File = "-",
+    files: Files = None,
     job: Annotated[str | None, typer.Option(help="The job to pool, of a file with several.")] = None,
-    metric: Metric = None,
+    metrics: Metrics = None,
     filter_name: Filter = None,
+    group_by: GroupBy = None,
+    shard_by: ShardBy = None,
     shards: Annotated[
         int | None, typer.Option(min=1, max=limits.MAX_SHARDS, help="How many shards were planned.")
     ] = None,
     rollouts_per_shard: Annotated[
-        int | None, typer.Option(min=1, help="The planned n. Larger claims are clipped to it.")
+        int | None, typer.Option(min=1, max=10**9, help="The planned n. Larger claims are clipped to it.")
     ] = None,
     value_range: Annotated[
-        tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="The range of a score.")
+        tuple[float, float] | None, typer.Option(metavar="LOW HIGH", help="The range of the first metric.")
     ] = None,
     weighting: Annotated[
-        Weighting, typer.Option(help="`precision` always weights by the clipped claimed precisions.")
-    ] = Weighting.auto,
+        Weighting | None,
+        typer.Option(help="As in a job. [default: shards for rollouts and logs, auto for reports]"),
+    ] = None,
+    assignment: Annotated[
+        Assignment, typer.Option(help="`random` if shards were dealt without regard to their content.")
+    ] = Assignment.unknown,
     skip_invalid: SkipInvalid = False,
+    print_spec: Annotated[
+        bool,
+        typer.Option("--print-spec", help="Print the spec of a job for these files, for `submit --spec`."),
+    ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Pool a file of reports or scores, with no server."""
-    from clippool import formats, pooling
+    """Pool files of reports or scores, with no server."""
+    from clippool.formats import Rules
 
     if value_range:
         check_value_range(value_range)
-    reports = _read(file, formats.Rules(job, shards, value_range, skip_invalid), metric, filter_name)
+    names = tuple(dict.fromkeys(metrics or ()))
+    rules = Rules(job, shards, value_range, skip_invalid, names, filter_name, group_by, shard_by)
+    reports = _read(files, rules)
     if len(reports.jobs) > 1:
         raise Invalid(f"the file has several jobs: {render.some(reports.jobs)}. Choose one with --job")
-    rows = reports.rows
-    result = pooling.pool(
-        *(rows["estimate"], rows["precision"], rows["n"]),
-        shards=rows["shard"],
-        workers=[reports.workers[at] for at in reports.worker.tolist()] if any(reports.workers) else None,
-        total_shards=shards or reports.shards,
-        rollouts_per_shard=rollouts_per_shard,
-        value_range=value_range,
-        weighting=weighting.value,
-    )
-    flags = result.flags | {"conflicting": reports.conflicting}
-    flags |= {"invalid": reports.invalid} if reports.invalid else {}
-    rollouts = result.rollouts and int(min(result.rollouts, reports.rollouts))
-    render.print_result(msgspec.structs.replace(result, flags=flags, rollouts=rollouts), as_json=as_json)
+    given = {"rollouts_per_shard": rollouts_per_shard, "weighting": weighting and weighting.value}
+    spec = reports.spec_fields(value_range) | {name: value for name, value in given.items() if value}
+    spec["assignment"] = assignment.value
+    if print_spec:
+        render.print_json(spec)
+        return
+    result = _pool(reports, spec)
+    render.print_result(result, as_json=as_json)
+    if spec["weighting"] == "shards":
+        _note_uneven(reports, result)
     if reports.names:
-        _name_samples(reports.names, {"missing": result.missing, "outlying": flags["outlying"]})
+        _name_samples(reports.names, {"missing": result.missing, "outlying": result.flags["outlying"]})
     elif result.missing == {0} and 0 not in reports.invalid:
         _note("shards count from 0, so shard 0 is missing")
+
+
+def _pool(reports: "Reports", spec: dict[str, Any]) -> Result:
+    import numpy as np
+
+    from clippool.pooling import pool_counted
+
+    rows, keys = reports.rows, [key_of(name) if name else 0 for name in reports.workers]
+    result = pool_counted(
+        rows["shard"],
+        rows["values"],
+        np.array(keys, np.uint64)[reports.worker],
+        dict(zip(keys, reports.workers, strict=True)).__getitem__,
+        total_shards=reports.shards,
+        unscored=rows["unscored"],
+        group=reports.groups.place if reports.groups else None,
+        group_names=tuple(spec.get("groups", ())),
+        metrics={name: metric.get("value_range") for name, metric in spec.get("metrics", {}).items()} or None,
+        rollouts_per_shard=spec.get("rollouts_per_shard"),
+        value_range=spec.get("value_range"),
+        weighting=spec["weighting"],
+        assignment=spec["assignment"],
+        conflicting=reports.conflicting,
+    )
+    return msgspec.structs.replace(result, flags=result.flags | {"invalid": reports.invalid})
+
+
+def _note_uneven(reports: "Reports", result: Result) -> None:
+    """Tasks that ran more often than others pull the mean of all rollouts away from the mean of tasks."""
+    estimates, _, ns = reports.rows["values"][:, 0].T
+    sizes = ns + reports.rows["unscored"]
+    by_task, by_rollout = (
+        render.figure(mean, result.stderr) for mean in (estimates.mean(), estimates @ sizes / sizes.sum())
+    )
+    if by_task != by_rollout:
+        exact = render.figure(estimates @ sizes / sizes.sum(), (result.stderr or 0) / 10)
+        _note(
+            f"shards have {sizes.min():,.0f} to {sizes.max():,.0f} rollouts, and each shard weighs alike. "
+            f"By rollout the mean is {exact}, which --weighting auto estimates"
+        )
 
 
 def _name_samples(names: list[str], sets: dict[str, ShardSet]) -> None:
@@ -125,30 +185,46 @@ def _name_samples(names: list[str], sets: dict[str, ShardSet]) -> None:
 
 
 def report(
-    file: File = "-",
+    files: Files = None,
     job: Annotated[str | None, typer.Option(help="The job, unless the file has a job column.")] = None,
     worker: Annotated[str | None, typer.Option(help="The worker of the rows that name none.")] = None,
-    metric: Metric = None,
+    metrics: Metrics = None,
     filter_name: Filter = None,
+    group_by: GroupBy = None,
+    shard_by: ShardBy = None,
     first_shard: Annotated[
         int | None, typer.Option(min=0, help="For a file with part of a job: the shard that its shard 0 is.")
     ] = None,
+    generation: Annotated[
+        int,
+        typer.Option(min=0, max=limits.MAX_GENERATION, help="For shards run again: what `redo` returned."),
+    ] = 0,
     skip_invalid: SkipInvalid = False,
     as_json: AsJson = False,
 ) -> None:
-    """Send a file of reports or scores to a job. Sending it again is safe."""
+    """Send files of reports or scores to a job. Sending them again is safe."""
     import asyncio
     import logging
 
+    from clippool.cli import sending
     from clippool.formats import Rules
 
     logging.getLogger("clippool").addHandler(logging.NullHandler())  # each reporter would repeat the error
-    reports = _read(file, Rules(job, skip_invalid=skip_invalid), metric, filter_name)
+    spec = asyncio.run(sending.spec_of(job)) if job else None
+    declared = tuple(spec.metrics or ()) if spec else ()
+    names = tuple(dict.fromkeys(metrics or declared))
+    rules = Rules(
+        job, None, None, skip_invalid, names, filter_name, group_by, shard_by, not metrics and bool(declared)
+    )
+    reports = _read(files, rules)
     if reports.jobs == [""]:
         raise Invalid("the file has no job column: name the job with --job")
     if (first_shard or 0) + reports.shards > limits.MAX_SHARDS:
         raise Invalid(f"--first-shard {first_shard} puts shards past the limit of {limits.MAX_SHARDS:,}")
-    saved, unsaved = asyncio.run(_send(reports, worker, first_shard))
+    for note in sending.check_fit(reports, spec, first_shard or 0) if spec else ():
+        _note(note)
+    columns = sending.metrics_to_send(reports, spec, asked=len(names) > 1)
+    saved, unsaved = asyncio.run(sending.send(reports, columns, worker, first_shard, generation))
     refused = [
         {"place": reports.place(one.job, one.shard - (first_shard or 0))}
         | {"job": one.job, "shard": one.shard, "code": one.code, "detail": one.detail}
@@ -162,55 +238,3 @@ def report(
     if lost:
         causes = [f"{one['place']}: {one['detail']}" for one in refused[: render.MAX_SHOWN_FAILURES]]
         raise ClippoolError(f"{render.count(lost, 'report')} not saved; {'; '.join(causes)}")
-
-
-async def _send(
-    reports: "Reports", worker: str | None, first_shard: int | None
-) -> tuple[int, list["Unsaved"]]:
-    """Send each worker's rows under its name, so that the service can tell a lying worker."""
-    import asyncio
-
-    from clippool.client import AsyncClient
-    from clippool.client.errors import Undelivered
-    from clippool.client.names import job_key
-
-    saved, unsaved = 0, list["Unsaved"]()
-    batches = reports.by_worker([job_key(job) if job else 0 for job in reports.jobs], first_shard or 0)
-
-    async def drain(client: AsyncClient) -> None:
-        nonlocal saved
-        for name, rows in batches:
-            reporter = client.reporter(name or worker)
-            reporter.report_rows(rows)
-            try:
-                await reporter.close()
-            except Undelivered as error:
-                if error.unsent:
-                    raise
-                unsaved.extend(error.refused)
-            saved += reporter.saved
-            unsaved.extend(reporter.late)
-
-    async with AsyncClient() as client:
-        await client.connect()
-        if first_shard is None and not reports.has_own_ids:
-            await _check_whole(client, reports)
-        await asyncio.gather(*(drain(client) for _ in range(MAX_OPEN_REPORTERS)))
-    return saved, unsaved
-
-
-async def _check_whole(client: "AsyncClient", reports: "Reports") -> None:
-    """Two parts of a job that were each numbered from 0 would pass for repeats, and one would not count."""
-    advice = "If the file is part of a job, say where it starts with --first-shard"
-    for job in filter(None, reports.jobs):
-        try:
-            shards = (await client.job(job).status()).spec.shards
-        except Forbidden:
-            raise Forbidden(
-                f"the file has no shard numbers, and this token may not check the size of job {job}. "
-                "Say where the file starts with --first-shard, which is 0 for a whole job"
-            ) from None
-        if shards != reports.shards:
-            raise Invalid(
-                f"the file has {reports.shards:,} unnumbered shards and job {job} has {shards:,}. {advice}"
-            )

@@ -2,15 +2,19 @@
 
 import math
 import sys
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 from typing import Any
 
+from clippool.cli.doubts import explain_doubts
 from clippool.model.codec import to_json
-from clippool.model.job import Failure, Job, Progress, Result
+from clippool.model.job import Job, Progress
+from clippool.model.result import Failure, GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 
 MAX_SHOWN_ITEMS = 8
 MAX_SHOWN_FAILURES = 5
+MAX_SHOWN_GROUPS = 60
 
 _CLOSED_BY = {
     "all_shards": "every shard reported",
@@ -90,6 +94,10 @@ def _coverage_fields(state: Result | Progress) -> Fields:
     fields = [
         ("coverage", f"{percent(state.coverage)}  ({counted:,} of {count(counted + missing, 'shard')})")
     ]
+    if state.rollout_coverage is not None and state.rollout_coverage < state.coverage:
+        fields.append(
+            ("rollout coverage", f"{percent(state.rollout_coverage)}  (some rollouts gave no score)")
+        )
     return [*fields, ("missing", shard_list(state.missing))] if missing else fields
 
 
@@ -110,32 +118,100 @@ def _estimate_fields(result: Result) -> Fields:
     fields = [("estimate", figure(result.estimate, stderr) + error)]
     if result.interval:
         fields.append(("95% interval", span(result.interval, stderr)))
-    if result.interval_with_missing and result.missing:
-        widest = span(result.interval_with_missing, stderr)
+    if result.other_reading is not None:
+        fields.append(("other reading", figure(result.other_reading, stderr)))
+    if result.missing and result.interval_with_missing not in (None, result.interval):
+        widest = span(result.interval_with_missing or (0, 0), stderr)
         fields.append(("with missing", f"{widest}  (whatever the missing shards scored)"))
     if result.plain_mean is not None:
         fields.append(("plain mean", f"{figure(result.plain_mean, stderr)}  (unprotected)"))
     if result.clip_bound is None:
-        fields.append(("clip bound", "none  (under three shards and no value range: unprotected)"))
+        fields.append(("clip bound", "none  (too few shards and no value range: unprotected)"))
     else:
         fields.append(("clip bound", f"{result.clip_bound:.2g}  (the most that any one report can move it)"))
     if result.rollouts is not None:
-        fields.append(("rollouts", f"{result.rollouts:,}"))
+        ran = f" of {result.rollouts + result.unscored:,} have a score" if result.unscored else ""
+        fields.append(("rollouts", f"{result.rollouts:,}{ran}"))
     return fields
+
+
+def _worker_fields(result: Result) -> Fields:
+    named = [
+        ("suspect workers", result.suspect_workers, ""),
+        ("convicted workers", result.convicted_workers, "  (by their record in many jobs)"),
+        ("unvouched workers", result.unvouched_workers, "  (took over their share before they had a record)"),
+    ]
+    fields = [(name, some(workers) + why) for name, workers, why in named if workers]
+    if result.task_code:
+        versions = [
+            f"{code} on {count(len(workers), 'worker')}" for code, workers in result.task_code.items()
+        ]
+        fields.append(("task code", f"differs: {some(versions)}"))
+    for redo in result.redone[:MAX_SHOWN_FAILURES]:
+        fields.append(
+            ("redone", shard_list(redo.shards) + (f"  (of {some(redo.workers)})" if redo.workers else ""))
+        )
+    return fields
+
+
+def print_section(header: Sequence[str], rows: Sequence[Sequence[str]]) -> None:
+    """A table under a result, if it has any rows."""
+    if rows:
+        print()
+        print_table(header, rows[:MAX_SHOWN_GROUPS])
+    if len(rows) > MAX_SHOWN_GROUPS:
+        print(f"and {len(rows) - MAX_SHOWN_GROUPS:,} more (--json lists them)")
+
+
+def _print_parts(heading: str, parts: Mapping[str, GroupResult | MetricResult]) -> None:
+    def row(name: str, part: GroupResult | MetricResult) -> list[str]:
+        if part.estimate is None or part.interval is None:
+            return [name, "none", "", "", percent(part.rollout_coverage)]
+        figures = [figure(value, part.stderr) for value in (part.estimate, part.stderr or 0)]
+        return [name, *figures, span(part.interval, part.stderr), percent(part.rollout_coverage)]
+
+    header = (heading, "ESTIMATE", "STDERR", "95% INTERVAL", "COVERAGE")
+    print_section(header, [row(name, part) for name, part in parts.items()])
 
 
 def print_result(result: Result, title: str | None = None, *, as_json: bool = False) -> None:
     if as_json:
         print_json(result)
         return
-    fields = _estimate_fields(result) + _coverage_fields(result)
+    fields = [("metric", name) for name in list(result.metrics)[:1]]
+    fields += _estimate_fields(result) + _coverage_fields(result)
     fields += [(name.replace("_", " "), shard_list(ids)) for name, ids in result.flags.items() if ids]
-    if result.suspect_workers:
-        fields.append(("suspect workers", some(result.suspect_workers)))
-    fields += _failure_fields(result.failures)
+    fields += _worker_fields(result) + _failure_fields(result.failures)
     if result.closed_by:
         fields.append(("closed", f"{result.closed_at}  ({_CLOSED_BY[result.closed_by]})"))
     print_fields(title, fields)
+    _print_parts("GROUP", result.by_group)
+    _print_parts("METRIC", result.metrics)
+    others = [(f"The interval of {name}", metric) for name, metric in list(result.metrics.items())[1:]]
+    parts: list[tuple[str, Result | MetricResult]] = [("The interval", result), *others]
+    for subject, part in parts:
+        shown = partial(figure, stderr=part.stderr)
+        for sentence in explain_doubts(subject, part, shown, of_job=result.closed_by is not None):
+            print(f"\n{printable(sentence)}")
+
+
+def _progress_fields(job: Job, progress: Progress) -> Fields:
+    fields = _coverage_fields(progress)
+    if progress.short:
+        fields.append(("short", f"{shard_list(progress.short)}  (`clippool redo` runs them again)"))
+    fields += _failure_fields(progress.failures)
+    if progress.workers is not None:
+        start_one = f"none: start one with `clippool worker --task {job.spec.task}`"
+        fields.append(("workers", f"{progress.workers:,}" if progress.workers else start_one))
+    if progress.slow_workers:
+        fields.append(("slow workers", some(progress.slow_workers)))
+    if progress.generation:
+        fields.append(("generation", f"{progress.generation}  (reports of redone shards must carry it)"))
+    if progress.map_ended:
+        fields.append(("map phase", f"ended; a final result needs {percent(job.spec.min_coverage)}"))
+    if progress.waiting_for:
+        fields.append(("waiting", progress.waiting_for))
+    return [*fields, ("accepted", f"{job.accepted_at}  (deadline {job.spec.deadline_s:g} s later)")]
 
 
 def print_job(job: Job, *, as_json: bool = False) -> None:
@@ -147,16 +223,9 @@ def print_job(job: Job, *, as_json: bool = False) -> None:
         if job.status == "incomplete":
             print(f"A final result needs {percent(job.spec.min_coverage)} coverage.", end=" ")
             print(f"To run only the missing shards: clippool submit NEW --from {job.id}")
+            if job.result.unscored:
+                print("Shards that have unscored rollouts run again only if --without-shards names them.")
     elif job.progress:
-        fields = _coverage_fields(job.progress) + _failure_fields(job.progress.failures)
-        if job.progress.workers is not None:
-            start_one = f"none: start one with `clippool worker --task {job.spec.task}`"
-            fields.append(("workers", f"{job.progress.workers:,}" if job.progress.workers else start_one))
-        if job.progress.slow_workers:
-            fields.append(("slow workers", some(job.progress.slow_workers)))
-        if job.progress.map_ended:
-            fields.append(("map phase", f"ended; a final result needs {percent(job.spec.min_coverage)}"))
-        fields.append(("accepted", f"{job.accepted_at}  (deadline {job.spec.deadline_s:g} s later)"))
-        print_fields(title, fields)
+        print_fields(title, _progress_fields(job, job.progress))
     else:
         print(title)

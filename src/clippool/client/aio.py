@@ -6,7 +6,8 @@ import os
 import time
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any
 from urllib.parse import urlencode
 
 from clippool.client.address import Access
@@ -34,13 +35,16 @@ from clippool.client.tables import ReportList
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Cancelled, ClippoolError, Incomplete, Invalid, TooLarge
+from clippool.model.errors import Cancelled, ClippoolError, Expired, Incomplete, Invalid, TooLarge
 from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
 from clippool.model.views import Close, Explanation, Peek, Redo
 from clippool.wire.stream import Answer, Call, Ping
+
+if TYPE_CHECKING:
+    from clippool.client.compare import Comparison
 
 DEFAULT_TIMEOUT_S = 30.0
 LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
@@ -132,6 +136,22 @@ class AsyncClient(AsyncClosesOnExit):
     def job(self, id: str) -> "AsyncJobHandle":
         """A handle on a job. This makes no call."""
         return AsyncJobHandle(self, id)
+
+    async def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
+        """Job `b` less job `a`, for each metric and group. Both must be final. Loads numpy.
+
+        It is paired where the jobs ran the same tasks, and their counted reports have not expired.
+        """
+        from clippool.client.compare import compare_jobs
+
+        handles = self.job(a), self.job(b)
+        first, second = await asyncio.gather(*(handle.status() for handle in handles))
+        comparison = compare_jobs(first, None, second, None)
+        if paired and first.spec.shards == second.spec.shards:
+            with suppress(Expired):
+                reports = await asyncio.gather(*(handle.reports() for handle in handles))
+                return await asyncio.to_thread(compare_jobs, first, reports[0], second, reports[1])
+        return comparison
 
     async def jobs(
         self,

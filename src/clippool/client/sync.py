@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Coroutine, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from clippool.client.address import Access
 from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient, AsyncJobHandle, OnReceipt
@@ -27,6 +27,9 @@ from clippool.model.job import Job, JobPage, Status
 from clippool.model.result import Failure, Redone, Result
 from clippool.model.views import Explanation, Peek
 from clippool.wire.stream import Answer
+
+if TYPE_CHECKING:
+    from clippool.client.compare import Comparison
 
 T = TypeVar("T")
 
@@ -87,6 +90,9 @@ class Client(ClosesOnExit):
 
     def job(self, id: str) -> "JobHandle":
         return JobHandle(self, id)
+
+    def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
+        return _run(self._start().compare(a, b, paired=paired))
 
     def jobs(
         self,

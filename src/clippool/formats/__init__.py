@@ -3,45 +3,69 @@
 Each reader gives a `Table` of cells, and `reports.build` makes valid reports of any table.
 """
 
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from io import BytesIO
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from clippool.formats import delimited, inspect_log, lm_eval, records
-from clippool.formats.reports import Reports, Rules, build
-from clippool.formats.table import Table
+from clippool.formats.reports import Reports, build
+from clippool.formats.rules import Rules
+from clippool.formats.sources import Source, find
+from clippool.formats.table import Table, join
 from clippool.model.errors import Invalid
 
-__all__ = ["Reports", "Rules", "read"]
+__all__ = ["Reports", "Rules", "Source", "find", "read"]
 
 _ZIP_MAGIC = b"PK\x03\x04"
+_TABLE, _INSPECT, _LM_EVAL = "a table", "an Inspect AI log", "lm-eval samples"
 
 
-def read(file: BinaryIO, rules: Rules, metric: str | None = None, filter_name: str | None = None) -> Reports:
-    """Raises `Invalid`, naming the place and the cause."""
-    return build(_read_table(file, metric, filter_name), rules)
+def read(sources: Sequence[Source], rules: Rules) -> Reports:
+    """Read the files as one. Raises `Invalid`, naming the place and the cause."""
+    kinds: dict[str, str] = {}
+    contents: dict[str, Any] = {}
+    for source in sources:
+        with _naming(source.name), source.open() as file:
+            kind, contents[source.name] = _load(file, source, rules)
+        kinds.setdefault(kind, source.name)
+    if len(kinds) > 1:
+        raise Invalid(
+            f"the files differ in kind: {'; '.join(f'{name} has {kind}' for kind, name in kinds.items())}"
+        )
+    with _naming(sources[0].name if len(sources) == 1 else f"{len(sources):,} files"):
+        if _TABLE in kinds:
+            return build(join(contents), rules)
+        return build((inspect_log if _INSPECT in kinds else lm_eval).read(contents, rules), rules)
 
 
-def _read_table(file: BinaryIO, metric: str | None, filter_name: str | None) -> Table:
+@contextmanager
+def _naming(name: str) -> Iterator[None]:
+    try:
+        yield
+    except Invalid as error:
+        raise Invalid(f"{name}: {error}") from None
+
+
+def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | inspect_log.Log | lm_eval.Task]:
     start = file.read(len(_ZIP_MAGIC))
     if start == _ZIP_MAGIC:
-        return inspect_log.read(
-            inspect_log.unpack(file if file.seekable() else BytesIO(start + file.read())), metric, filter_name
-        )
+        return _INSPECT, inspect_log.unpack(file if file.seekable() else BytesIO(start + file.read()))
     text = _decode(start + file.read())
-    found = records.flatten(records.parse(text)) if records.is_json(text) else None
+    found = records.flatten(records.parse(text), rules) if records.is_json(text) else None
     if found and found.values:
         first = found.values[0]
         if inspect_log.is_log(first):
             if len(found.values) > 1:
-                raise Invalid(f"{found.place(1)}: more follows the Inspect AI log; read one log at a time")
-            return inspect_log.read(first, metric, filter_name)
+                raise Invalid(f"{found.place(1)}: more follows the Inspect AI log; give each log as a file")
+            return _INSPECT, first
         if lm_eval.is_sample(first):
-            return lm_eval.read(found, metric, filter_name)
+            return _LM_EVAL, lm_eval.load(found, source.path)
         if type(first.get("results")) is dict:
             raise Invalid("it has only totals; run lm-eval with --log_samples, and read its samples file")
-    if filter_name is not None:
+    if rules.filter_name is not None:
         raise Invalid("--filter and --reducer apply only to lm-eval samples and Inspect AI logs")
-    return records.read(found, metric) if found else delimited.read(text, metric)
+    return _TABLE, records.read(found, rules) if found else delimited.read(text, rules)
 
 
 def _decode(data: bytes) -> str:

@@ -1,12 +1,13 @@
 """Typed columns from a table's cells, with the cause that makes each bad row invalid."""
 
 from collections.abc import Callable
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.formats import numbers
-from clippool.formats.table import Table, shown
+from clippool.formats.table import VALUES, Table, shown
 
 _MAX_NAMED_ROWS = 5
 
@@ -20,7 +21,11 @@ class Checker:
 
     def __init__(self, table: Table) -> None:
         self.table = table
-        self.mark = numbers.decimal_mark(table)
+        values = [cells for name, cells in table.columns.items() if name.rpartition(" ")[2] in VALUES]
+        self._files = [
+            (start, end, numbers.decimal_mark(cells[start:end] for cells in values))
+            for start, end in pairwise([*table.starts, len(table)])
+        ]
         self.valid: Mask = np.ones(len(table), bool)
         self._causes: dict[int, str] = {}
 
@@ -30,8 +35,13 @@ class Checker:
         self.valid &= ~rows
 
     def numbers(self, name: str, required: bool = False) -> numbers.Column:
-        column = numbers.read_column(name, self.table.columns[name], self.mark)
-        unreadable = np.zeros(len(self.table), bool)
+        cells, count = self.table.columns[name], len(self.table)
+        column = numbers.Column(np.empty(count), np.empty(count, bool), {})
+        for start, end, mark in self._files:
+            part = numbers.read_column(name, cells[start:end], mark)
+            column.values[start:end], column.blank[start:end] = part.values, part.blank
+            column.unreadable.update({start + row: cause for row, cause in part.unreadable.items()})
+        unreadable = np.zeros(count, bool)
         unreadable[list(column.unreadable)] = True
         self.refuse(unreadable, column.unreadable.__getitem__)
         if required:

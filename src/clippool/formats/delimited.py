@@ -5,7 +5,9 @@ import io
 from itertools import islice
 from typing import NamedTuple
 
-from clippool.formats.table import Table, has_values, no_values, shown, standard_name
+from clippool.formats.headings import Named, check_found, name_columns
+from clippool.formats.rules import Rules
+from clippool.formats.table import Table, shown
 from clippool.model.errors import Invalid
 
 _SEPARATORS = ",;\t|"
@@ -18,18 +20,24 @@ class _Header(NamedTuple):
     line: int
     separator: str
     cells: list[str]
-    names: list[str | None]
+    named: Named
+
+    @property
+    def names(self) -> list[str | None]:
+        return self.named.names
 
     @property
     def rank(self) -> tuple[bool, int, int]:
-        return has_values(self.names), len(set(self.names) - {None}), -self.line
+        return self.named.has_values, len(set(self.names) - {None}), -self.line
 
 
-def read(text: str, metric: str | None) -> Table:
+def read(text: str, rules: Rules) -> Table:
     csv.field_size_limit(_MAX_CELL_CHARS)
-    header = _find_header(text, metric)
+    header = _find_header(text, rules)
     cells, lines = _read_rows(text, header)
-    notes, width = [], len(header.names)
+    notes, width = header.named.notes, len(header.names)
+    if any(line.strip() for line in islice(io.StringIO(text, newline=""), header.line - 1)):
+        notes.append(f"the header is on line {header.line}, so the lines above it are left out")
     while lines and (label := _summary_label(cells[-width:], cells[-2 * width : -width])):
         notes.append(f"left out line {lines.pop()}, the {shown(label)} row")
         del cells[-width:]
@@ -39,7 +47,7 @@ def read(text: str, metric: str | None) -> Table:
             raise Invalid(f"line {header.line}: two columns give the {name}; remove or rename one")
         if name is not None:
             columns[name] = cells[at::width]
-    return Table(columns, lambda row: f"line {lines[row]}", notes=notes)
+    return Table(columns, lambda row: f"line {lines[row]}", metrics=header.named.metrics, notes=notes)
 
 
 def _summary_label(row: list[str], above: list[str]) -> str | None:
@@ -48,17 +56,16 @@ def _summary_label(row: list[str], above: list[str]) -> str | None:
     return label if label.strip(" :").casefold() in _SUMMARY_LABELS and label not in above else None
 
 
-def _find_header(text: str, metric: str | None) -> _Header:
+def _find_header(text: str, rules: Rules) -> _Header:
     """The line and separator that give the most known column names. Lines above it are titles."""
     candidates = []
     for number, line in enumerate(islice(io.StringIO(text, newline=""), _MAX_TITLE_LINES), 1):
         for separator in _SEPARATORS if line.strip() else "":
             cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
-            names = [standard_name(cell, metric) for cell in cells]
-            candidates.append(_Header(number, separator, cells, names))
-    best = max(candidates, key=lambda header: (header.rank, len(header.cells)), default=None)
-    if best is None or not has_values(best.names):
-        raise no_values(best.cells if best else [], metric)
+            candidates.append(_Header(number, separator, cells, name_columns(cells, rules)))
+    blank = _Header(0, ",", [], name_columns([], rules))
+    best = max(candidates, key=lambda header: (header.rank, len(header.cells)), default=blank)
+    check_found(best.named, best.cells, rules)
     return best
 
 
@@ -86,6 +93,8 @@ def _read_rows(text: str, header: _Header) -> tuple[list[str], list[int]]:
 def _fit(row: list[str], header: _Header, line: int) -> bool:
     """Bring an unusual row to the header's width, or return False if it holds no data."""
     content = "".join(row).strip()
+    if row == [""] and len(header.cells) == 1:
+        return True  # how a data frame of one column writes a missing score
     if content in ("", "```") or [cell.lstrip("\ufeff") for cell in row] == header.cells:
         return False  # a header comes again where files were joined
     width = len(header.cells)

@@ -1,43 +1,152 @@
 """The sample files of lm-evaluation-harness's `--log_samples`. A document is a shard of one rollout."""
 
-from typing import Any
+import json
+import math
+import re
+from dataclasses import replace
+from pathlib import Path
+from statistics import fmean
+from typing import Any, NamedTuple
 
 from clippool.formats.records import Documents
-from clippool.formats.table import Table, choose, listed, shown
+from clippool.formats.rules import Rules, choose, choose_metrics
+from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
 _NOT_METRICS = {"doc_id", "doc", "target", "arguments", "resps", "filtered_resps", "filter"}
+_FILE_NAME = re.compile(r"samples_(?P<task>.+)_(?P<time>\d{4}-\d\d-\d\dT[^_]+)\.jsonl")
+_NOT_APPLICABLE = -1  # what RULER scores a document in the metrics of the other lengths
+
+
+class Task(NamedTuple):
+    name: str
+    records: Documents
+    figures: dict[str, Any]  # the harness's own, by "metric,filter", if its results file is beside this one
+    model: str | None
+
+
+class _Document(NamedTuple):
+    file: str
+    index_in_file: int
+    task: Task
+    sample: dict[str, Any]
+    scores: dict[str, Any]  # only of the metrics that apply to it
 
 
 def is_sample(record: dict[str, Any]) -> bool:
     return "doc_id" in record and ("resps" in record or "filtered_resps" in record or "metrics" in record)
 
 
-def read(records: Documents, metric: str | None, filter_name: str | None) -> Table:
-    notes: list[str] = []
-    if metric and filter_name is None and "," in metric:  # as the harness's results name it: "acc,none"
-        metric, filter_name = metric.split(",", 1)
-    # The harness writes every document once for each filter.
-    by_filter: dict[str, list[int]] = {}
-    for index, record in enumerate(records.values):
-        by_filter.setdefault(str(record.get("filter", "none")), []).append(index)
-    indexes = by_filter[choose("filter", filter_name, by_filter, notes)]
-    samples = [records.values[index] for index in indexes]
-    metric = _choose_metric(samples, metric, notes)
-    columns = _ids(samples) | {"score": [one.get(metric) for one in samples], "rollout": [0] * len(samples)}
-    return Table(columns, lambda row: records.place(indexes[row]), notes=notes)
-
-
-def _choose_metric(samples: list[dict[str, Any]], asked: str | None, notes: list[str]) -> str:
-    """F1, BLEU and perplexity are figures of a whole corpus, so a mean of their entries would be wrong."""
-    entries = {name: sample.get(name) for sample in samples for name in _metrics(sample)}
-    means = [name for name, entry in entries.items() if type(entry) is not list and name != "perplexity"]
-    wrong = next(iter(entries), None) if asked is None and not means else asked
-    if wrong in entries and wrong not in means:
-        raise Invalid(
-            f"metric {shown(wrong)} is not a mean of documents' scores; means here: {listed(means)}"
+def load(records: Documents, path: Path | None) -> Task:
+    named = _FILE_NAME.fullmatch(path.name) if path else None
+    if not path or not named:
+        return Task("", records, {}, None)
+    try:
+        results = json.loads(path.with_name(f"results_{named['time']}.json").read_bytes())
+        return Task(
+            named["task"], records, dict(results["results"][named["task"]]), results.get("model_name")
         )
-    return choose("metric", asked, means, notes)
+    except (OSError, ValueError, KeyError, TypeError):
+        return Task(named["task"], records, {}, None)
+
+
+def read(tasks: dict[str, Task], rules: Rules) -> Table:
+    """The keys name the files."""
+    if len(models := {str(task.model): None for task in tasks.values() if task.model}) > 1:
+        raise Invalid(f"the samples are of several models: {listed(models)}. Give one model's at a time")
+    if (
+        rules.metrics and rules.filter_name is None and "," in rules.metrics[0]
+    ):  # "acc,none", as in its results
+        names = tuple(name.partition(",")[0] for name in rules.metrics)
+        rules = replace(rules, metrics=names, filter_name=rules.metrics[0].partition(",")[2])
+    notes: list[str] = []
+    refused: dict[str, str] = {}
+    documents = [one for file, task in tasks.items() for one in _documents(file, task, rules, refused, notes)]
+    metrics = _choose_metrics(documents, refused, rules, notes)
+    # A task with no such metric at all is kept, so that its documents show as missing.
+    kept = [one for one in documents if metrics[0] in one.scores or metrics[0] not in one.sample]
+    if others := len(documents) - len(kept):
+        notes.append(
+            f"left out {others:,} of the documents, whose {shown(metrics[0])} is -1, as the harness does"
+        )
+
+    def place(row: int) -> str:
+        one = kept[row]
+        return f"{f'{one.file}, ' if len(tasks) > 1 else ''}{one.task.records.place(one.index_in_file)}"
+
+    table = Table(
+        _ids(kept, rules, whole=not others), place, metrics=metrics, notes=list(dict.fromkeys(notes))
+    )
+    table.by_rollout = rules.shard_by is not None
+    for at, metric in enumerate(metrics):
+        table.columns[table.column("score", at)] = [one.scores.get(metric) for one in kept]
+    return table
+
+
+def _documents(
+    file: str, task: Task, rules: Rules, refused: dict[str, str], notes: list[str]
+) -> list[_Document]:
+    """Those of one filter, for the harness writes each once a filter. Adds to `refused` what is no mean."""
+    by_filter: dict[str, list[int]] = {}
+    for index, record in enumerate(task.records.values):
+        by_filter.setdefault(str(record.get("filter", "none")), []).append(index)
+    filter_name = choose("filter", rules.filter_name, by_filter, notes)
+    documents = [_Document(file, at, task, task.records.values[at], {}) for at in by_filter[filter_name]]
+    for metric in dict.fromkeys(name for one in documents for name in _metrics(one.sample)):
+        having = [one for one in documents if metric in one.sample]
+        try:
+            skipped = _skipped_value(
+                metric, [one.sample[metric] for one in having], task.figures.get(f"{metric},{filter_name}")
+            )
+        except Invalid as why:
+            refused[metric] = str(why)
+            continue
+        for one in having:
+            if skipped is None or one.sample[metric] != skipped:
+                one.scores[metric] = one.sample[metric]
+    return documents
+
+
+def _skipped_value(metric: str, entries: list[Any], figure: Any) -> int | None:
+    """The entry, if any, that the harness leaves out of its mean. Raises if its figure is no mean.
+
+    A samples file does not say how its task aggregates. Only the harness's own figure can show that.
+    """
+    if metric == "perplexity" or any(type(entry) in (list, dict) for entry in entries):
+        raise Invalid("it is a figure of the whole corpus")
+    scores = [entry for entry in entries if isinstance(entry, int | float) and abs(entry) < 1e50]
+    applicable = [score for score in scores if score != _NOT_APPLICABLE]
+    if scores and isinstance(figure, int | float):
+        for skipped, counted in ((_NOT_APPLICABLE, applicable), (None, scores)):
+            if math.isclose(fmean(counted or scores), figure, rel_tol=1e-6, abs_tol=1e-12):
+                return skipped if counted or metric.isdecimal() else None
+        raise Invalid(f"the harness's results give {figure:g}, and the mean is {fmean(scores):g}")
+    if len(applicable) == len(scores) or min(applicable, default=0) < 0:
+        return None
+    if metric.isdecimal():  # RULER names its metrics by their lengths
+        return _NOT_APPLICABLE
+    raise Invalid(
+        "its -1 may be a score, or may mark a document that does not count. "
+        "To show which, keep the samples file under its own name, beside the harness's results file"
+    )
+
+
+def _choose_metrics(
+    documents: list[_Document], refused: dict[str, str], rules: Rules, notes: list[str]
+) -> list[str]:
+    means = list(dict.fromkeys(name for one in documents for name in one.scores if name not in refused))
+    # Another metric must not stand in for a headline that only looks like a mean.
+    first = next((name for one in documents for name in _metrics(one.sample)), "")
+    is_corpus = any(type(one.sample.get(first)) in (list, dict) for one in documents) or first == "perplexity"
+    for name in rules.metrics or ([] if means and is_corpus else [first]):
+        if name in refused:
+            raise Invalid(
+                f"metric {shown(name)} is not a mean of documents' scores: {refused[name]}. "
+                f"Means here: {listed(means)}"
+            )
+    if refused and not rules.metrics:
+        notes.append(f"left out the metrics that are no mean of documents' scores: {listed(refused)}")
+    return choose_metrics(rules, means, notes)
 
 
 def _metrics(sample: dict[str, Any]) -> list[str]:
@@ -46,8 +155,22 @@ def _metrics(sample: dict[str, Any]) -> list[str]:
     return [name for name in sample if name not in _NOT_METRICS and not name.endswith("_hash")]
 
 
-def _ids(samples: list[dict[str, Any]]) -> dict[str, list[Any]]:
+def _ids(documents: list[_Document], rules: Rules, whole: bool) -> dict[str, list[Any]]:
     """Each task counts its documents from 0, so where files were joined, only hashes tell them apart."""
-    ids = [sample.get("doc_id") for sample in samples]
-    hashed = [f"{doc_id}:{sample.get('doc_hash')}" for doc_id, sample in zip(ids, samples, strict=True)]
-    return {"shard": ids} if len(set(hashed)) == len(set(map(str, ids))) else {"sample": hashed}
+    ids = [one.sample.get("doc_id") for one in documents]
+    tasks = [one.task.name for one in documents]
+    hashed = [f"{id}:{one.sample.get('doc_hash')}" for id, one in zip(ids, documents, strict=True)]
+    columns: dict[str, list[Any]] = {"task": tasks, "rollout": hashed}
+    columns["sample"] = _field(documents, rules.shard_by) if rules.shard_by else hashed
+    if whole and not rules.shard_by and len(set(zip(tasks, hashed, strict=True))) == len(set(map(str, ids))):
+        columns["shard"] = ids
+    if rules.group_by or len(set(tasks)) > 1:
+        columns["group"] = _field(documents, rules.group_by) if rules.group_by else tasks
+    return columns
+
+
+def _field(documents: list[_Document], key: str) -> list[Any]:
+    fields = [doc if type(doc := one.sample.get("doc")) is dict else {} for one in documents]
+    if not any(key in one for one in fields):
+        raise Invalid(f"no document has the field {shown(key)}; found {listed(fields[0])}")
+    return [one.get(key) for one in fields]

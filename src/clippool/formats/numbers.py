@@ -2,19 +2,19 @@
 
 import math
 import re
+from collections.abc import Iterable
 from itertools import compress, islice
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.formats.table import SPREADS, Table, shown
+from clippool.formats.table import shown
 
 _BLANKS = {"", "null", "none", "na", "n/a", "#n/a"}
 _TRUTHS = {"true": 1.0, "false": 0.0}
 _TYPESET = str.maketrans("\u2212\uff0d\uff0e", "--.")  # a minus sign, and full-width marks
 _MAX_PROOFS = 1000
-_NUMERIC_COLUMNS = ("estimate", *SPREADS, "n", "score")
 
 
 def _proof_of(mark: str) -> re.Pattern[str]:
@@ -39,9 +39,9 @@ class Column(NamedTuple):
     unreadable: dict[int, str]  # row: cause
 
 
-def decimal_mark(table: Table) -> str | None:
+def decimal_mark(columns: Iterable[list[Any]]) -> str | None:
     """The mark that the cells prove. None if they have commas and prove neither."""
-    text = "\n".join(["", *(_text_of(table.columns.get(name, [])) for name in _NUMERIC_COLUMNS), ""])
+    text = "\n".join(["", *map(_text_of, columns), ""])
     if "," not in text:
         return "."
     proofs = {mark: len(list(islice(proof.finditer(text), _MAX_PROOFS))) for mark, proof in _PROOFS.items()}
@@ -78,7 +78,7 @@ def _read_each(name: str, cells: list[Any], mark: str | None) -> Column:
     numbers, unreadable = [], {}
     for row, cell in enumerate(cells):
         try:
-            numbers.append(_read_cell(cell, mark, truths=name == "score"))
+            numbers.append(_read_cell(cell, mark, truths=name.endswith("score")))
         except ValueError as error:
             unreadable[row] = f"{name} {shown(cell)} {error}"
             numbers.append(math.nan)

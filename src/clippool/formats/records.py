@@ -4,10 +4,13 @@ import json
 import re
 from bisect import bisect_right
 from collections.abc import Callable
-from itertools import chain
+from dataclasses import replace
+from itertools import chain, zip_longest
 from typing import Any, NamedTuple
 
-from clippool.formats.table import Table, has_values, no_values, shown, standard_name
+from clippool.formats.headings import check_found, name_columns
+from clippool.formats.rules import Rules
+from clippool.formats.table import Table, shown
 from clippool.model.errors import Invalid
 
 # What may stand between documents: space, commas, comment lines and code fences.
@@ -55,14 +58,14 @@ def parse(text: str) -> Documents:
     return Documents(values, lambda index: line_at(starts[index]))
 
 
-def flatten(documents: Documents) -> Documents:
+def flatten(documents: Documents, rules: Rules) -> Documents:
     """One document for each record."""
     records: list[Any] = []
     firsts = []
     alone = len(documents.values) == 1
     for value in documents.values:
         firsts.append(len(records))
-        records += (alone and _from_columns(value)) or _records_in(value)
+        records += (alone and _from_columns(value, rules)) or _records_in(value)
 
     def place(index: int) -> str:
         at = bisect_right(firsts, index) - 1
@@ -77,9 +80,9 @@ def flatten(documents: Documents) -> Documents:
     return Documents(records, place)
 
 
-def _from_columns(value: Any) -> list[dict[str, Any]]:
+def _from_columns(value: Any, rules: Rules) -> list[dict[str, Any]]:
     """The records of an object of columns, as data frames write it. Empty for any other value."""
-    if type(value) is not dict or len(value) < 2 or not has_values([standard_name(k, None) for k in value]):
+    if type(value) is not dict or len(value) < 2 or not name_columns(list(value), rules).has_values:
         return []
     columns = list(value.values())
     if all(type(column) is dict for column in columns):
@@ -98,27 +101,69 @@ def _records_in(value: Any) -> list[Any]:
     return [shared | report if type(report) is dict else report for report in value["reports"]]
 
 
-def read(records: Documents, metric: str | None) -> Table:
+def read(records: Documents, rules: Rules) -> Table:
+    values, origins = _with_scores_dotted([_with_metrics_dotted(record) for record in records.values])
+    keys = list(dict.fromkeys(chain.from_iterable(values)))
+    if not keys:
+        raise Invalid("there are no reports or scores in it")
+    named = name_columns(keys, rules)
+    check_found(named, keys, rules)
     columns: dict[str, list[Any]] = {}
-    keys = dict.fromkeys(chain.from_iterable(records.values))
-    for key in keys:
-        if name := standard_name(key, metric):
-            cells = [record.get(key) for record in records.values]
+    for key, name in zip(keys, named.names, strict=True):
+        if name:
+            cells = [record.get(key) for record in values]
             if name in columns:
                 cells = [new if old is None else old for old, new in zip(columns[name], cells, strict=True)]
             columns[name] = cells
-    if not has_values(columns):
-        raise no_values(keys, metric) if keys else Invalid("there are no reports or scores in it")
-    if "estimate" not in columns and list in set(map(type, columns["score"])):
-        return _one_row_per_score(columns, records.place)
-    return Table(columns, records.place)
+    place = (lambda row: records.place(origins[row])) if origins else records.place
+    table = Table(columns, place, origins, named.metrics, notes=named.notes)
+    if table.has_scores and list in set(map(type, columns["score"])):
+        return _spread_lists(table)
+    if origins:
+        columns.pop("rollout", None)
+    return table
 
 
-def _one_row_per_score(columns: dict[str, list[Any]], place: Callable[[int], str]) -> Table:
-    lists = [(cell or [None]) if type(cell) is list else [cell] for cell in columns.pop("score")]
-    origins = [index for index, scores in enumerate(lists) for _ in scores]
-    columns.pop("rollout", None)
-    spread = {name: [cells[index] for index in origins] for name, cells in columns.items()}
-    return Table(
-        spread | {"score": list(chain.from_iterable(lists))}, lambda row: place(origins[row]), origins
-    )
+def _with_metrics_dotted(record: dict[str, Any]) -> dict[str, Any]:
+    """A report of the HTTP API, with its `metrics` as "cost.estimate" and so on. The headline comes first."""
+    metrics = record.get("metrics")
+    if type(metrics) is not dict or not all(
+        type(one) is dict and "estimate" in one for one in metrics.values()
+    ):
+        return record
+    headline = {name: record.get(name) for name in ("estimate", "precision", "n")}
+    names = sorted(metrics, key=lambda name: metrics[name] != headline)
+    dotted = {f"{name}.{key}": value for name in names for key, value in metrics[name].items()}
+    return {key: value for key, value in record.items() if key not in ("metrics", *headline)} | dotted
+
+
+def _with_scores_dotted(records: list[dict[str, Any]]) -> tuple[list[dict[str, Any]], list[int] | None]:
+    """Where a score is an object of metrics, as `report_scores` takes it, a record for each rollout."""
+
+    def rollouts(record: dict[str, Any]) -> list[Any]:
+        scores = record.get("scores", record.get("score"))
+        return (scores or [None]) if type(scores) is list else [scores]
+
+    if not any(type(score) is dict for record in records for score in rollouts(record)):
+        return records, None
+    rows, origins = [], []
+    for index, record in enumerate(records):
+        rest = {key: value for key, value in record.items() if key not in ("score", "scores")}
+        for score in rollouts(record):
+            if score is not None and type(score) is not dict:
+                raise Invalid(f"some scores are objects of metrics, but {shown(score)} is not")
+            rows.append(rest | {f"{name}.score": value for name, value in (score or {}).items()})
+            origins.append(index)
+    return rows, origins if len(rows) > len(records) else None
+
+
+def _spread_lists(table: Table) -> Table:
+    """One row for each score, where each record has a list of them for each metric."""
+    names = [table.column("score", metric) for metric in range(len(table.metrics) or 1)]
+    lists = [[cell if type(cell) is list else [cell] for cell in table.columns.pop(name)] for name in names]
+    rollouts = [list(zip_longest(*cells)) or [(None,) * len(names)] for cells in zip(*lists, strict=True)]
+    origins = [index for index, scores in enumerate(rollouts) for _ in scores]
+    table.columns.pop("rollout", None)
+    columns = {name: [cells[index] for index in origins] for name, cells in table.columns.items()}
+    columns |= zip(names, map(list, zip(*chain.from_iterable(rollouts), strict=True)), strict=True)
+    return replace(table, columns=columns, place=lambda row: table.place(origins[row]), origins=origins)

@@ -1,50 +1,46 @@
 """From a table's cells to valid reports, one for each shard."""
 
 import math
-import unicodedata
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 
-from clippool.formats import numbers
 from clippool.formats.checker import Checker, Floats, Ints, Mask
-from clippool.formats.scores import fill_from_scores, group, match_harness
+from clippool.formats.numbering import Groups, number_shards, read_groups, sample_keys
+from clippool.formats.rules import Rules
+from clippool.formats.scores import fill_from_scores, group, note_repeats
 from clippool.formats.table import SPREADS, Table, listed, shown
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.report import why_invalid
-from clippool.model.rows import REPORT, Rows, are_valid
+from clippool.model.rows import Rows, are_valid, report_dtype
+from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import check_job_id
-
-
-@dataclass(frozen=True)
-class Rules:
-    """What the caller knows beyond the file."""
-
-    job: str | None = None  # of a file with many jobs, read only this one
-    shards: int | None = None
-    value_range: tuple[float, float] | None = None
-    skip_invalid: bool = False
+from clippool.model.spec import Weighting, check_job_id
 
 
 @dataclass(frozen=True)
 class Reports:
     """`rows["job"]` indexes `jobs`, and `worker` indexes `workers`. An absent name is ""."""
 
-    rows: Rows
-    rollouts: float  # those that ran: fewer than the sum of n where a harness weighs samples alike
+    rows: Rows  # by job, then by shard; their values are in the order of `metrics`
+    metrics: list[str]  # the headline first; empty for one with no name
     jobs: list[str]
     worker: Ints
     workers: list[str]
-    shards: int  # the highest shard that the file mentions, plus 1
-    names: list[str] | None  # shard i is names[i]; None if the file numbers its own shards
+    shards: int  # as planned, else the highest shard that the file mentions, plus 1
+    names: list[str] | None  # shard i is names[i]; None if shards have no names
     has_own_ids: bool  # False if shards were numbered here, by name or by row
+    groups: Groups | None
+    weighting: Weighting  # the default for a file of this kind
+    most_rollouts: int | None  # of any shard, where they were counted here; a report's own n is a claim
     conflicting: ShardSet
     invalid: ShardSet
     notes: list[str]
+    sample_keys: Callable[[], list[int]]  # by row; hashing is slow, and only a job needs them
     place_of_row: Callable[[int], str]
 
     def place(self, job: str, shard: int) -> str:
@@ -52,12 +48,37 @@ class Reports:
         found = (self.rows["shard"] == shard) & (self.rows["job"] == self.jobs.index(job))
         return self.place_of_row(int(found.argmax()))
 
-    def by_worker(self, job_keys: list[int], first_shard: int) -> Iterator[tuple[str, Rows]]:
-        """Each worker's rows as the service takes them. `job_keys` goes with `jobs`."""
+    def spec_fields(self, value_range: tuple[float, float] | None = None) -> dict[str, Any]:
+        """Those of a job that pools these reports as `clippool pool` does."""
+        fields: dict[str, Any] = {"shards": self.shards, "weighting": self.weighting}
+        if self.most_rollouts:
+            fields["rollouts_per_shard"] = self.most_rollouts
+        if len(self.metrics) > 1:
+            fields["metrics"] = {name: {} for name in self.metrics}
+        if value_range:
+            (fields["metrics"][self.metrics[0]] if "metrics" in fields else fields)["value_range"] = (
+                value_range
+            )
+        if self.groups:
+            fields["groups"] = self.groups.ranges()
+        return fields
+
+    def by_worker(
+        self, job_keys: list[int], first_shard: int, metrics: list[str]
+    ) -> Iterator[tuple[str, Rows]]:
+        """Each worker's rows as the service takes them. `job_keys` goes with `jobs`.
+
+        The rows have the values of `metrics`, or with one or none, those of the headline.
+        """
         order, starts = group(np.arange(len(self.rows)), [self.worker])
-        rows = self.rows[order]
-        rows["job"] = np.array(job_keys, np.uint64)[rows["job"]]
+        columns = [self.metrics.index(name) for name in metrics] if len(metrics) > 1 else [0]
+        rows = np.zeros(len(order), report_dtype(len(columns)))
+        rows["job"] = np.array(job_keys, np.uint64)[self.rows["job"][order]]
+        for name in ("shard", "attempt", "unscored"):
+            rows[name] = self.rows[name][order]
         rows["shard"] += first_shard
+        rows["sample"] = np.array(self.sample_keys(), np.uint64)[order]
+        rows["values"] = self.rows["values"][order][:, columns]
         names = [self.workers[at] for at in self.worker[order[starts]].tolist()]
         return zip(names, np.split(rows, starts[1:]), strict=True)
 
@@ -65,45 +86,47 @@ class Reports:
 def build(table: Table, rules: Rules) -> Reports:
     if not len(table):
         raise Invalid("it has a header and no rows")
+    if len(table.metrics) > limits.MAX_METRICS:
+        raise Invalid(f"it has {len(table.metrics)} metrics; choose up to {limits.MAX_METRICS} with --metric")
     check = Checker(table)
     job, jobs = _read_jobs(check, rules.job)
     wanted = job >= 0
-    shard, names = _read_shards(check, wanted, rules.shards)
-    worker, workers = check.labels("worker")
-    unfit = np.array([len(name) > limits.MAX_WORKER_CHARS or not name.isprintable() for name in workers])
-    check.refuse(
-        unfit[worker], lambda _: f"worker must be up to {limits.MAX_WORKER_CHARS} printable characters"
-    )
-    rows = np.zeros(len(table), REPORT)
+    numbering = number_shards(check, wanted, rules.shards)
+    shard, shards = numbering.shard, rules.shards or numbering.shards
+    worker, workers = _read_workers(check)
+    rows = np.zeros(len(table), report_dtype(len(table.metrics) or 1))
     rows["job"], rows["shard"] = job, shard
     if "attempt" in table.columns:
         rows["attempt"] = check.whole("attempt", limits.MAX_ATTEMPT, default=0)
-    fill = _fill_from_reports if "estimate" in table.columns else fill_from_scores
-    candidates = fill(check, rows, worker, rules.value_range)
+    if table.has_scores:
+        candidates, differing = fill_from_scores(check, rows, worker, rules.value_range)
+    else:
+        candidates, differing = _fill_from_reports(check, rows, rules.value_range), shard[:0]
     if complaint := check.complaint(wanted):
         if not rules.skip_invalid:
             raise Invalid(f"{complaint}. Correct the file, or pass --skip-invalid to leave such rows out")
         table.notes.append(f"left out {complaint}")
     if not len(candidates):
         raise Invalid(f"no row has a valid estimate or score{f': {complaint}' if complaint else ''}")
-    chosen, conflicting = _one_per_shard(rows, candidates)
-    if repeats := len(candidates) - len(chosen):
-        table.notes.append(f"left out {repeats:,} of the reports, because a repeated shard counts once")
+    chosen, rivals = _one_per_shard(check, rows, candidates)
     rows = rows[chosen]
-    rollouts = float(rows["n"].sum())
-    match_harness(table, rows)
+    _check_against_harness(table, rows)
     return Reports(
         rows=rows,
-        rollouts=rollouts,
+        metrics=table.metrics,
         jobs=jobs,
         worker=worker[chosen],
         workers=workers,
-        shards=len(names) if names else int(shard[wanted].max()) + 1,
-        names=names,
-        has_own_ids="shard" in table.columns and names is None,
-        conflicting=conflicting,
+        shards=shards,
+        names=numbering.names,
+        has_own_ids=numbering.has_own_ids,
+        groups=read_groups(check, shard, wanted, shards),
+        weighting="shards" if table.has_scores and not table.by_rollout else "auto",
+        most_rollouts=int((rows["values"][:, 0, 2] + rows["unscored"]).max()) if table.has_scores else None,
+        conflicting=ShardSet.of_sorted(np.union1d(shard[differing], shard[rivals])),
         invalid=ShardSet.of_sorted(np.unique(shard[wanted & ~check.valid & (shard >= 0)])),
         notes=table.notes,
+        sample_keys=partial(sample_keys, check, numbering, chosen),
         place_of_row=lambda index: table.place(int(chosen[index])),
     )
 
@@ -124,78 +147,56 @@ def _read_jobs(check: Checker, only: str | None) -> tuple[Ints, list[str]]:
         raise Invalid(f"no row is of job {shown(only)}; found {listed(jobs)}")
     wanted = np.array([name in ("", only) for name in jobs])[job]
     check.valid &= wanted
+    check.table.notes.append(f"left out {int((~wanted).sum()):,} of the rows, which are of other jobs")
     return np.where(wanted, 0, -1), [only]
 
 
-def _read_shards(check: Checker, wanted: Mask, total: int | None) -> tuple[Ints, list[str] | None]:
-    table, most = check.table, (total or limits.MAX_SHARDS) - 1
-    names = None
-    if "shard" in table.columns and _mostly_numbers(table.columns["shard"]):
-        return check.whole("shard", most), None
-    if column := next((name for name in ("shard", "sample") if name in table.columns), None):
-        code, texts = check.labels(column)
-        present = [texts[at] for at in np.flatnonzero(np.bincount(code[wanted])).tolist()]
-        # Sorted, so that two runs of the same samples give each the same shard, in whatever order they ran.
-        names = _in_order(dict.fromkeys([*present, *(str(name).strip() for name in table.planned)]))
-        _note_lookalikes(names, table.notes)
-        index = {name: at for at, name in enumerate(names)}
-        shard = np.array([index.get(text, -1) for text in texts])[code]
-        check.refuse(shard < 0, lambda _: f"{column} has no value")
-    else:
-        shard = np.array(table.origins) if table.origins else np.cumsum(wanted) - 1
-        if "score" in table.columns and "estimate" not in table.columns and not table.origins:
-            table.notes.append("there is no shard column, so each score is a shard of its own")
-    if (count := len(names) if names else int(shard.max()) + 1) > most + 1:
-        raise Invalid(f"it has {count:,} shards, and the most allowed is {most + 1:,}")
-    return shard, names
-
-
-def _mostly_numbers(cells: list[Any]) -> bool:
-    """One mistyped id is an error. It does not turn the others into names."""
-    probe = cells[:: len(cells) // 100 + 1]
-    return 2 * len(numbers.read_column("shard", probe, ".").unreadable) <= len(probe)
-
-
-def _note_lookalikes(names: list[str], notes: list[str]) -> None:
-    """Ids are exact, so these stay apart, but a person may have typed one id in two ways."""
-    seen: dict[str, str] = {}
-    for name in names:
-        first = seen.setdefault(unicodedata.normalize("NFKC", name).casefold().rstrip("."), name)
-        if first != name:
-            notes.append(f"{shown(first)} and {shown(name)} are spelled differently, so they are two shards")
-            return
-
-
-def _in_order(names: Iterable[str]) -> list[str]:
-    """Whole numbers by size, then other names by code point."""
-    return sorted(sorted(filter(None, names)), key=lambda name: len(name) if name.isdecimal() else math.inf)
-
-
-def _fill_from_reports(check: Checker, rows: Rows, _: Ints, value_range: tuple[float, float] | None) -> Ints:
-    """Set each row's estimate, precision and n. Return the rows that are reports."""
-    if "n" not in check.table.columns:
-        raise Invalid("no column is named n, the number of rollouts behind each estimate")
-    estimate = rows["estimate"] = check.numbers("estimate", required=True).values
-    n = rows["n"] = check.numbers("n", required=True).values
-    precision = rows["precision"] = _read_precision(check, n)
+def _read_workers(check: Checker) -> tuple[Ints, list[str]]:
+    worker, workers = check.labels("worker")
+    unfit = np.array([len(name) > limits.MAX_WORKER_CHARS or not name.isprintable() for name in workers])
     check.refuse(
-        ~are_valid(estimate, precision, n, *(value_range or (-math.inf, math.inf))),
-        lambda row: str(why_invalid(estimate[row], precision[row], n[row], value_range)),
+        unfit[worker], lambda _: f"worker must be up to {limits.MAX_WORKER_CHARS} printable characters"
     )
+    return worker, workers
+
+
+def _fill_from_reports(check: Checker, rows: Rows, value_range: tuple[float, float] | None) -> Ints:
+    """Set each row's values. Return the rows that are reports."""
+    for metric in range(rows["values"].shape[1]):
+        rows["values"][:, metric] = _read_values(check, metric, None if metric else value_range)
+    if "unscored" in check.table.columns:
+        rows["unscored"] = check.whole("unscored", limits.MAX_UNSCORED, default=0)
     return np.flatnonzero(check.valid)
 
 
-def _read_precision(check: Checker, n: Floats) -> Floats:
+def _read_values(check: Checker, metric: int, value_range: tuple[float, float] | None) -> Floats:
+    """One metric's (estimate, precision, n) in each row. Only the headline must be there."""
+    estimate_name, n_name = check.table.column("estimate", metric), check.table.column("n", metric)
+    if estimate_name not in check.table.columns:
+        raise Invalid(f"metric {shown(check.table.metrics[metric])} has scores, but the first has reports")
+    if n_name not in check.table.columns:
+        raise Invalid(f"no column is named {n_name}, the number of rollouts behind each estimate")
+    estimate, blank, _ = check.numbers(estimate_name, required=not metric)
+    n = check.numbers(n_name, required=not metric).values
+    precision = _read_precision(check, metric, n)
+    whose = f"metric {shown(check.table.metrics[metric])}: " if metric else ""
+    check.refuse(
+        ~blank & ~are_valid(estimate, precision, n, *(value_range or (-math.inf, math.inf))),
+        lambda row: f"{whose}{why_invalid(estimate[row], precision[row], n[row], value_range)}",
+    )
+    return np.where(blank[:, None], NO_SCORE, np.column_stack([estimate, precision, n]))
+
+
+def _read_precision(check: Checker, metric: int, n: Floats) -> Floats:
     """Each row's first value among precision, stderr and variance. With none, the shard has no spread."""
-    names = [name for name in SPREADS if name in check.table.columns]
+    names = [name for name in SPREADS if check.table.column(name, metric) in check.table.columns]
     if not names:
-        raise Invalid("no column is named precision, stderr or variance")
+        raise Invalid(f"no column is named {check.table.column('precision', metric)}, stderr or variance")
     precision = np.full(len(n), math.inf)
     unset = np.ones(len(n), bool)
     for name in names:
-        column = check.numbers(name)
-        # The spread of one score is undefined, which many tools write as NaN.
-        given = unset & ~column.blank & ~(np.isnan(column.values) & (n == 1))
+        column = check.numbers(check.table.column(name, metric))
+        given = unset & ~np.isnan(column.values)  # data frames write NaN for an empty cell
         precision[given] = _as_precision(check, name, column.values, given)[given]
         unset &= ~given
     return precision
@@ -212,13 +213,23 @@ def _as_precision(check: Checker, name: str, values: Floats, given: Mask) -> Flo
         return 1 / np.abs(values * values if name == "stderr" else values)
 
 
-def _one_per_shard(rows: Rows, candidates: Ints) -> tuple[Ints, ShardSet]:
-    """The service's rule: the lowest attempt counts, then the earliest report."""
+def _one_per_shard(check: Checker, rows: Rows, candidates: Ints) -> tuple[Ints, Ints]:
+    """The reports that count (the lowest attempt, then the earliest), and the repeats that differ."""
     by_attempt = candidates[np.argsort(rows["attempt"][candidates], kind="stable")]
     order, starts = group(by_attempt, [rows["job"], rows["shard"]])
-    chosen = order[starts]
-    rival = np.repeat(chosen, np.diff(starts, append=len(order)))
-    differs = np.any(
-        [rows[name][order] != rows[name][rival] for name in ("estimate", "precision", "n")], axis=0
-    )
-    return chosen, ShardSet.of_sorted(np.unique(rows["shard"][order[differs]]))
+    rival = np.repeat(order[starts], np.diff(starts, append=len(order)))
+    differs = (rows["values"][order] != rows["values"][rival]).any(axis=(1, 2))
+    note_repeats(check, "shard", len(order) - len(starts), order[differs], rival[differs])
+    return order[starts], order[differs]
+
+
+def _check_against_harness(table: Table, rows: Rows) -> None:
+    """A team can define any metric, so the log's own figure may be no mean at all."""
+    estimates, _, ns = rows["values"][:, 0].T
+    mean = np.average(estimates, weights=ns + rows["unscored"] if table.by_rollout else None)
+    if table.harness_mean is not None and not math.isclose(
+        table.harness_mean, mean, rel_tol=1e-6, abs_tol=1e-12
+    ):
+        table.notes.append(
+            f"the harness's own figure, {table.harness_mean:g}, is not the mean of these scores"
+        )

@@ -6,44 +6,94 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.formats.checker import Checker, Ints
-from clippool.formats.table import Table
+from clippool.formats.checker import Checker, Floats, Ints
 from clippool.model.report import summarize, why_invalid
 from clippool.model.rows import Rows, are_valid
+from clippool.model.scores import NO_SCORE
 
 
 def fill_from_scores(
     check: Checker, rows: Rows, worker: Ints, value_range: tuple[float, float] | None
-) -> Ints:
-    """Put the summary of each attempt's scores in the first of its rows. Return those rows."""
-    table, score = check.table, check.numbers("score").values
-    scored, ones = ~np.isnan(score), np.ones(len(score))
-    check.refuse(
-        scored & ~are_valid(score, ones, ones, *(value_range or (-math.inf, math.inf))),
-        lambda row: str(why_invalid(score[row], 1, 1, value_range)).replace("estimate", "score"),
-    )
-    if unscored := int((check.valid & ~scored).sum()):
-        table.notes.append(f"left out {unscored:,} of the rollouts: one with no score is missing, not zero")
-    kept = np.flatnonzero(check.valid & scored)
+) -> tuple[Ints, Ints]:
+    """Put the summary of each attempt's scores in the first of its rows.
+
+    Returns those rows, and the rows that differ from an earlier row of the same rollout.
+    """
+    table = check.table
+    placed = np.flatnonzero(check.valid)  # these have a shard, so one that has no valid score is unscored
+    names = [table.column("score", metric) for metric in range(rows["values"].shape[1])]
+    scores = np.array([_read_scores(check, name, value_range if name == "score" else None) for name in names])
+    scores[:, ~check.valid] = math.nan
     attempt = [rows["job"], rows["shard"], rows["attempt"]]
+    differing = placed[:0]
     if "rollout" in table.columns:
-        rollout, texts = check.labels("rollout")
-        unnamed = np.array([not text for text in texts])[rollout]
-        order, starts = group(kept, [*attempt, np.where(unnamed, -1 - np.arange(len(score)), rollout)])
-        if repeats := len(kept) - len(starts):
-            table.notes.append(f"left out {repeats:,} of the scores, because a repeated rollout counts once")
-        kept = np.sort(order[starts])
+        placed, differing = _one_per_rollout(check, placed, attempt, scores)
     else:
         attempt.append(np.array(table.origins) if table.origins else worker)
-    order, starts = group(kept, attempt)
-    rows["estimate"], rows["precision"], rows["n"] = score, math.inf, 1
-    ends = np.append(starts[1:], len(order))[: len(starts)]
-    several, scores = ends - starts > 1, score[order].tolist()
-    spans = zip(starts[several].tolist(), ends[several].tolist(), strict=True)
-    summaries = np.array([summarize(scores[start:end]) for start, end in spans]).reshape(-1, 3)
-    for name, values in zip(("estimate", "precision", "n"), summaries.T, strict=True):
-        rows[name][order[starts[several]]] = values
-    return np.sort(order[starts])
+    order, starts = group(placed, attempt)
+    firsts, sizes = order[starts], np.diff(starts, append=len(order))
+    for metric, column in enumerate(scores):
+        rows["values"][firsts, metric] = _summaries(column[order], sizes)
+    scored = rows["values"][firsts, 0, 2]
+    rows["unscored"][firsts] = sizes - scored
+    if unscored := int((check.valid & np.isnan(scores[0]))[placed].sum()):
+        table.notes.append(
+            f"{unscored:,} of the {len(placed):,} rollouts have no score: they are missing, not zero"
+        )
+    return np.sort(firsts[scored > 0]), differing
+
+
+def _read_scores(check: Checker, name: str, value_range: tuple[float, float] | None) -> Floats:
+    """NaN where a rollout has no score."""
+    score = check.numbers(name).values
+    ones = np.ones(len(score))
+    check.refuse(
+        ~np.isnan(score) & ~are_valid(score, ones, ones, *(value_range or (-math.inf, math.inf))),
+        lambda row: str(why_invalid(score[row], 1, 1, value_range)).replace("estimate", name),
+    )
+    return score
+
+
+def _one_per_rollout(
+    check: Checker, among: Ints, attempt: list[NDArray[Any]], scores: Floats
+) -> tuple[Ints, Ints]:
+    """The first row with a score of each rollout, and the later rows whose scores differ from it."""
+    table, unscored = check.table, np.isnan(scores[0])
+    rollout, texts = check.labels("rollout")
+    unnamed = np.array([not text for text in texts])[rollout]
+    scored_first = among[np.argsort(unscored[among], kind="stable")]
+    order, starts = group(scored_first, [*attempt, np.where(unnamed, -1 - np.arange(len(table)), rollout)])
+    rival = np.repeat(order[starts], np.diff(starts, append=len(order)))
+    differs = (np.abs(scores[:, order] - scores[:, rival]) > 0).any(axis=0)
+    repeats = int(((order != rival) & ~unscored[order]).sum())
+    note_repeats(check, "rollout", repeats, order[differs], rival[differs])
+    return np.sort(order[starts]), order[differs]
+
+
+def note_repeats(check: Checker, what: str, repeats: int, differing: Ints, rivals: Ints) -> None:
+    """`differing` are the repeats that differ from the rows that count in their place, the `rivals`."""
+    table = check.table
+    if same := repeats - len(differing):
+        table.notes.append(f"left out {same:,} of the rows, because a repeated {what} counts once")
+    if len(differing):
+        table.notes.append(
+            f"left out {len(differing):,} of the rows, which differ from another row of the same {what}, as "
+            f"{table.place(int(differing[0]))} does from {table.place(int(rivals[0]))}. If a column tells "
+            "such rows apart, name it with --group-by"
+        )
+
+
+def _summaries(scores: Floats, sizes: Ints) -> Floats:
+    """The (estimate, precision, n) of each run of `sizes` scores, of which the NaN are left out."""
+    scored = ~np.isnan(scores)
+    counts = np.bincount(np.repeat(np.arange(len(sizes)), sizes)[scored], minlength=len(sizes))
+    scores, ends = scores[scored], np.cumsum(counts)
+    summaries = np.tile(np.array(NO_SCORE), (len(sizes), 1))
+    summaries[counts == 1, 0], summaries[counts == 1, 2] = scores[ends[counts == 1] - 1], 1
+    several, values = counts > 1, scores.tolist()
+    spans = zip((ends - counts)[several].tolist(), ends[several].tolist(), strict=True)
+    summaries[several] = np.array([summarize(values[start:end]) for start, end in spans]).reshape(-1, 3)
+    return summaries
 
 
 def group(among: Ints, keys: list[NDArray[Any]]) -> tuple[Ints, Ints]:
@@ -52,19 +102,3 @@ def group(among: Ints, keys: list[NDArray[Any]]) -> tuple[Ints, Ints]:
     differs = np.ones(len(order), bool)
     differs[1:] = np.any([key[order[1:]] != key[order[:-1]] for key in keys], axis=0)
     return order, np.flatnonzero(differs)
-
-
-def match_harness(table: Table, rows: Rows) -> None:
-    """Give the reports the harness's weights, so that their plain mean is the harness's own number."""
-    most = rows["n"].max()
-    if table.even_weights and (short := int((rows["n"] < most).sum())):
-        table.notes.append(
-            f"{short:,} of the samples lack epochs; each still weighs {most:g}, as in the harness"
-        )
-        rows["n"] = most
-    if table.harness_mean is not None and not math.isclose(
-        table.harness_mean, rows["estimate"].mean(), rel_tol=1e-6, abs_tol=1e-12
-    ):
-        table.notes.append(
-            f"the harness's own figure, {table.harness_mean:g}, is not the mean of these scores"
-        )

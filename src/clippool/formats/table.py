@@ -1,30 +1,16 @@
 """The cells of a file under their standard column names. Every reader gives one of these."""
 
-import re
-from collections.abc import Callable, Collection, Iterable
+from bisect import bisect_right
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import Any
 
 from clippool.model.errors import Invalid
 
 SPREADS = ("precision", "stderr", "variance")
+VALUES = ("estimate", *SPREADS, "n", "score")  # each metric has its own
 
-_SPELLINGS = {
-    "job": ["jobid"],
-    "shard": ["shards", "shardid", "shardindex"],
-    "sample": ["sampleid", "taskid", "docid"],
-    "attempt": [],
-    "worker": ["workers", "workerid"],
-    "estimate": ["estimates"],
-    "precision": ["precisions"],
-    "stderr": ["stderror", "standarderror", "se", "sem"],
-    "variance": ["var"],
-    "n": ["ns"],
-    "score": ["scores"],
-    "rollout": ["rolloutid", "epoch"],
-}
-_STANDARD = {spelling: name for name, others in _SPELLINGS.items() for spelling in (name, *others)}
-_PUNCTUATION = re.compile(r"[\W_]+")
 _MAX_SHOWN_CHARS = 60
 _MAX_SHOWN_NAMES = 12
 
@@ -34,36 +20,64 @@ class Table:
     columns: dict[str, list[Any]]
     place: Callable[[int], str]  # where a row is in the file, such as "line 7"
     origins: list[int] | None = None  # rows with one origin came from one list of scores
-    planned: Collection[Any] = ()  # samples that the harness meant to run, with or without a row
-    even_weights: bool = False  # the harness weighs samples alike, however many of their rollouts were scored
+    metrics: list[str] = field(default_factory=list)  # the headline first; empty for one with no name
+    starts: list[int] = field(default_factory=lambda: [0])  # the first row of each file
+    by_rollout: bool = False  # the harness weighs rollouts alike, not shards
     harness_mean: float | None = None
     notes: list[str] = field(default_factory=list)
 
     def __len__(self) -> int:
         return len(next(iter(self.columns.values())))
 
+    @property
+    def has_scores(self) -> bool:
+        """True for rollouts, and False for reports."""
+        return "estimate" not in self.columns
 
-def standard_name(heading: str, metric: str | None) -> str | None:
-    """Letter case, spaces and punctuation do not matter. A chosen metric is the only score."""
-    name = _PUNCTUATION.sub("", heading).casefold()
-    if metric is None:
-        return _STANDARD.get(name)
-    if name == _PUNCTUATION.sub("", metric).casefold():
-        return "score"
-    return None if _STANDARD.get(name) in ("score", "estimate") else _STANDARD.get(name)
+    def column(self, value: str, metric: int) -> str:
+        return column_of(value, self.metrics[metric]) if metric else value
 
 
-def has_values(names: Collection[str | None]) -> bool:
-    return "estimate" in names or "score" in names
+def column_of(value: str, metric: str) -> str:
+    """The name of a column of a metric after the first, such as "cost score"."""
+    return f"{metric} {value}"
 
 
-def no_values(headings: Iterable[str], metric: str | None) -> Invalid:
-    if metric is not None:
-        return Invalid(f"no column is named {shown(metric)}; found {listed(headings)}")
-    return Invalid(
-        f"no column is named estimate or score; found {listed(headings)}. Reports need estimate, n and "
-        "precision (or stderr or variance). To read another column as scores, pass --metric NAME"
+def join(tables: dict[str, Table]) -> Table:
+    """The files' rows one after another. The keys name the files."""
+    (first_name, first), *others = tables.items()
+    if not others:
+        return first
+    for name, table in others:
+        if _layout(table) != _layout(first):
+            raise Invalid(f"{first_name} has {_layout(first)}, but {name} has {_layout(table)}")
+    names, parts = list(tables), list(tables.values())
+    *starts, _ = accumulate(map(len, parts), initial=0)
+
+    def place(row: int) -> str:
+        at = bisect_right(starts, row) - 1
+        return f"{names[at]}, {parts[at].place(row - starts[at])}"
+
+    columns = {
+        name: [cell for part in parts for cell in part.columns.get(name) or [None] * len(part)]
+        for name in dict.fromkeys(name for part in parts for name in part.columns)
+    }
+    origins: list[int] = []
+    for part in parts:
+        after = origins[-1] + 1 if origins else 0
+        origins += [after + origin for origin in part.origins or ()]
+    metrics = list(dict.fromkeys(name for part in parts for name in part.metrics))
+    notes = [f"{name}: {note}" for name, part in tables.items() for note in part.notes]
+    return Table(columns, place, origins or None, metrics, starts, notes=notes)
+
+
+def _layout(table: Table) -> str:
+    """What files must share if their rows are to mean the same."""
+    rows = "lists of scores" if table.origins else "scores" if table.has_scores else "reports"
+    ids = next(
+        (f"a {name} column" for name in ("shard", "sample") if name in table.columns), "no shard column"
     )
+    return f"{rows}{f' of {shown(table.metrics[0])}' if table.metrics else ''} with {ids}"
 
 
 def shown(value: Any) -> str:
@@ -76,16 +90,3 @@ def listed(values: Iterable[Any]) -> str:
     items = list(values)
     more = f" and {len(items) - _MAX_SHOWN_NAMES:,} more" if len(items) > _MAX_SHOWN_NAMES else ""
     return ", ".join(map(shown, items[:_MAX_SHOWN_NAMES])) + more if items else "none"
-
-
-def choose(what: str, asked: str | None, found: Collection[str], notes: list[str]) -> str:
-    """The metric or filter that was asked for, else the first, which the harness also lists first."""
-    if not found:
-        raise Invalid("no sample has a score")
-    if asked is not None and asked not in found:
-        raise Invalid(f"no {what} is named {shown(asked)}; found {listed(found)}")
-    chosen = next(iter(found)) if asked is None else asked
-    if asked is None and len(found) > 1:
-        others = listed(name for name in found if name != chosen)
-        notes.append(f"using {what} {shown(chosen)}; --{what} chooses one of {others}")
-    return chosen

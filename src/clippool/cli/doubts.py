@@ -1,0 +1,66 @@
+"""In a sentence: why an interval is wider than chance alone makes it, and what would narrow it."""
+
+from collections.abc import Callable, Iterator
+
+from clippool.model.result import Doubt, MetricResult, Result
+
+NOTICEABLE_STDERRS = 0.5
+
+_DECLARE = "declare the suites as groups, or pass --assignment random if shards were dealt at random"
+_RUN_AGAIN = "if they are a suite, declare it as a group, and otherwise run those shards again"
+_CAUSES = {
+    "workers_cut": (
+        "workers unlike the rest were cut, though they may have been dealt other tasks",
+        _DECLARE,
+    ),
+    "workers_counted": ("workers unlike the rest were counted, though they may be broken", _DECLARE),
+    "workers_differ": (
+        "the workers' results differ by more than chance",
+        "declare the suites as groups, or look for workers that are set up differently",
+    ),
+    "outvoted": (
+        "a few workers sent much of the job and disagree with the rest",
+        "check the suspect workers, and run their shards again elsewhere",
+    ),
+    "far_cut": ("a few far reports were cut, though they may be honest", _RUN_AGAIN),
+    "far_counted": ("a set of far reports was counted, though they may be wrong", _RUN_AGAIN),
+    "n_clipped": (
+        "the n of a few reports is far above the rest and was clipped",
+        "if those shards truly are that large, pass their n as --rollouts-per-shard",
+    ),
+    "sizes": (
+        "n varies with the score, so the mean of shards differs from the mean of rollouts",
+        "if each shard should count alike, pass --weighting shards",
+    ),
+    "precision": (
+        "the mean by precision differs from the mean by n",
+        "declare the suites as groups, or choose with --weighting",
+    ),
+}
+
+
+def is_noticeable(doubt: Doubt, stderr: float | None) -> bool:
+    return max(doubt.below, doubt.above) > NOTICEABLE_STDERRS * (stderr or 0)
+
+
+def explain_doubts(
+    subject: str, result: Result | MetricResult, shown: Callable[[float], str], *, of_job: bool
+) -> Iterator[str]:
+    """One sentence on the largest doubt about the reports, and one on what is missing."""
+    doubts = [doubt for doubt in result.doubts if is_noticeable(doubt, result.stderr)]
+    if largest := next((doubt for doubt in doubts if doubt.cause != "missing"), None):
+        cause, remedy = _CAUSES[largest.cause]
+        other = (
+            "" if result.other_reading is None else f" (the other reading is {shown(result.other_reading)})"
+        )
+        yield f"{subject} is wide because {cause}{other}: {remedy}{', in a new job' if of_job else ''}."
+    if not result.missing_range or not any(doubt.cause == "missing" for doubt in result.doubts):
+        return
+    within = " to ".join(f"{end:.4g}" for end in result.missing_range)
+    if result.missing_range_basis == "seen":
+        yield (
+            f"{subject} assumes that the missing scores lie within those seen, {within}: "
+            "run them again, or declare --value-range."
+        )
+    elif any(doubt.cause == "missing" for doubt in doubts):
+        yield f"{subject} is wide because the missing scores may be anything from {within}: run them again."

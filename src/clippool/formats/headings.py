@@ -1,0 +1,120 @@
+"""From a file's headings to standard column names. Letter case, spaces and punctuation do not matter."""
+
+import re
+from collections.abc import Collection, Iterable, Sequence
+from typing import NamedTuple
+
+from clippool.formats.rules import Rules
+from clippool.formats.table import VALUES, column_of, listed, shown
+from clippool.model.errors import Invalid
+
+_SPELLINGS = {
+    "job": ["jobid"],
+    "shard": ["shards", "shardid", "shardindex"],
+    "sample": ["sampleid", "taskid", "docid"],
+    "attempt": [],
+    "worker": ["workers", "workerid"],
+    "estimate": ["estimates"],
+    "precision": ["precisions"],
+    "stderr": ["stderror", "standarderror", "se", "sem"],
+    "variance": ["var"],
+    "n": ["ns"],
+    "unscored": [],
+    "score": ["scores"],
+    "rollout": ["rolloutid", "epoch"],
+}
+_STANDARD = {spelling: name for name, others in _SPELLINGS.items() for spelling in (name, *others)}
+_TASK_WORDS = ("instance", "problem", "question", "example", "item", "prompt", "case", "task")
+# A file may have several of these. The first that it has counts, unless it has a column from above.
+_FALLBACKS = {
+    "sample": [*(f"{word}id" for word in _TASK_WORDS), "taskname", "id", *_TASK_WORDS],
+    "rollout": ["trial", "trialid", "trialindex", "repeat", "repetition"],
+    "group": ["suite", "suites", "group", "groups"],
+}
+_PUNCTUATION = re.compile(r"[\W_]+")
+
+
+class Named(NamedTuple):
+    names: list[str | None]  # for each heading; None for one that is not read
+    metrics: list[str]
+    notes: list[str]
+
+    @property
+    def has_values(self) -> bool:
+        return "estimate" in self.names or "score" in self.names
+
+
+def _plain(heading: str) -> str:
+    return _PUNCTUATION.sub("", heading).casefold()
+
+
+def name_columns(headings: Sequence[str], rules: Rules) -> Named:
+    plain = [_plain(heading) for heading in headings]
+    names = [_STANDARD.get(word) for word in plain]
+    metrics = _name_metrics(headings, names, rules)
+    for name, asked in (("sample", rules.shard_by), ("group", rules.group_by)):
+        if asked is not None:
+            replaced = ("shard", "sample") if name == "sample" else (name,)
+            names = [None if old in replaced else old for old in names]
+            names = [name if word == _plain(asked) else old for word, old in zip(plain, names, strict=True)]
+    notes = []
+    for name, spellings in _FALLBACKS.items():
+        asked = {"sample": rules.shard_by, "group": rules.group_by}.get(name)
+        if asked is not None or name in names or (name == "sample" and "shard" in names):
+            continue
+        free = [at for word in spellings for at, old in enumerate(names) if old is None and plain[at] == word]
+        if free:
+            names[free[0]] = name
+            if name == "sample":
+                notes.append(
+                    f"column {shown(headings[free[0]])} names the shards; --shard-by chooses another"
+                )
+    return Named(names, metrics, notes)
+
+
+def _name_metrics(headings: Sequence[str], names: list[str | None], rules: Rules) -> list[str]:
+    """Rename the columns of named metrics: scores under "cost", reports under "cost.estimate" and so on."""
+    dotted = [
+        (owner, _STANDARD.get(_plain(value))) for owner, _, value in (h.rpartition(".") for h in headings)
+    ]
+    has_plain = "estimate" in names or "score" in names
+    offered = [owner for owner, value in dotted if owner and value in ("estimate", "score")]
+    found: dict[str, dict[int, str]] = {}
+    for metric in rules.metrics or ([] if has_plain else dict.fromkeys(offered)):
+        word = _plain(metric)
+        if word in map(_plain, offered):
+            found[metric] = {
+                at: value
+                for at, (owner, value) in enumerate(dotted)
+                if value in VALUES and _plain(owner) == word
+            }
+        elif scores := {at: "score" for at, heading in enumerate(headings) if _plain(heading) == word}:
+            found[metric] = scores
+    if rules.metrics_of_job and has_plain and rules.metrics[0] not in found:  # the headline needs no name
+        found = {rules.metrics[0]: {at: name for at, name in enumerate(names) if name in VALUES}} | found
+    if found or rules.metrics:
+        names[:] = [None if name in VALUES else name for name in names]
+    headline = rules.metrics[0] if rules.metrics else next(iter(found), None)
+    for metric, columns in found.items():
+        for at, value in columns.items():
+            names[at] = value if metric == headline else column_of(value, metric)
+    return list(found)
+
+
+def check_found(named: Named, headings: Collection[str], rules: Rules) -> None:
+    """Raise unless the file has values, and every column that the caller asked for."""
+    wanted = rules.metrics[:1] if rules.metrics_of_job else rules.metrics
+    absent = [metric for metric in wanted if metric not in named.metrics]
+    for name, asked in (("sample", rules.shard_by), ("group", rules.group_by)):
+        absent += [asked] if asked is not None and name not in named.names else []
+    if absent:
+        raise Invalid(f"no column is named {shown(absent[0])}; found {listed(headings)}")
+    if not named.has_values:
+        raise _no_values(headings)
+
+
+def _no_values(headings: Iterable[str]) -> Invalid:
+    return Invalid(
+        f"no column is named estimate or score; found {listed(headings)}. Reports need estimate, n and "
+        "precision (or stderr or variance). To read another column as scores, pass --metric NAME"
+    )

@@ -1,0 +1,144 @@
+"""Each row's shard, and each shard's group."""
+
+import math
+import unicodedata
+from collections import Counter
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from clippool.formats import numbers
+from clippool.formats.checker import Checker, Ints, Mask
+from clippool.formats.table import shown
+from clippool.model import limits
+from clippool.model.errors import Invalid
+from clippool.model.ranges import Ranges, ranges_of
+from clippool.model.samples import sample_key
+
+NO_GROUP = "(none)"
+
+
+class Numbering(NamedTuple):
+    shard: Ints  # by row; -1 where it was refused
+    shards: int  # the highest shard that the file mentions, plus 1
+    names: list[str] | None  # shard i is names[i]; None if shards have no names
+    has_own_ids: bool  # False if shards were numbered here, by name or by row
+
+
+class Groups(NamedTuple):
+    place: Ints  # by shard, into `names`
+    names: list[str]
+
+    def ranges(self) -> dict[str, Ranges]:
+        return {
+            name: ranges_of(np.flatnonzero(self.place == at).tolist()) for at, name in enumerate(self.names)
+        }
+
+
+def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
+    table, most = check.table, total or limits.MAX_SHARDS
+    column = next((name for name in ("shard", "sample") if name in table.columns), None)
+    scope, scopes = _sorted_labels(check, "task" if "task" in table.columns else "group")
+    if column == "shard" and _mostly_numbers(table.columns["shard"]):
+        shard = check.whole("shard", most - 1)
+        known = wanted & (shard >= 0)
+        if len(scopes) == 1 or _distinct(shard[known]) == _distinct((shard * len(scopes) + scope)[known]):
+            return Numbering(shard, int(shard[wanted].max()) + 1, None, has_own_ids=True)
+        table.notes.append("the groups use the same shard numbers, so the shards are numbered anew")
+    if column:
+        numbering = _by_name(check, column, wanted, scope, scopes)
+    else:
+        shard = np.array(table.origins) if table.origins else np.cumsum(wanted) - 1
+        numbering = Numbering(shard, int(shard.max()) + 1, None, has_own_ids=False)
+        if table.has_scores and not table.origins:
+            table.notes.append(
+                "there is no shard column, so each score is a shard of its own. "
+                "If several scores are of one task, name its column with --shard-by"
+            )
+    if numbering.shards > most:
+        raise Invalid(f"it has {numbering.shards:,} shards, and the most allowed is {most:,}")
+    return numbering
+
+
+def _by_name(check: Checker, column: str, wanted: Mask, scope: Ints, scopes: list[str]) -> Numbering:
+    """In sorted order, so that the same samples get the same numbers however they were run and filed.
+
+    Suites often count their tasks from 1, so one name in two suites is two shards.
+    """
+    code, texts = _sorted_labels(check, column)
+    named = np.array([bool(text) for text in texts])[code]
+    check.refuse(~named, lambda _: f"{column} has no value")
+    shard = np.full(len(code), -1)
+    keys, shard[wanted & named] = np.unique((code * len(scopes) + scope)[wanted & named], return_inverse=True)
+    names = [texts[at] for at in (keys // len(scopes)).tolist()]
+    _note_lookalikes(names, check.table.notes)
+    if len(scopes) > 1:
+        uses, within = Counter(names), (keys % len(scopes)).tolist()
+        names = [
+            f"{scopes[at]}/{name}" if uses[name] > 1 else name for name, at in zip(names, within, strict=True)
+        ]
+    return Numbering(shard, len(names), names, has_own_ids=False)
+
+
+def read_groups(check: Checker, shard: Ints, wanted: Mask, total: int) -> Groups | None:
+    """None if there is no group column, or it cannot serve. A shard with no row is in `NO_GROUP`."""
+    code, texts = _sorted_labels(check, "group")
+    known, notes = wanted & (shard >= 0), check.table.notes
+    if not any(texts):
+        return None
+    by_shard = np.full(total, len(texts))
+    by_shard[shard[known]] = code[known]
+    if (by_shard[shard[known]] != code[known]).any():
+        notes.append("the groups are not used, because some shards have rows in two of them")
+        return None
+    labels = [(text or NO_GROUP)[: limits.MAX_NAME_CHARS] for text in [*texts, ""]]
+    names = list(dict.fromkeys(labels[at] for at in np.unique(by_shard).tolist()))
+    if len(names) > limits.MAX_GROUPS:
+        notes.append(
+            f"the groups are not used: there are {len(names):,}, and the limit is {limits.MAX_GROUPS:,}"
+        )
+        return None
+    _note_lookalikes(names, notes, "groups")
+    place = {name: at for at, name in enumerate(names)}
+    return Groups(np.array([place.get(label, -1) for label in labels])[by_shard], names)
+
+
+def sample_keys(check: Checker, numbering: Numbering, rows: Ints) -> list[int]:
+    """What lets `compare` pair these rows' shards with another job's, however each was numbered; or 0."""
+    columns = check.table.columns
+    if numbering.names is None and "sample" not in columns:
+        return [0] * len(rows)
+    code, texts = check.labels("shard" if numbering.names and "shard" in columns else "sample")
+    if _distinct(numbering.shard * len(texts) + code) != _distinct(numbering.shard):
+        return [0] * len(rows)  # shards hold several samples
+    scope, scopes = check.labels("task" if "task" in columns else "group")
+    pairs = zip(code[rows].tolist(), scope[rows].tolist(), strict=True)
+    return [sample_key(texts[name], scopes[within]) if texts[name] else 0 for name, within in pairs]
+
+
+def _distinct(values: Ints) -> int:
+    return len(np.unique(values))
+
+
+def _sorted_labels(check: Checker, column: str) -> tuple[Ints, list[str]]:
+    """As `Checker.labels`, with whole numbers first, by size, and then other names by code point."""
+    code, texts = check.labels(column)
+    in_order = sorted(sorted(texts), key=lambda name: len(name) if name.isdecimal() else math.inf)
+    rank = {text: at for at, text in enumerate(in_order)}
+    return np.array([rank[text] for text in texts])[code], in_order
+
+
+def _mostly_numbers(cells: list[Any]) -> bool:
+    """One mistyped id is an error. It does not turn the others into names."""
+    probe = cells[:: len(cells) // 100 + 1]
+    return 2 * len(numbers.read_column("shard", probe, ".").unreadable) <= len(probe)
+
+
+def _note_lookalikes(names: list[str], notes: list[str], what: str = "shards") -> None:
+    """Ids are exact, so these stay apart, but a person may have typed one id in two ways."""
+    seen: dict[str, str] = {}
+    for name in names:
+        first = seen.setdefault(unicodedata.normalize("NFKC", name).casefold().rstrip("."), name)
+        if first != name:
+            notes.append(f"{shown(first)} and {shown(name)} are spelled differently, so they are two {what}")
+            return

@@ -1,0 +1,53 @@
+"""The files to read: those named, and those in the folders named."""
+
+import sys
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from fnmatch import fnmatch
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+from clippool.formats.table import listed
+from clippool.model.errors import Invalid
+
+_SUFFIXES = (".csv", ".tsv", ".json", ".jsonl", ".ndjson", ".eval")
+# What the harnesses keep beside their logs: totals and indexes, with no samples.
+_SUMMARIES = ("results_????-??-??T*.json", "logs.json", "listing.json", "eval-set.json")
+
+
+class Source(NamedTuple):
+    name: str
+    open: Callable[[], AbstractContextManager[BinaryIO]]
+    path: Path | None = None
+
+
+def find(paths: Sequence[str], notes: list[str]) -> list[Source]:
+    """Each file once. "-" is standard input."""
+    sources: dict[Path | None, Source] = {}
+    for text in paths:
+        if text == "-":
+            sources[None] = Source("standard input", lambda: nullcontext(sys.stdin.buffer))
+            continue
+        for path in _in_folder(Path(text), notes) if Path(text).is_dir() else [Path(text)]:
+            sources.setdefault(path.resolve(), Source(str(path), partial(_open, path), path))
+    return list(sources.values())
+
+
+def _open(path: Path) -> BinaryIO:
+    return path.open("rb")
+
+
+def _in_folder(folder: Path, notes: list[str]) -> list[Path]:
+    files = [
+        path
+        for path in sorted(folder.rglob("*"))
+        if path.is_file()
+        and not any(part.startswith(".") for part in path.relative_to(folder).parts)
+        and not any(fnmatch(path.name, pattern) for pattern in _SUMMARIES)
+    ]
+    if others := [path.name for path in files if path.suffix.lower() not in _SUFFIXES]:
+        notes.append(f"left out the files of other kinds in {folder}: {listed(others)}")
+    if len(others) == len(files):
+        raise Invalid(f"{folder} has no file that ends in {', '.join(_SUFFIXES)}")
+    return [path for path in files if path.suffix.lower() in _SUFFIXES]
