@@ -170,10 +170,9 @@ def _note_uneven(reports: "Reports", result: Result) -> None:
         render.figure(mean, result.stderr) for mean in (estimates.mean(), estimates @ sizes / sizes.sum())
     )
     if by_task != by_rollout:
-        exact = render.figure(estimates @ sizes / sizes.sum(), (result.stderr or 0) / 10)
         _note(
             f"shards have {sizes.min():,.0f} to {sizes.max():,.0f} rollouts, and each shard weighs alike. "
-            f"By rollout the mean is {exact}, which --weighting auto estimates"
+            f"By rollout the mean is {by_rollout}, which --weighting auto estimates"
         )
 
 
