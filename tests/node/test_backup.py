@@ -1,172 +1,125 @@
-"""Backups and restores that meet a damaged archive, or a reducer that is not well."""
+"""Backups and restores that meet damage, or a reducer that is not well."""
 
-import asyncio
 import json
 import os
+import random
+import shutil
 import signal
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
+from pathlib import Path
 
 import pytest
-from clippool.ledger.index import ACCEPTED, DONE
-from clippool.ledger.jobs import CLOSED
 
 import clippool
-from clippool.ledger import admin
-from clippool.ledger.records import Closed
-from clippool.ledger.store import PAST_ALL
-from clippool.ledger.values import load
-from clippool.node import backup as backing_up
-from clippool.node.backup import PAGE_KEYS
+from clippool.model.errors import Invalid
+from clippool.node import backup_file
 from clippool.node.local import LocalCluster
-from clippool.node.operations import operate
 from tests.node.harness import cli, eventually
 
 JOBS = 300
-PAGE_BYTES = 16384
+FIXTURES = Path(__file__).parent.parent / "fixtures"
 
 
-def query(path, sql):
-    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True, timeout=30)) as db:
-        return db.execute(sql).fetchall()
+def contents(path):
+    return {saved.closed.summary.id: saved.packed for saved in backup_file.read(path)}
 
 
-def archive_of(cluster, name):
-    return cluster.data_dir(name) / "reducer-0" / "archive.db"
-
-
-def copies_on(cluster, name):
-    return query(archive_of(cluster, name), "SELECT key, reports FROM counted ORDER BY key")
+def back_up(cluster, path, code=0):
+    return json.loads(cli("cluster", "backup", cluster.dir, path, "--json", code=code).stdout)
 
 
 @pytest.fixture
 def backup(own, tmp_path):
-    """Of jobs that every node has archived."""
-    with clippool.Client(own.urls, own.token) as client, client.reporter("w") as reporter:
-        for number in range(JOBS):
-            client.submit(f"job-{number}", shards=20, deadline_s=600)
-            reporter.report_many(f"job-{number}", range(20), [number / JOBS] * 20, 10, 20)
-        for number in range(JOBS):
+    """Taken as soon as the last result is out. One job has a late report."""
+    with clippool.Client(own.urls, own.token) as client:
+        client.submit("cancelled", shards=2, deadline_s=600).cancel()
+        with suppress(clippool.ClippoolError), client.reporter("slow") as reporter:
+            reporter.report("cancelled", 1, 0.25, 10, 20)
+        with client.reporter("w") as reporter:
+            for number in range(1, JOBS):
+                client.submit(f"job-{number}", shards=20, deadline_s=600)
+                reporter.report_many(f"job-{number}", range(20), [number / JOBS] * 20, 10, 20)
+        for number in range(1, JOBS):
             client.job(f"job-{number}").result(timeout=60)
-    eventually(lambda: all(len(copies_on(own, name)) == JOBS for name in own.names))
-    cli("cluster", "backup", own.dir, tmp_path / "first.db")
+    assert back_up(own, tmp_path / "first.db")["jobs"] == JOBS
     return tmp_path / "first.db"
 
 
-def set_aside(cluster, name):
-    return list(archive_of(cluster, name).parent.glob("archive.damaged*"))
-
-
-def spoil_old_page(cluster, name, job=0):
-    """A start does not read it: that may touch the newest 200 jobs, which are first moved far away."""
-    cluster.stop(name)
-    path = archive_of(cluster, name)
-    rows = query(path, "SELECT * FROM counted ORDER BY closed_ms, key")
-    with closing(sqlite3.connect(path)) as db:
-        db.execute("DELETE FROM counted")
-        db.executemany("INSERT INTO counted VALUES (?, ?, ?)", rows)
-        db.commit()
-        db.execute("VACUUM")
-    content = bytearray(path.read_bytes())
-    start = content.index(rows[job][2]) // PAGE_BYTES * PAGE_BYTES
-    content[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
-    path.write_bytes(content)
-    cluster.start(name)
-    cluster.wait_healthy()
-    assert not set_aside(cluster, name)
-
-
-@pytest.mark.parametrize("verb", ["restore", "backup"])
-def test_meeting_a_damaged_archive_succeeds_and_leaves_the_node_unwell_or_whole(own, backup, verb):
-    spoil_old_page(own, "n1")
-    file = backup if verb == "restore" else backup.with_name("second.db")
-    assert json.loads(cli("cluster", verb, own.dir, file, "--json").stdout)["jobs"] == JOBS
-    own.wait_healthy("n1")
-    assert copies_on(own, "n1") == copies_on(own, "n2")
-    assert set_aside(own, "n1")
-    assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
-
-
-def test_a_bad_page_on_every_node_loses_no_job_that_has_a_good_copy(own, backup):
-    copies = copies_on(own, "n1")
+def test_rot_on_every_node_loses_no_job_that_has_a_good_copy(own, backup):
     for at, name in enumerate(own.names):
-        spoil_old_page(own, name, job=25 * at)
-    cli("cluster", "backup", own.dir, file := backup.with_name("second.db"))
-    assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+        for kind in "results", "counted":
+            [path] = own.data_dir(name).glob(f"reducer-0/archive/{kind}/*.data")
+            with path.open("r+b") as file:
+                file.seek(path.stat().st_size * (at + 1) // 5)
+                file.write(bytes(500))
+    back_up(own, file := backup.with_name("second.db"))
+    assert contents(file) == contents(backup)
+
+
+def test_a_restore_mends_reports_that_every_node_has_lost(own, backup):
+    own.stop(*own.names)
+    for folder in [*own.dir.glob("data/*/reducer-0/archive/counted")]:
+        shutil.rmtree(folder)
+    own.start(*own.names)
     own.wait_healthy()
-    assert all(copies_on(own, name) == copies for name in own.names if set_aside(own, name))
+    assert len(back_up(own, backup.with_name("second.db"), code=1)["without_reports"]) == JOBS - 1
+    cli("cluster", "restore", own.dir, backup)
+    own.wipe("n1")
+    back_up(own, file := backup.with_name("third.db"))
+    assert contents(file) == contents(backup)
 
 
-def test_a_node_whose_archive_has_gone_is_unwell_while_it_cannot_get_the_copies(own, backup):
-    copies = copies_on(own, "n1")
-    with closing(sqlite3.connect(archive_of(own, "n2"), timeout=30)) as second:
-        second.execute("BEGIN EXCLUSIVE")
-        with closing(sqlite3.connect(archive_of(own, "n3"), timeout=30)) as third:
-            third.execute("BEGIN EXCLUSIVE")
-            archive_of(own, "n1").unlink()
-            eventually(lambda: "copies of the reports" in (own.trouble("n1") or ""))
-    own.wait_healthy("n1")
-    assert copies_on(own, "n1") == copies
-
-
-def test_a_backup_waits_only_once_for_old_jobs_that_have_no_copy(own, backup, monkeypatch):
-    for name in own.names:
-        with closing(sqlite3.connect(archive_of(own, name), timeout=30)) as db, db:
-            db.execute("DELETE FROM counted")
-    monkeypatch.setattr(backing_up, "PAGE_KEYS", 3)  # a wait for each page would take 100 s
-    monkeypatch.setattr(backing_up, "ARCHIVE_WAIT_S", 1)
-
-    async def back_up():
-        async with asyncio.timeout(60), operate(own.config, print, 60) as operator:
-            return await backing_up.back_up(operator, backup.with_name("second.db"))
-
-    assert len(asyncio.run(back_up()).without_reports) == JOBS
-
-
-def test_both_outlast_the_restart_of_a_reducer(own, backup):
+def test_both_outlast_the_restart_of_every_reducer(own, backup):
     for verb, file in ("restore", backup), ("backup", backup.with_name("second.db")):
         for name in own.names:
             os.kill(eventually(lambda name=name: own.reducer_pids(name))[0], signal.SIGKILL)
         cli("cluster", verb, own.dir, file)
-        assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+        assert contents(file) == contents(backup)
 
 
 def test_a_backup_passes_over_a_paused_reducer_whose_late_answer_confuses_no_restore(own, backup):
     [pid] = own.reducer_pids("n1")
     os.kill(pid, signal.SIGSTOP)
-    cli("cluster", "backup", own.dir, file := backup.with_name("second.db"))
-    assert query(file, "SELECT count(reports) FROM jobs") == [(JOBS,)]
+    back_up(own, file := backup.with_name("second.db"))
+    assert contents(file) == contents(backup)
     os.kill(pid, signal.SIGCONT)
     cli("cluster", "restore", own.dir, file)
 
 
-def test_a_restore_says_why_an_archive_cannot_be_written(own, backup):
-    with closing(sqlite3.connect(archive_of(own, "n2"), timeout=30)) as db:
-        db.execute("BEGIN IMMEDIATE")
-        said = cli("cluster", "restore", own.dir, backup, code=1).stderr
-    assert "n2" in said and "archive.db: database is locked" in said
-    cli("cluster", "restore", own.dir, backup)
-
-
-def ask_ledger(cluster, question):
-    async def ask():
-        async with admin.connect(cluster.config.nodes, cluster.config.tls()) as ledger:
-            ledger.give_up_after_s = 60
-            return await question(ledger)
-
-    return asyncio.run(ask())
-
-
-def test_a_backup_has_the_ledgers_index_entries_and_is_restored_oldest_first(own, backup, tmp_path):
-    entries = {
-        (b"%016x" % entry.key, index.key(entry.at_ms, entry.key), entry.value)
-        for index in (ACCEPTED, DONE)
-        for entry in ask_ledger(own, lambda ledger, index=index: index.newest(ledger, "", JOBS))
-    }
-    assert len(entries) == 2 * JOBS and set(query(backup, "SELECT * FROM indexes")) == entries
+def test_a_damaged_backup_restores_the_rest_with_late_reports_and_says_so(own, backup, tmp_path):
     own.close()
-    with LocalCluster(tmp_path / "new", reducers=1) as new:
-        cli("cluster", "restore", new.dir, backup)
-        results = ask_ledger(new, lambda ledger: ledger.scan(CLOSED, CLOSED + PAST_ALL))
-    times = [load(result.value, Closed).closed_ms for result in sorted(results, key=lambda one: one.revision)]
-    assert max(times[:PAGE_KEYS]) <= min(times[PAGE_KEYS:])
+    expected = contents(backup)
+    with closing(sqlite3.connect(backup)) as db, db:
+        db.execute("UPDATE jobs SET closed = substr(closed, 2) WHERE number = 100")
+        db.execute("DELETE FROM jobs WHERE number = ?", [JOBS])
+    with LocalCluster(tmp_path / "new", reducers=2) as new:
+        assert "2 jobs failed a checksum" in cli("cluster", "restore", new.dir, backup, code=1).stderr
+        with clippool.Client(new.urls, new.token) as client:
+            heir = client.submit("heir", shards=2, deadline_s=600, from_job="cancelled")
+            assert [report.estimate for report in heir.cancel() and heir.reports()] == [0.25]
+        back_up(new, file := tmp_path / "second.db")
+    restored = contents(file)
+    del restored["heir"]
+    assert len(restored) == JOBS - 2 and restored.items() <= expected.items()
+
+
+def test_no_flipped_bit_in_a_backup_goes_unnoticed(tmp_path):
+    data, rng = (FIXTURES / "backup-v2.db").read_bytes(), random.Random(0)
+    good, noticed = list(backup_file.read(FIXTURES / "backup-v2.db")), 0
+    assert len(good) == 3 and all(good)
+    used = [at for at in range(len(data)) if any(data[max(at - 4, 0) : at + 4])]
+    for at in rng.sample(used, 1500):
+        (tmp_path / "bad.db").write_bytes(
+            data[:at] + bytes([data[at] ^ 1 << rng.randrange(8)]) + data[at + 1 :]
+        )
+        try:
+            found = list(backup_file.read(tmp_path / "bad.db"))
+        except Invalid:
+            continue
+        noticed += found != good
+        if None not in found:  # reports that fail their check are left out, and then named as lacking
+            for saved, expected in zip(found, good, strict=True):
+                assert saved.packed in (expected.packed, expected.packed._replace(counted=None))
+        assert all(saved.closed in [one.closed for one in good] for saved in found if saved)
+    assert noticed

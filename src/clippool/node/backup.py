@@ -1,47 +1,39 @@
-"""Backs closed jobs up into one SQLite file, and restores them into any running cluster.
+"""Backs closed jobs up into one file, and restores them into any running cluster.
 
-A closed job never changes, so a backup needs no pause and no snapshot. Its counted reports are checked
-against the ledger's digest both ways. Open jobs are left out: their reports are still arriving.
+A closed job never changes, so a backup needs no pause and no snapshot. It takes the jobs of a majority of
+each partition's replicas. Open jobs are left out: their reports are still arriving.
 """
 
 import asyncio
-import contextlib
-import os
-import sqlite3
 import time
-from collections import defaultdict
-from collections.abc import AsyncIterator, Iterator
-from itertools import islice
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
-from clippool.ledger.jobs import CLOSED, OPEN, index_entries
-from clippool.ledger.records import Closed, Entry, in_groups
-from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
-from clippool.ledger.values import load
+from clippool.ledger.partitions import read_map
 from clippool.model.cluster import Node
-from clippool.model.errors import Conflict, Invalid, Unavailable
-from clippool.model.files import sync_folder
+from clippool.model.errors import Unavailable
+from clippool.model.spec import key_of
+from clippool.node import backup_file
+from clippool.node.backup_file import Saved, Writer
 from clippool.node.operations import Operator
-from clippool.reducer.messages import Reports
-from clippool.reducer.placement import holders, reducers_of
-from clippool.server.supervised import GetCounted, PutCounted
+from clippool.protocol.layout import reducers_of
+from clippool.protocol.partitions import PARTITIONS, PartitionMap
+from clippool.protocol.values import NO_REPORTS, Closed
+from clippool.server.supervised import Export, Listing, ListJobs, Outcome, Restore
+from clippool.storage.archive import PackedJob
+from clippool.storage.index import Keys
 
-FORMAT = 1
-APPLICATION_ID = int.from_bytes(b"clip")
-PAGE_KEYS = 200
-MAX_SHARDS_AT_ONCE = 500_000
-ARCHIVE_WAIT_S = 10  # reducers archive a job a second or so after it closes
+PAGE_JOBS = 1000
+PAGE_SHARDS = 200_000  # of a restore
+LIST_TIMEOUT_S = 5
+PATIENCE_S = 30  # for reducers that are restarting
+RETRY_S = 0.5
 
-# `indexes` orders a restore, and 0.1.0 restores the listing from it.
-_SCHEMA = f"""
-PRAGMA application_id = {APPLICATION_ID};
-PRAGMA user_version = {FORMAT};
-PRAGMA journal_mode = OFF;
-CREATE TABLE jobs (job BLOB PRIMARY KEY, closed BLOB NOT NULL, reports BLOB);
-CREATE TABLE indexes (job BLOB NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL, PRIMARY KEY (job, key));
-"""
+Home = tuple[Node, int]
 
 
 class Summary(msgspec.Struct):
@@ -49,169 +41,186 @@ class Summary(msgspec.Struct):
     open: list[str] = []  # in a backup: left out, as they had not closed
     without_reports: list[str] = []  # their reports had not expired, yet no good copy was found
     conflicting: list[str] = []  # in a restore: left alone, as the cluster has another job by that id
+    damaged: int = 0  # jobs of which no good copy was found
+
+
+async def _cluster(operator: Operator) -> tuple[dict[str, Home], PartitionMap]:
+    homes = reducers_of(await operator.nodes())
+    if not (partition_map := await read_map(operator.ledger)):
+        raise Unavailable("no reducer has started yet")
+    return homes, partition_map
+
+
+def _lacks_reports(operator: Operator, closed: Closed, packed: PackedJob) -> bool:
+    expired_before_s = time.time() - operator.config.settings.tuning.keep_reports_s
+    return not packed.counted and closed.digest != NO_REPORTS and closed.closed_ms / 1000 >= expired_before_s
 
 
 async def back_up(operator: Operator, path: Path) -> Summary:
-    if path.exists():
-        raise Conflict(f"{path} exists: give a new name")
-    partial, summary = path.with_name(path.name + ".partial"), Summary()
-    os.close(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
-    try:
-        with _opened(partial, "rw") as db:
-            db.executescript(_SCHEMA)
-            async for page in _pages(operator.ledger, OPEN):
-                summary.open += [load(found.value, Entry).id for found in page]
-            await _copy_closed(operator, db, summary)
-            db.commit()
-        partial.replace(path)
-        sync_folder(path.parent)
-    finally:
-        partial.unlink(missing_ok=True)
-    return summary
+    with backup_file.writing(path) as writer:
+        return await _Backup(operator, writer).run()
+
+
+class _Backup:
+    def __init__(self, operator: Operator, writer: Writer) -> None:
+        self._operator, self._writer = operator, writer
+        self._met: Keys = np.zeros(0, np.uint64)  # ascending: the jobs that are saved, or are in `_wanting`
+        self._wanting: set[int] = set()  # the copies so far were bad, or had no reports
+        self._open: dict[int, str] = {}
+
+    async def run(self) -> Summary:
+        copied: dict[str, set[int]] = {}  # by reducer, the partitions that it speaks for
+        give_up_at = None
+        while True:
+            homes, partition_map = await _cluster(self._operator)
+            trouble, votes = "they are catching up", Counter(p for some in copied.values() for p in some)
+            short = {p for p in range(PARTITIONS) if votes[p] < partition_map.placement(p).quorum}
+            if not short:
+                break
+            if give_up_at:
+                await asyncio.sleep(RETRY_S)
+            for name, home in homes.items():
+                if name in copied and not any(
+                    name in partition_map.placement(p).reducers for p in short - copied[name]
+                ):
+                    continue
+                try:
+                    copied[name] = copied.get(name, set()) | await self._copy_from(home)
+                except Unavailable as error:
+                    trouble = str(error)
+            if give_up_at and time.monotonic() > give_up_at:
+                raise Unavailable(f"too few replicas of {len(short)} partitions can answer: {trouble}")
+            give_up_at = give_up_at or time.monotonic() + PATIENCE_S
+        return await self._finish([homes[name] for name in copied if name in homes])
+
+    async def _copy_from(self, home: Home) -> set[int]:
+        pages: list[Listing] = []
+        while not pages or pages[-1].keys:
+            start = int.from_bytes(pages[-1].keys[-8:], "little") + 1 if pages else 0
+            pages.append(
+                await self._operator.link.call(home[0], ListJobs(home[1], start), Listing, LIST_TIMEOUT_S)
+            )
+        self._open |= pages[0].open
+        keys = np.frombuffer(b"".join(page.keys for page in pages), np.uint64)
+        places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
+        is_new = ~np.isin(keys, self._met, assume_unique=True)
+        keys, done = keys[is_new][places[is_new].argsort()], 0
+        try:
+            while done < len(keys):
+                page = await self._export(home, keys[done : done + PAGE_JOBS].tolist())
+                whole = {k: s.packed for k, s in page.items() if s and not _lacks_reports(self._operator, *s)}
+                self._writer.add(list(whole.values()))
+                self._wanting |= page.keys() - whole.keys()
+                done += len(page)
+        finally:
+            self._met = np.sort(np.append(self._met, keys[:done]))
+        return set(pages[0].partitions).intersection(*(page.partitions for page in pages))
+
+    async def _export(self, home: Home, keys: list[int]) -> dict[int, Saved | None]:
+        """The first of these jobs."""
+        answer = await self._operator.link.call(home[0], Export(home[1], keys), list[PackedJob | None])
+        return {key: job and backup_file.checked(job) for key, job in zip(keys, answer, strict=False)}
+
+    async def _finish(self, homes: list[Home]) -> Summary:
+        """Look on every reducer for what the first had no good copy of."""
+        summary, wanting = Summary(), sorted(self._wanting)
+        for at in range(0, len(wanting), PAGE_JOBS):
+            best = await self._best_copies(homes, wanting[at : at + PAGE_JOBS])
+            found = [saved for saved in best.values() if saved]
+            self._writer.add([saved.packed for saved in found])
+            summary.damaged += len(best) - len(found)
+            summary.without_reports += [
+                s.closed.summary.id for s in found if _lacks_reports(self._operator, *s)
+            ]
+        keys = np.fromiter(self._open, np.uint64, len(self._open))
+        summary.open = sorted(self._open[key] for key in keys[~np.isin(keys, self._met)].tolist())
+        summary.jobs = self._writer.jobs
+        return summary
+
+    async def _best_copies(self, homes: list[Home], keys: list[int]) -> dict[int, Saved | None]:
+        best: dict[int, Saved | None] = dict.fromkeys(keys)
+        for home in list(homes):
+            keys = [key for key, saved in best.items() if not saved or not saved.packed.counted]
+            try:
+                while keys:
+                    page = await self._export(home, keys)
+                    best |= {key: saved for key, saved in page.items() if saved}
+                    keys = keys[len(page) :]
+            except Unavailable:
+                homes.remove(home)
+        return best
 
 
 async def restore(operator: Operator, path: Path) -> Summary:
     """Safe to repeat. It replaces no job, and mends lost reports of those that the cluster already has."""
-    summary, nodes = Summary(), await operator.nodes()
-    with _opened(path, "ro") as db:
-        [(application,)], [(version,)] = (
-            db.execute("PRAGMA application_id"),
-            db.execute("PRAGMA user_version"),
+    summary, silent = Summary(), set[str]()
+    for page in _pages(backup_file.read(path), summary):
+        homes, partition_map = await _cluster(operator)
+        groups: dict[tuple[str, ...], list[Saved]] = {}
+        for saved in page:
+            groups.setdefault(
+                partition_map.placement_of(key_of(saved.closed.summary.id)).reducers, []
+            ).append(saved)
+        outcomes = await asyncio.gather(
+            *(
+                _restore_to(operator, {n: homes[n] for n in names if n in homes}, jobs, silent)
+                for names, jobs in groups.items()
+            )
         )
-        if application != APPLICATION_ID:
-            raise Invalid(f"{path} is not a clippool backup")
-        if version > FORMAT:
-            raise Invalid(f"{path} is in format {version}, which needs a later release of clippool")
-        jobs = _in_order_of_time(db)
-        while page := dict(islice(jobs, PAGE_KEYS)):
-            for group in _groups({job: _closed_in(path, value) for job, value in page.items()}):
-                writes = [_restore_result(operator.ledger, job, page[job], group[job]) for job in group]
-                agreed = dict(zip(group, await asyncio.gather(*writes), strict=True))
-                summary.conflicting += [group[job].job.id for job in group if not agreed[job]]
-                restored = {job: closed for job, closed in group.items() if agreed[job]}
-                summary.without_reports += await _restore_reports(operator, nodes, db, restored)
-                summary.jobs += len(restored)
+        for jobs, some in zip(groups.values(), outcomes, strict=True):
+            for saved, outcome in zip(jobs, some, strict=True):
+                if outcome == "conflicts":
+                    summary.conflicting.append(saved.closed.summary.id)
+                    continue
+                summary.jobs += 1
+                if _lacks_reports(operator, *saved):
+                    summary.without_reports.append(saved.closed.summary.id)
     return summary
 
 
-async def _copy_closed(operator: Operator, db: sqlite3.Connection, summary: Summary) -> None:
-    nodes, still_open = await operator.nodes(), set(summary.open)
-    first_revision, began_at = await operator.ledger.revision(), time.monotonic()
-    async for page in _pages(operator.ledger, CLOSED):
-        now = time.monotonic()
-        closed_by = {one.key[-16:]: now if one.revision > first_revision else began_at for one in page}
-        values = {found.key[-16:]: found.value for found in page}
-        for group in _groups({job: load(value, Closed) for job, value in values.items()}):
-            kept = {job: closed for job, closed in group.items() if not _expired(operator, closed)}
-            copies = await _fetch(operator, nodes, kept, closed_by)
-            db.executemany(
-                "INSERT INTO jobs VALUES (?, ?, ?)", [(j, values[j], copies.get(j)) for j in group]
-            )
-            for job, closed in group.items():
-                rows = [(job, *entry) for entry in index_entries(int(job, 16), closed).items()]
-                db.executemany("INSERT INTO indexes VALUES (?, ?, ?)", rows)
-            summary.without_reports += [closed.job.id for job, closed in kept.items() if job not in copies]
-            summary.jobs += len(group)
-            still_open -= {closed.job.id for closed in group.values()}
-    summary.open = sorted(still_open)
-
-
-async def _fetch(
-    operator: Operator, nodes: list[Node], jobs: dict[bytes, Closed], closed_by: dict[bytes, float]
-) -> dict[bytes, bytes]:
-    """A good copy of each job's reports, from whichever node has one. Silent nodes move to the end.
-
-    It waits for a silent node, and for a job to be archived. `closed_by` is a time by which each had closed.
-    """
-    copies: dict[bytes, bytes] = {}
-    give_up_at = time.monotonic() + ARCHIVE_WAIT_S
-    while True:
-        asked_at, all_answered = time.monotonic(), True  # a silent node may use up the wait
-        for node in list(nodes):
-            if not (wanted := [int(job, 16) for job in jobs if job not in copies]):
-                return copies
-            try:
-                for key, blob in await operator.link.call(node, GetCounted(wanted), list[tuple[int, bytes]]):
-                    if _matches(blob, jobs[job := b"%016x" % key]):
-                        copies[job] = blob
-            except Unavailable:
-                nodes.sort(key=lambda other: other is node)
-                all_answered = False
-        archived_by = [closed_by[job] + ARCHIVE_WAIT_S for job in jobs if job not in copies]
-        if not archived_by or asked_at > (max(archived_by) if all_answered else give_up_at):
-            return copies
-        await asyncio.sleep(0.2)
-
-
-async def _restore_result(ledger: Store, job: bytes, value: bytes, closed: Closed) -> bool:
-    """The index entries are derived, since a backup that 0.1.0 made of a later ledger lacks most of them."""
-    puts = {CLOSED + job: value, **index_entries(int(job, 16), closed)}
-    _, stored = await ledger.commit(Txn({OPEN + job: 0, CLOSED + job: 0}, puts))
-    return stored is not None and stored.value == value
-
-
-async def _restore_reports(
-    operator: Operator, nodes: list[Node], db: sqlite3.Connection, jobs: dict[bytes, Closed]
-) -> list[str]:
-    """Returns the ids of the jobs whose reports the backup lacks."""
-    items, lacking = defaultdict(list), []
-    for job, closed in jobs.items():
-        [(blob,)] = db.execute("SELECT reports FROM jobs WHERE job = ?", [job])
-        if blob and _matches(blob, closed):
-            for reducer in holders(int(job, 16), closed.reducers, nodes):
-                items[reducer].append((int(job, 16), closed.closed_ms, blob))
-        elif not _expired(operator, closed):
-            lacking.append(closed.job.id)
-    homes = reducers_of(nodes)
-    await asyncio.gather(
-        *(
-            operator.link.call(homes[name][0], PutCounted(homes[name][1], some), type(None))
-            for name, some in items.items()
-        )
-    )
-    return lacking
-
-
-def _in_order_of_time(db: sqlite3.Connection) -> Iterator[tuple[bytes, bytes]]:
-    """In any other order, each job would cost the ledger's indexes the rewriting of a page."""
-    by_time = "SELECT job FROM jobs ORDER BY (SELECT max(key) FROM indexes WHERE job = jobs.job) DESC"
-    for (job,) in db.execute(by_time):
-        yield from db.execute("SELECT job, closed FROM jobs WHERE job = ?", [job])
-
-
-def _groups(jobs: dict[bytes, Closed]) -> Iterator[dict[bytes, Closed]]:
-    return in_groups(jobs, PAGE_KEYS, MAX_SHARDS_AT_ONCE)
-
-
-async def _pages(ledger: Store, prefix: bytes) -> AsyncIterator[list[Stored]]:
-    start = prefix
-    while page := await ledger.scan(start, prefix + PAST_ALL, limit=PAGE_KEYS):
+def _pages(jobs: Iterator[Saved | None], summary: Summary) -> Iterator[list[Saved]]:
+    page, shards = [], 0
+    for saved in jobs:
+        if not saved:
+            summary.damaged += 1
+            continue
+        page.append(saved)
+        shards += saved.closed.summary.shards
+        if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS:
+            yield page
+            page, shards = [], 0
+    if page:
         yield page
-        start = page[-1].key + b"\0"
 
 
-def _expired(operator: Operator, closed: Closed) -> bool:
-    return closed.closed_ms / 1000 < time.time() - operator.config.settings.tuning.keep_reports_s
+async def _restore_to(
+    operator: Operator, homes: dict[str, Home], jobs: list[Saved], silent: set[str]
+) -> list[Outcome]:
+    """Through any one replica. What that adds to its own archive alone then goes to the others."""
 
+    async def send(name: str, some: list[Saved]) -> list[Outcome]:
+        node, index = homes[name]
+        return await operator.link.call(node, Restore(index, [saved.packed for saved in some]), list[Outcome])
 
-def _closed_in(path: Path, value: bytes) -> Closed:
-    try:
-        return load(value, Closed)
-    except (ValueError, RuntimeError) as error:
-        raise Invalid(f"{path} holds a result that cannot be read: {error}") from None
-
-
-def _matches(blob: bytes, closed: Closed) -> bool:
-    try:
-        return load(blob, Reports).digest() == closed.digest
-    except (ValueError, RuntimeError):
-        return False
-
-
-@contextlib.contextmanager
-def _opened(path: Path, mode: str) -> Iterator[sqlite3.Connection]:
-    try:
-        with contextlib.closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode={mode}", uri=True)) as db:
-            yield db
-    except sqlite3.Error as error:
-        raise Invalid(f"{path}: {error}") from None
+    give_up_at = time.monotonic() + PATIENCE_S
+    while True:
+        failure = Unavailable("a partition has no replica among the cluster's nodes")
+        for name in sorted(homes, key=silent.__contains__):
+            try:
+                outcomes = await send(name, jobs)
+            except Unavailable as error:
+                failure = error
+                silent.add(name)
+                continue
+            if mended := [
+                saved for saved, outcome in zip(jobs, outcomes, strict=True) if outcome == "mended"
+            ]:
+                for other in homes.keys() - silent - {name}:
+                    try:
+                        await send(other, mended)
+                    except Unavailable:  # repair will bring them
+                        silent.add(other)
+            return outcomes
+        if time.monotonic() > give_up_at:
+            raise failure
+        await asyncio.sleep(RETRY_S)

@@ -15,7 +15,7 @@ import msgspec
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
 from clippool.node.guard import Report
-from clippool.server.supervised import GetCounted, PutCounted
+from clippool.server import supervised
 from clippool.wire.frames import LENGTH, with_length
 from clippool.wire.sockets import tls_context
 
@@ -39,7 +39,7 @@ class Waive(msgspec.Struct, tag="waive"):
     gone: list[str]
 
 
-Request = Ask | Waive | GetCounted | PutCounted
+Request = Ask | Waive | supervised.Request
 
 
 async def serve(node: Node, tls: Tls, handle: Callable[[Request], Awaitable[object]]) -> asyncio.Server:

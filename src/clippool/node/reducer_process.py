@@ -7,7 +7,6 @@ import os
 import secrets
 import socket
 import sys
-from typing import TypeVar
 
 import msgspec
 
@@ -17,15 +16,13 @@ from clippool.node import link
 from clippool.node.children import Backoff, running
 from clippool.node.config import Config
 from clippool.node.folder import DataFolder
-from clippool.server.supervised import GetCounted, PutCounted
+from clippool.server.supervised import Request
 
 log = logging.getLogger(__name__)
 
 STOP_TIMEOUT_S = 5
 ANSWER_TIMEOUT_S = 20
 RETRY_S = 0.05
-
-T = TypeVar("T")
 
 
 class ReducerProcess:
@@ -46,8 +43,8 @@ class ReducerProcess:
             )
             await backoff.wait()
 
-    async def call(self, request: GetCounted | PutCounted, kind: type[T]) -> T:
-        """Both are safe to repeat, so a call outlasts a restart."""
+    async def call(self, request: Request) -> bytes:
+        """The answer, still encoded. Every request is safe to repeat, so a call outlasts a restart."""
         name = f"reducer {self._index}"
         try:
             async with asyncio.timeout(ANSWER_TIMEOUT_S), self._turn:
@@ -57,9 +54,9 @@ class ReducerProcess:
                     await asyncio.sleep(RETRY_S)
         except TimeoutError:
             raise Unavailable(f"{name} did not answer within {ANSWER_TIMEOUT_S} s") from None
-        return link.decode_answer(name, answer, kind)
+        return answer
 
-    async def _try(self, request: GetCounted | PutCounted) -> bytes:
+    async def _try(self, request: Request) -> bytes:
         """Empty if no process runs, or if it ends first."""
 
         async def exchange() -> bytes:

@@ -8,6 +8,8 @@ import signal
 import socket
 from functools import partial
 
+import msgspec
+
 from clippool.ledger import admin
 from clippool.ledger.membership import read_membership
 from clippool.model.cluster import Node
@@ -17,7 +19,7 @@ from clippool.node.config import Config
 from clippool.node.folder import DataFolder
 from clippool.node.keeper import Keeper
 from clippool.node.reducer_process import ReducerProcess
-from clippool.server.supervised import GetCounted, PutCounted
+from clippool.server import supervised
 
 log = logging.getLogger(__name__)
 
@@ -64,12 +66,8 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
 
 
 async def _answer(reducers: list[ReducerProcess], keeper: Keeper, request: link.Request) -> object:
-    if isinstance(request, PutCounted):
-        await reducers[request.reducer].call(request, type(None))
-        return None
-    if isinstance(request, GetCounted):
-        found = await asyncio.gather(*(each.call(request, list[tuple[int, bytes]]) for each in reducers))
-        return [copy for copies in found for copy in copies]
+    if isinstance(request, supervised.Request):
+        return msgspec.Raw(await reducers[request.reducer].call(request))
     if isinstance(request, link.Waive):
         keeper.waive(request.gone)
     return await keeper.report()

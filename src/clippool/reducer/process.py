@@ -92,6 +92,7 @@ class Reducer:
         self._lost: set[str] = set()
         self._has_peer_changed = False
         self._said_waiting: str | None = None
+        self.preparing: str | None = None  # what `prepare` waits for
         if not is_log_whole or not fitted:
             archiver.first_sound_segment = ports.log.segment
         if (
@@ -287,6 +288,8 @@ class Reducer:
             return reason
         if self._now() - self.maps.ledger_heard_at > LEDGER_SILENT_AFTER_S:
             return "a quorum of the ledger"
+        if self.preparing:
+            return self.preparing
         if not self.replica.has_claimed:
             return (
                 "its own end: a later process has taken its name" if self.replica.run_id else "its own start"

@@ -12,6 +12,7 @@ import ssl
 import sys
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
@@ -19,6 +20,7 @@ import msgspec
 import uvloop
 
 from clippool.ledger.etcd import EtcdStore
+from clippool.migration.steps import migrate
 from clippool.model import logs
 from clippool.model.cluster import EXIT_LOG_UNTRUSTED, ReducerSettings
 from clippool.reducer.ports import Ports
@@ -91,7 +93,8 @@ async def _serve(settings: ReducerSettings) -> None:
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node)
     network = TcpNetwork(name, settings.secret, settings.tls)
     ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random())
-    reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports)
+    prepare = partial(migrate, Path(settings.data_dir), settings.ledger_tls)
+    reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports, prepare)
     reducer.maps.on_membership = store.set_nodes
     router = _router(reducer, settings)
     http = Http(router)
@@ -108,7 +111,7 @@ async def _serve(settings: ReducerSettings) -> None:
     stop = asyncio.Event()
     loop.add_signal_handler(signal.SIGTERM, stop.set)
     loop.add_signal_handler(signal.SIGINT, stop.set)
-    supervised.serve(archive)
+    supervised.serve(reducer)
     _keep_heap_warm()
     gc.collect()
     gc.freeze()

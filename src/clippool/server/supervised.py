@@ -1,4 +1,4 @@
-"""What a supervisor may ask of its reducer, which alone opens its archive.
+"""What a backup or a restore may ask of a reducer, which alone opens its archive. Its supervisor relays it.
 
 Standard input is a socket. After the settings, it carries one request at a time and then its answer, each as
 msgpack after its length. An answer that is a string says why the request failed.
@@ -9,41 +9,72 @@ import logging
 import os
 import sys
 import threading
+from typing import Literal
 
 import msgspec
 
-from clippool.reducer.ports import Archive
+from clippool.model.errors import ClippoolError
+from clippool.model.spec import key_of
+from clippool.protocol.partitions import PARTITIONS
+from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
+from clippool.protocol.values import Closed
+from clippool.reducer.process import Reducer
+from clippool.storage.archive import PackedJob
+from clippool.storage.encoding import unpack_closed, unpack_reports
 from clippool.wire.frames import LENGTH, with_length
+
+MAX_LISTED_KEYS = 65_536
+MAX_EXPORTED_BYTES = 2**20  # passed by one job at most
+RESTORED_AT_ONCE = 64
+REST_PER_BUSY_S = 3  # while it has open jobs, so that they keep three quarters of its time
 
 logger = logging.getLogger(__name__)
 
 
-class GetCounted(msgspec.Struct, tag="get"):
-    """Answered with (job key, counted reports) for each copy that can be read."""
+class ListJobs(msgspec.Struct, tag="list"):
+    """Answered with a `Listing` of the closed jobs from this key on."""
 
+    reducer: int
+    start: int
+
+
+class Listing(msgspec.Struct):
+    keys: bytes  # ascending uint64; empty at the end
+    places: bytes  # uint64: jobs are read fastest in this order
+    partitions: list[int]  # those in which it votes
+    open: dict[int, str]  # ids by key, in the first listing
+
+
+class Export(msgspec.Struct, tag="export"):
+    """Answered with a `PackedJob`, or None, for each of the first keys."""
+
+    reducer: int
     keys: list[int]
 
 
-class PutCounted(msgspec.Struct, tag="put"):
-    """Adds (job key, closing time, counted reports) to one reducer's archive."""
+class Restore(msgspec.Struct, tag="restore"):
+    """Answered with an `Outcome` for each job."""
 
     reducer: int
-    items: list[tuple[int, int, bytes]]
+    jobs: list[PackedJob]
 
 
-def serve(archive: Archive) -> None:
+Request = ListJobs | Export | Restore
+Outcome = Literal["stands", "mended", "conflicts"]  # mended: the reducer's own archive gained reports
+
+
+def serve(reducer: Reducer) -> None:
     """From now on. The process ends when the supervisor has gone."""
     loop = asyncio.get_running_loop()
-    threading.Thread(target=_relay, args=(archive, loop), name="supervised", daemon=True).start()
+    threading.Thread(target=_relay, args=(reducer, loop), name="supervised", daemon=True).start()
 
 
-def _relay(archive: Archive, loop: asyncio.AbstractEventLoop) -> None:
+def _relay(reducer: Reducer, loop: asyncio.AbstractEventLoop) -> None:
     try:
         with open(sys.stdin.fileno(), "wb", closefd=False) as answers:
             while header := sys.stdin.buffer.read(LENGTH.size):
-                encoded = sys.stdin.buffer.read(*LENGTH.unpack(header))
-                request = msgspec.msgpack.decode(encoded, type=GetCounted | PutCounted)
-                answer = asyncio.run_coroutine_threadsafe(_answer(archive, request), loop).result()
+                request = msgspec.msgpack.decode(sys.stdin.buffer.read(*LENGTH.unpack(header)), type=Request)
+                answer = asyncio.run_coroutine_threadsafe(_answer(reducer, request), loop).result()
                 answers.write(with_length(msgspec.msgpack.encode(answer)))
                 answers.flush()
     except Exception:
@@ -52,18 +83,64 @@ def _relay(archive: Archive, loop: asyncio.AbstractEventLoop) -> None:
     os._exit(0)
 
 
-async def _answer(archive: Archive, request: GetCounted | PutCounted) -> list[tuple[int, bytes]] | str | None:
-    if isinstance(request, PutCounted):
-        try:
-            await archive.put(request.items)
-        except OSError as error:
-            return str(error)
-        return None
-    copies, failure = [], None
-    for key in request.keys:
-        try:
-            if blob := await archive.get(key):
-                copies.append((key, blob))
-        except OSError as error:
-            failure = str(error)
-    return copies or failure or []  # the caller asks again for the rest, and then hears of the failure
+async def _answer(reducer: Reducer, request: Request) -> object:
+    if not reducer.replica.has_claimed:
+        return f"{reducer.name} waits for {reducer.waiting_for()}"
+    began_at = reducer.ports.clock.now()
+    answer: object
+    try:
+        if isinstance(request, ListJobs):
+            return await _listing(reducer, request.start)
+        if isinstance(request, Export):
+            answer = await reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES)
+        else:
+            answer = await _restore_all(reducer, request.jobs)
+    except (ClippoolError, OSError) as error:
+        return str(error)
+    if any(job.entry for job in reducer.state.jobs.values()):
+        await asyncio.sleep(min((reducer.ports.clock.now() - began_at) * REST_PER_BUSY_S, CALL_TIMEOUT_S))
+    return answer
+
+
+async def _listing(reducer: Reducer, start: int) -> Listing:
+    jobs, open_ids = reducer.state.jobs, {}
+    if not start:
+        # A result that was accepted here may have reached its team already.
+        accepted = [key for key, job in jobs.items() if job.register.accepted]
+        for _ in range(round(CALL_TIMEOUT_S / TICK_S)):
+            if accepted := [key for key in accepted if key in jobs and jobs[key].register.accepted]:
+                await asyncio.sleep(TICK_S)
+        open_ids = {key: job.entry.id for key, job in jobs.items() if job.entry}
+        await reducer.archiver.archive()
+    version = reducer.replica.map.version
+    voting = [partition for partition, epoch in enumerate(reducer.replica.epochs) if epoch <= version]
+    keys, places = reducer.ports.archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
+    return Listing(keys.tobytes(), places.tobytes(), voting, open_ids)
+
+
+async def _restore_all(reducer: Reducer, jobs: list[PackedJob]) -> list[Outcome]:
+    outcomes: list[Outcome] = []
+    for at in range(0, len(jobs), RESTORED_AT_ONCE):
+        outcomes += await asyncio.gather(
+            *(_restore(reducer, job) for job in jobs[at : at + RESTORED_AT_ONCE])
+        )
+    await reducer.archiver.archive()  # so that a restore goes no faster than the disk, and hears if it fails
+    return outcomes
+
+
+async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
+    archive, closed = reducer.ports.archive, unpack_closed(job.closed)
+    key, reports = key_of(closed.summary.id), unpack_reports(job.counted) if job.counted else None
+    was_here = key in archive
+    standing = await reducer.jobs.restore(closed, reports)
+    if not isinstance(standing, Closed) or standing.body != closed.body:
+        return "conflicts"
+    outcome: Outcome = "stands"
+    if was_here and reports and standing.digest == closed.digest and not await archive.counted(key):
+        await archive.put([(key, standing, reports)])
+        outcome = "mended"
+    if job.late:
+        await archive.put([(key, standing, reports if standing.digest == closed.digest else None)])
+        await archive.put_late([(key, unpack_reports(job.late))])
+        outcome = "mended"
+    return outcome

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal, Protocol, TypeVar
+from typing import Literal, NamedTuple, Protocol, TypeVar
 
 from clippool.protocol.values import NO_REPORTS, Closed, Listed, Reports, Search, Unreadable
 from clippool.storage.encoding import pack_closed, pack_reports, unpack_closed, unpack_reports
@@ -31,6 +31,14 @@ Item = tuple[int, int, bytes]  # a key, when its job closed, and a packed value
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
+
+
+class PackedJob(NamedTuple):
+    """All that is kept of a job, as `encoding` packs it."""
+
+    closed: bytes
+    counted: bytes | None
+    late: bytes | None
 
 
 class Runner(Protocol):
@@ -266,15 +274,11 @@ class Archive:
     async def export(self, kind: Kind, keys: Sequence[int], max_bytes: int) -> tuple[list[Item], int]:
         """The readable values of the first keys, until they pass `max_bytes`, and how many keys that took."""
 
-        def result(key: int) -> Record | None:
-            with suppress(Unreadable):
-                return self._results.record(key)
-            return None
+        read = {"results": self._readable_result, "counted": self._counted_record, "late": self._late.chunk}[
+            kind
+        ]
 
         def export() -> tuple[list[Item], int]:
-            read = (
-                result if kind == "results" else self._late.chunk if kind == "late" else self._counted_record
-            )
             items: list[Item] = []
             size = 0
             for done, key in enumerate(keys):
@@ -286,6 +290,33 @@ class Archive:
             return items, len(keys)
 
         return await self._read(export)
+
+    async def export_jobs(self, keys: Sequence[int], max_bytes: int) -> list[PackedJob | None]:
+        """The first of these jobs, until they pass `max_bytes`."""
+
+        def packed(key: int) -> PackedJob | None:
+            if not (result := self._readable_result(key)):
+                return None
+            counted = self._counted_record(key) if result.closed_ms >= self._expired_before_ms else None
+            late = self._late.of_job(key, self._expired_before_ms)
+            return PackedJob(
+                result.payload, counted.payload if counted else None, pack_reports(late) if late else None
+            )
+
+        def export() -> list[PackedJob | None]:
+            jobs, size = [], 0
+            for key in keys:
+                jobs.append(job := packed(key))
+                if (size := size + sum(len(value or b"") for value in job or ())) >= max_bytes:
+                    break
+            return jobs
+
+        return await self._read(export)
+
+    def _readable_result(self, key: int) -> Record | None:
+        with suppress(Unreadable):
+            return self._results.record(key)
+        return None
 
     async def absorb(self, kind: Kind, items: Sequence[Item]) -> None:
         """Durably add what another archive exported."""

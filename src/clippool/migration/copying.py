@@ -1,0 +1,199 @@
+"""Brings one reducer's partitions over from the old ledger and the old disks. Safe to repeat."""
+
+import asyncio
+import logging
+import tempfile
+from array import array
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import IO, NamedTuple, TypeVar
+
+import msgspec
+import numpy as np
+
+from clippool.migration.disk import GetCounted, GetOpen, Held
+from clippool.migration.ledger import CLOSED, OPEN, OldLedger
+from clippool.migration.log import merged
+from clippool.migration.values import OldClosed, OldEntry, OldReports, load
+from clippool.model.errors import Unavailable
+from clippool.model.spec import Spec, key_of
+from clippool.model.takeover import are_taken_over
+from clippool.protocol.notes import Note
+from clippool.protocol.partitions import majority
+from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports, Unreadable
+from clippool.storage.archive import Archive
+from clippool.storage.folder import verified, with_checksum
+
+PAGE_JOBS = 500
+PAGE_SHARDS = 500_000
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+class Sources(NamedTuple):
+    ledger: OldLedger
+    reducers: Sequence[str]  # every one that may have old files, nearest first
+    ask: Callable[[str, bytes], Awaitable[bytes]]
+    expired_before_ms: int
+
+
+class OpenJob(NamedTuple):
+    entry: Entry
+    reports: Reports
+    note: Note
+    age_s: float
+
+
+async def _ask_all(
+    sources: Sources, reducer: str, request: GetCounted | GetOpen, kind: type[list[T]]
+) -> list[T]:
+    """An answer covers as many jobs as fit in a message."""
+    answers: list[T] = []
+    while len(answers) < len(request.jobs):
+        rest = msgspec.structs.replace(request, jobs=request.jobs[len(answers) :])
+        answers += msgspec.msgpack.decode(await sources.ask(reducer, msgspec.msgpack.encode(rest)), type=kind)
+    return answers
+
+
+async def _counted(sources: Sources, jobs: dict[int, OldClosed]) -> dict[int, OldReports]:
+    """The unexpired reports that any old disk has. A job's sealers are asked first."""
+    found = {key: OldReports(b"", {}) for key, job in jobs.items() if job.digest == NO_REPORTS}
+    kept = {key: job for key, job in jobs.items() if job.closed_ms >= sources.expired_before_ms}
+    for is_sealer in (True, False):
+        for reducer in sources.reducers:
+            keys = [k for k, job in kept.items() if k not in found and (reducer in job.reducers) == is_sealer]
+            request = GetCounted([(key, jobs[key].digest) for key in keys])
+            copies = await _ask_all(sources, reducer, request, list[OldReports | None])
+            for key, copy in zip(keys, copies, strict=True):
+                if copy and copy.digest() == jobs[key].digest:
+                    found[key] = copy
+    for key in kept.keys() - found.keys():
+        logger.error("no old disk has the reports of job %s; its result stays", jobs[key].job.id)
+    return found
+
+
+class _Spill:
+    """Old results on disk, to be taken in order of time, which keeps listings quick and expiry prompt."""
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self._keys, self._times, self._ends = array("Q"), array("Q"), array("Q", [0])
+
+    def __len__(self) -> int:
+        return len(self._keys)
+
+    def add(self, key: int, value: bytes) -> None:
+        self._keys.append(key)
+        self._times.append(load(value, OldClosed).closed_ms)
+        self._ends.append(self._ends[-1] + self._file.write(with_checksum(value)))
+
+    def order(self) -> "array[int]":
+        return array("q", np.frombuffer(self._times, np.uint64).argsort().tobytes())
+
+    def get(self, at: int) -> tuple[int, OldClosed]:
+        self._file.seek(self._ends[at])
+        if not (value := verified(self._file.read(self._ends[at + 1] - self._ends[at]))):
+            raise OSError("a temporary file failed its checksum")
+        return self._keys[at], load(value, OldClosed)
+
+
+async def copy_closed(
+    sources: Sources, partitions: Collection[int], archive: Archive, folder: Path, say: Callable[[str], None]
+) -> int:
+    with tempfile.TemporaryFile(dir=folder) as file:
+        spill = _Spill(file)
+        async for key, value in sources.ledger.jobs(CLOSED, partitions):
+            spill.add(key, value)
+        page, shards = {}, 0
+        for done, at in enumerate(spill.order(), 1):
+            key, page[key] = spill.get(at)
+            shards += page[key].job.spec.shards
+            if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS or done == len(spill):
+                await _copy_page(sources, page, archive)
+                say(f"its copy of the closed jobs: {done:,} of {len(spill):,} are done")
+                page, shards = {}, 0
+        return len(spill)
+
+
+async def _copy_page(sources: Sources, page: dict[int, OldClosed], archive: Archive) -> None:
+    async def is_stored(key: int, has_reports: bool) -> bool:
+        with suppress(Unreadable):
+            return bool(archive.lookup(key)) and (not has_reports or bool(await archive.counted(key)))
+        return False
+
+    def upgraded(key: int) -> tuple[int, Closed, Reports | None]:
+        reports = copies[key].upgraded() if key in copies else None
+        return key, page[key].upgraded(reports), reports
+
+    kept = {key for key, job in page.items() if job.closed_ms >= sources.expired_before_ms}
+    lacking = {key: job for key, job in page.items() if not await is_stored(key, key in kept)}
+    copies = await _counted(sources, lacking)
+    jobs = await asyncio.to_thread(lambda: [upgraded(key) for key in lacking])
+    await archive.put(jobs)
+    for key, closed, reports in jobs:
+        stored = archive.lookup(key) if await is_stored(key, bool(reports)) else None
+        if not stored or stored.body != closed.body:
+            raise OSError(f"the new copy of job {page[key].job.id} does not read back")
+
+
+async def copy_open(
+    sources: Sources,
+    partitions: Collection[int],
+    accept_loss: bool,
+    take: Callable[[OpenJob], Awaitable[None]],
+) -> int:
+    """Each gets the reports of every old disk, so that it does not matter which of them were current."""
+    entries = {key: load(value, OldEntry) async for key, value in sources.ledger.jobs(OPEN, partitions)}
+    page, shards = {}, 0
+    for done, (key, entry) in enumerate(entries.items(), 1):
+        page[key] = entry
+        shards += entry.upgraded().spec.shards
+        if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS or done == len(entries):
+            held = await asyncio.gather(*(_held_by(sources, reducer, page) for reducer in sources.reducers))
+            jobs = [
+                await _open_job(sources, entry, disks, accept_loss)
+                for entry, *disks in zip(page.values(), *held, strict=True)
+            ]
+            await asyncio.gather(*map(take, jobs))
+            page, shards = {}, 0
+    return len(entries)
+
+
+async def _held_by(sources: Sources, reducer: str, page: dict[int, OldEntry]) -> list[Held]:
+    jobs = [
+        (key, next((s for s in entry.slots if s.reducer == reducer), None)) for key, entry in page.items()
+    ]
+    return await _ask_all(sources, reducer, GetOpen(jobs), list[Held])
+
+
+async def _open_job(sources: Sources, old: OldEntry, disks: list[Held], accept_loss: bool) -> OpenJob:
+    if sum(disk.is_whole for disk in disks) < majority(len(old.slots)) and not accept_loss:
+        raise Unavailable(
+            f"an operator: two of the three disks of job {old.id} are lost, so saved reports may be missing. "
+            "Bring back any disk that you can, and then run `clippool cluster accept-loss`"
+        )
+    entry, parts = old.upgraded(), [disk.reports for disk in disks]
+    notes = [note for disk in disks for note in disk.notes]
+    if entry.spec.from_job and not any(note.inherited for note in notes):
+        parts += await _inherited(sources, entry.spec)
+    reports = await asyncio.to_thread(lambda: merged(parts).upgraded())
+    note = Note(
+        map_ended=any(note.map_ended for note in notes),
+        expect=next((note.expect for note in notes if note.expect is not None), None),
+        failures=list({failure for note in notes for failure in note.failures}),
+    )
+    return OpenJob(entry, reports, note, max(disk.age_s for disk in disks))
+
+
+async def _inherited(sources: Sources, spec: Spec) -> list[OldReports]:
+    """For a job that was accepted, and had not taken over its `from_job` yet."""
+    key = key_of(spec.from_job or "")
+    value = await sources.ledger.get(CLOSED, key)
+    if not value or not (old := (await _counted(sources, {key: load(value, OldClosed)})).get(key)):
+        return []
+    rows, (low, high) = old.array, spec.value_range or (-np.inf, np.inf)
+    taken = (rows["shard"] < spec.shards) & are_taken_over(spec, rows["shard"], rows["worker"])
+    taken &= (rows["estimate"] >= low) & (rows["estimate"] <= high)
+    return [OldReports(rows[taken].tobytes(), old.names, np.ones(taken.sum(), np.uint64).tobytes())]

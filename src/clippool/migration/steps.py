@@ -1,0 +1,186 @@
+"""The migration's steps. A reducer takes them before it claims its slots, so none votes till all are done.
+
+1. Wait until every reducer runs this release. Nothing has changed yet, so a node can still be rolled back.
+2. Write the state, which shuts old programs out. The old keys and files now stand still.
+3. Copy its partitions' jobs, read them back, and add its name to the state.
+4. Wait for every other name. Only then delete the old files, and free the old keys.
+
+Old data is only read before step 4, and each step is safe to repeat. So a crash costs time and nothing else.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from clippool.ledger.store import PAST_ALL
+from clippool.migration.copying import Sources, copy_closed, copy_open
+from clippool.migration.disk import GetCounted, GetOpen, OldDisk, Present, old_files, remove_old_files
+from clippool.migration.ledger import STARTS, OldLedger, old_ledger
+from clippool.migration.state import State, change_state
+from clippool.model.cluster import Tls
+from clippool.model.errors import Unavailable
+from clippool.protocol.layout import reducers_of
+from clippool.protocol.partitions import node_of
+from clippool.reducer.process import Reducer
+
+EXTENSION = "migration"
+RETRY_S = 0.2
+SLOW_RETRY_S = 2.0
+ANSWER_TIMEOUT_S = 30.0
+SAY_EVERY_S = 5
+
+logger = logging.getLogger(__name__)
+
+
+async def migrate(folder: Path, tls: Tls, reducer: Reducer) -> None:
+    """Returns once the reducer may claim its slots. On a cluster with no old data, that takes one read."""
+    await Migration(folder, tls, reducer).run()
+
+
+class Migration:
+    def __init__(self, folder: Path, tls: Tls, reducer: Reducer) -> None:
+        self._folder, self._tls, self._reducer, self._name = folder, tls, reducer, reducer.name
+        self._change = partial(change_state, reducer.ports.store)
+        self._disk: OldDisk | None = None
+        self._said_at = -float(SAY_EVERY_S)
+
+    async def run(self) -> None:
+        self._reducer.peers.handle_extension(EXTENSION, self._answer)
+        while True:
+            try:
+                state = await self._advance()
+                break
+            except Unavailable as error:
+                self._say(str(error))
+                await asyncio.sleep(RETRY_S)
+            except OSError as error:
+                self._say(f"its disk: {error}")
+                await asyncio.sleep(SLOW_RETRY_S)
+        self._disk = self._reducer.preparing = None
+        if old_files(self._folder) or state.stage != "freed":
+            self._reducer.tasks.spawn(self._clean_up(state))
+
+    def _say(self, reason: str) -> None:
+        self._reducer.preparing = f"the upgrade, which waits for {reason}"
+        if (now := self._reducer.ports.clock.now()) - self._said_at >= SAY_EVERY_S:
+            self._said_at = now
+            logger.info("the upgrade waits for %s", reason)
+
+    def _ledger(self) -> AbstractAsyncContextManager[OldLedger]:
+        return old_ledger(self._reducer.maps.membership.nodes, self._tls, node_of(self._name))
+
+    def _everyone(self) -> list[str]:
+        """The reducers that are waited for, this one and its node's first."""
+        maps = self._reducer.maps
+        placed = {name for placement in maps.current.placements for name in placement.reducers}
+        names = placed.union(reducers_of(maps.membership.nodes)).difference(maps.current.given_up) | {
+            self._name
+        }
+        return sorted(
+            names, key=lambda name: (name != self._name, node_of(name) != node_of(self._name), name)
+        )
+
+    async def _advance(self) -> State:
+        state = await self._change(lambda _: None)
+        if state and state.stage != "copying":
+            return state
+        await self._reducer.maps.hear_ledger()
+        if not state:
+            first = await self._first_state()
+            state = await self._change(lambda state: state or first)
+        if state and state.stage == "copying":
+            self._disk = self._disk or await asyncio.to_thread(OldDisk, self._folder)
+            if self._name not in state.verified_by:
+                await self._copy(state)
+            state = await self._change(self._with_own_name)
+        if not state or state.stage == "copying":
+            behind = [name for name in self._everyone() if not state or name not in state.verified_by]
+            raise Unavailable(f"{behind[0] if behind else 'more replicas'} to copy the old jobs")
+        return state
+
+    async def _first_state(self) -> State:
+        if not await self._reducer.ports.store.scan(STARTS, STARTS + PAST_ALL, limit=1):
+            return State("freed")
+        for name in self._everyone():
+            await self._ask(name, msgspec.msgpack.encode(Present()), SLOW_RETRY_S)
+        now_ms = self._reducer.ports.clock.wall_ns() // 10**6
+        return State("copying", now_ms - int(self._reducer.tuning.keep_reports_s * 1000))
+
+    def _with_own_name(self, state: State | None) -> State | None:
+        if not state or state.stage != "copying":
+            return None
+        names, placements = {*state.verified_by, self._name}, self._reducer.maps.current.placements
+        is_safe = all(len(names.intersection(placed.reducers)) >= placed.quorum for placed in placements)
+        stage = "verified" if is_safe and names.issuperset(self._everyone()) else "copying"
+        return replace(state, stage=stage, verified_by=sorted(names))
+
+    async def _copy(self, state: State) -> None:
+        reducer, current = self._reducer, self._reducer.maps.current
+        partitions = {p for placed, some in current.grouped if self._name in placed.reducers for p in some}
+        accept_loss = current.accept_loss_before > 0
+        for name in self._everyone():  # a retry starts from the top, so it should not be for this
+            await self._ask(name, msgspec.msgpack.encode(GetOpen([])), SLOW_RETRY_S)
+        async with self._ledger() as ledger:
+            sources = Sources(ledger, self._everyone(), self._ask, state.expired_before_ms)
+            opened = await copy_open(
+                sources, partitions, accept_loss, lambda job: reducer.import_open_job(*job)
+            )
+            closed = await copy_closed(sources, partitions, reducer.ports.archive, self._folder, self._say)
+        await reducer.driver.durable()
+        logger.info("copied and verified %d closed jobs and %d open ones from release 0.3", closed, opened)
+
+    async def _ask(self, name: str, body: bytes, timeout_s: float = ANSWER_TIMEOUT_S) -> bytes:
+        try:
+            return await self._reducer.peers.call_extension(name, EXTENSION, body, timeout_s)
+        except Unavailable:
+            raise Unavailable(
+                f"{node_of(name)} to run this release. If that node is gone for good, run "
+                f"`clippool cluster recover DIR --without {node_of(name)}`"
+            ) from None
+
+    async def _answer(self, body: bytes) -> bytes:
+        request = msgspec.msgpack.decode(body, type=Present | GetCounted | GetOpen)
+        if isinstance(request, Present):
+            return b""
+        if not self._disk:  # it is read only once old programs are shut out
+            raise Unavailable("the old files are not open")
+        try:
+            return await asyncio.to_thread(self._disk.answer, request)
+        except OSError as error:
+            logger.error("cannot read the old files: %s", error)
+            raise Unavailable(str(error)) from error
+
+    async def _clean_up(self, state: State) -> None:
+        if self._name in state.verified_by:
+            await _logging_failure(partial(remove_old_files, self._folder))
+        elif old_files(self._folder):
+            logger.warning(
+                "%s has files of release 0.3 that no upgrade has read; delete them if you like", self._folder
+            )
+        # Any reducer may free the keys. They take turns, since the first nearly always gets it done.
+        delay_s = sorted(self._everyone()).index(self._name) * ANSWER_TIMEOUT_S
+        while state.stage != "freed":
+            await asyncio.sleep(delay_s)
+            try:
+                state = await self._change(lambda _: None) or State("freed")
+                if state.stage != "freed":
+                    async with self._ledger() as ledger:
+                        await ledger.free()
+                    await self._change(lambda state: state and replace(state, stage="freed"))
+                    logger.info("freed the ledger's copy of the old jobs")
+                    return
+            except Unavailable:
+                delay_s = max(delay_s, SLOW_RETRY_S)
+
+
+async def _logging_failure(work: Callable[[], None]) -> None:
+    try:
+        await asyncio.to_thread(work)
+    except OSError as error:
+        logger.warning("cannot delete the files of release 0.3: %s", error)

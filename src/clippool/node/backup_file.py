@@ -1,0 +1,142 @@
+"""A backup on disk: one SQLite file, with a row for each closed job.
+
+SQLite checks nothing, so each value has a checksum, and the rows are numbered and counted. Damage then costs
+the jobs that it hits, and is never missed.
+"""
+
+import contextlib
+import os
+import sqlite3
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from clippool.migration.values import OldClosed, load, sound_reports
+from clippool.model.errors import Conflict, Invalid
+from clippool.model.files import sync_folder
+from clippool.model.spec import key_of
+from clippool.protocol.values import Closed
+from clippool.storage.archive import PackedJob
+from clippool.storage.encoding import pack_closed, pack_reports, unpack_closed, unpack_reports
+from clippool.storage.folder import either_copy, twice, verified, with_checksum
+
+FORMAT = 2
+APPLICATION_ID = int.from_bytes(b"clip")
+_SCHEMA = f"""
+PRAGMA page_size = 16384;
+PRAGMA application_id = {APPLICATION_ID};
+PRAGMA user_version = {FORMAT};
+PRAGMA journal_mode = OFF;
+CREATE TABLE total (jobs BLOB NOT NULL);
+CREATE TABLE jobs (number INTEGER PRIMARY KEY, closed BLOB NOT NULL, counted BLOB, late BLOB);
+"""
+
+
+class Saved(NamedTuple):
+    closed: Closed
+    packed: PackedJob  # without any reports that failed their check
+
+
+def checked(packed: PackedJob) -> Saved:
+    closed = unpack_closed(packed.closed)
+    if packed.counted and unpack_reports(packed.counted).digest() != closed.digest:
+        packed = packed._replace(counted=None)
+    return Saved(closed, packed)
+
+
+def _numbered(number: int, value: bytes | None) -> bytes | None:
+    """The number is under the checksum, so that no row passes for another."""
+    return with_checksum(number.to_bytes(8, "little") + value) if value else None
+
+
+def _unnumbered(number: int, stored: bytes | None) -> bytes | None:
+    data = verified(stored or b"")
+    return data[8:] if data and data[:8] == number.to_bytes(8, "little") else None
+
+
+class Writer:
+    def __init__(self, db: sqlite3.Connection) -> None:
+        self._db, self.jobs = db, 0
+
+    def add(self, jobs: Sequence[PackedJob]) -> None:
+        rows = [(n, *(_numbered(n, value) for value in job)) for n, job in enumerate(jobs, self.jobs + 1)]
+        self._db.executemany("INSERT INTO jobs VALUES (?, ?, ?, ?)", rows)
+        self.jobs += len(rows)
+
+
+@contextlib.contextmanager
+def writing(path: Path) -> Iterator[Writer]:
+    """The file appears only once it is whole and durable."""
+    if path.exists():
+        raise Conflict(f"{path} exists: give a new name")
+    partial = path.with_name(path.name + ".partial")
+    os.close(os.open(partial, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600))
+    try:
+        with _opened(partial, "rw") as db:
+            db.executescript(_SCHEMA)
+            yield (writer := Writer(db))
+            db.execute("INSERT INTO total VALUES (?)", [twice(msgspec.msgpack.encode(writer.jobs))])
+            db.commit()
+        partial.replace(path)
+        sync_folder(path.parent)
+    finally:
+        partial.unlink(missing_ok=True)
+
+
+def read(path: Path) -> Iterator[Saved | None]:
+    """Each job, or None for one that is damaged."""
+    with _opened(path, "ro") as db:
+        [(application,)], [(version,)] = (
+            db.execute("PRAGMA application_id"),
+            db.execute("PRAGMA user_version"),
+        )
+        if application != APPLICATION_ID:
+            raise Invalid(f"{path} is not a clippool backup")
+        if version > FORMAT:
+            raise Invalid(f"{path} is in format {version}, which needs a later release of clippool")
+        if version < FORMAT:
+            yield from _read_format_1(db)
+            return
+        [stored] = db.execute("SELECT CAST(jobs AS BLOB) FROM total").fetchone() or [None]
+        if not (total := either_copy(stored or b"")):
+            raise Invalid(f"{path} is damaged: it does not say how many jobs it has")
+        values = ", ".join(f"CAST({column} AS BLOB)" for column in PackedJob._fields)  # rot can change a type
+        query = f"SELECT {values} FROM jobs WHERE number = ?"
+        for number in range(1, msgspec.msgpack.decode(total) + 1):
+            try:
+                row = db.execute(query, [number]).fetchone() or [None] * 3
+            except sqlite3.DatabaseError:
+                row = [None] * 3
+            closed, counted, late = (_unnumbered(number, value) for value in row)
+            yield checked(PackedJob(closed, counted, late)) if closed else None
+            if closed and row[2] and not late:
+                yield None
+
+
+def _read_format_1(db: sqlite3.Connection) -> Iterator[Saved | None]:
+    """Its results have no checksums, so only their form can be checked, and their reports' digests."""
+    by_time = "SELECT job FROM jobs ORDER BY (SELECT max(key) FROM indexes WHERE job = jobs.job) DESC"
+    query = "SELECT CAST(closed AS BLOB), CAST(reports AS BLOB) FROM jobs WHERE job = ?"
+    for (job,) in db.execute(by_time):
+        value, stored = db.execute(query, [job]).fetchone() or (b"", None)
+        try:
+            old = load(value or b"", OldClosed)
+            reports = sound_reports(stored, old.digest)
+            new = reports.upgraded() if reports else None
+            closed = old.upgraded(new)
+        except ValueError:
+            yield None
+            continue
+        packed = PackedJob(pack_closed(closed), pack_reports(new) if new and new.rows else None, None)
+        yield Saved(closed, packed) if job == b"%016x" % key_of(old.job.id) else None
+
+
+@contextlib.contextmanager
+def _opened(path: Path, mode: str) -> Iterator[sqlite3.Connection]:
+    try:
+        with contextlib.closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode={mode}", uri=True)) as db:
+            yield db
+    except (sqlite3.Error, UnicodeDecodeError) as error:  # SQLite's message may quote a damaged schema
+        raise Invalid(f"{path}: {error}") from None
