@@ -12,6 +12,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Literal, NamedTuple, Protocol, TypeVar
 
+import numpy as np
+
 from clippool.protocol.values import NO_REPORTS, Closed, Listed, Reports, Search, Unreadable
 from clippool.storage.encoding import pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
@@ -64,7 +66,8 @@ class Archive:
         self._counted = Store(folder_of("counted"), segment_records)
         self._late = LateReports(Store(folder_of("late"), segment_records))
         self._expired_before_ms = 0
-        self._unchecked = set(self._results.store.spans)  # segments whose jobs may lack their reports
+        self._unchecked: set[int] = set()  # segments whose jobs may lack their reports
+        self._has_surveyed = False
         self.sequence = self._sequence()  # grows with each new result, so the log can tell an older archive
 
     def _sequence(self) -> int:
@@ -257,9 +260,21 @@ class Archive:
                 self._unchecked.add(number)
             return keys
 
+        if not self._has_surveyed:
+            self._unchecked.update(await self._read(self._segments_without_reports))
+            self._has_surveyed = True
         for number in sorted(self._unchecked.copy(), reverse=True):
             if keys := await self._read(lambda: check(number)):  # noqa: B023
                 yield keys
+
+    def _segments_without_reports(self) -> set[int]:
+        """From the indexes alone, so that a start does not go through every job."""
+        numbers: set[int] = set()
+        for partition in self.partitions():
+            keys, places = self._results.store.index.entries(partition)
+            lacking = ~np.isin(keys, self._counted.index.entries(partition)[0], assume_unique=True)
+            numbers.update(np.flatnonzero(np.bincount((places[lacking] >> 32).astype(np.intp))).tolist())
+        return numbers
 
     def _lacking_in(self, number: int, expired_before_ms: int) -> list[int]:
         table, keys = self._results.store.table(number), []
@@ -273,20 +288,21 @@ class Archive:
 
     async def export(self, kind: Kind, keys: Sequence[int], max_bytes: int) -> tuple[list[Item], int]:
         """The readable values of the first keys, until they pass `max_bytes`, and how many keys that took."""
-
-        read = {"results": self._readable_result, "counted": self._counted_record, "late": self._late.chunk}[
-            kind
-        ]
+        stores = {"results": self._results.store, "counted": self._counted, "late": self._late.store}
+        noting_rot = {
+            "results": self._readable_result,
+            "counted": self._counted_record,
+            "late": self._late.chunk,
+        }
 
         def export() -> tuple[list[Item], int]:
             items: list[Item] = []
             size = 0
-            for done, key in enumerate(keys):
-                if size >= max_bytes:
-                    return items, done
-                if record := read(key):
+            for done, (key, found) in enumerate(zip(keys, stores[kind].read_many(keys), strict=True), 1):
+                if record := found or noting_rot[kind](key):
                     items.append((key, record.closed_ms, record.payload))
-                    size += len(record.payload)
+                    if (size := size + len(record.payload)) >= max_bytes:
+                        return items, done
             return items, len(keys)
 
         return await self._read(export)

@@ -1,6 +1,7 @@
 """Results and reports as the archive stores them, and as repair and backups carry them."""
 
 import sys
+import threading
 
 import msgspec
 import numpy as np
@@ -20,8 +21,21 @@ _decode_closed = msgspec.msgpack.Decoder(Closed).decode
 _decode_reports = msgspec.msgpack.Decoder(Reports).decode
 
 
+class _Compressors(threading.local):
+    """Making one costs as much as compressing a result with it."""
+
+    def __init__(self) -> None:
+        self.by_level = {level: zstd.ZstdCompressor(level) for level in (RESULT_LEVEL, REPORTS_LEVEL)}
+
+    def compress(self, value: Closed | Reports, level: int) -> bytes:
+        return self.by_level[level].compress(_encode(value), zstd.ZstdCompressor.FLUSH_FRAME)
+
+
+_compress = _Compressors().compress
+
+
 def pack_closed(closed: Closed) -> bytes:
-    return zstd.compress(_encode(closed), RESULT_LEVEL)
+    return _compress(closed, RESULT_LEVEL)
 
 
 def unpack_closed(packed: bytes) -> Closed:
@@ -31,7 +45,7 @@ def unpack_closed(packed: bytes) -> Closed:
 def pack_reports(reports: Reports) -> bytes:
     """Column by column, since most columns are constant and compress at almost no cost."""
     words = np.frombuffer(reports.rows, np.uint64).reshape(-1, row_dtype(reports.metrics).itemsize // 8)
-    return zstd.compress(_encode(Reports(words.T.tobytes(), reports.names, reports.metrics)), REPORTS_LEVEL)
+    return _compress(Reports(words.T.tobytes(), reports.names, reports.metrics), REPORTS_LEVEL)
 
 
 def unpack_reports(packed: bytes) -> Reports:

@@ -1,5 +1,6 @@
 """A sorted map from 64-bit keys to 64-bit values, in 16 bytes an entry. Any thread may use it."""
 
+import sys
 import threading
 from array import array
 from bisect import bisect_left
@@ -100,6 +101,9 @@ class Index:
     def drop(self, partition: int) -> None:
         with self._lock:
             self._parts.pop(partition, None)
+
+    def entries(self, partition: int) -> tuple[Keys, Keys]:
+        return self.scan([partition], 0, sys.maxsize // 2)
 
     def scan(self, partitions: Iterable[int], start: int, limit: int) -> tuple[Keys, Keys]:
         """The first entries from the key `start` on, in these ascending partitions."""

@@ -56,9 +56,8 @@ class LateReports:
         self.digests = Index()  # by chunk
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
         for partition in self.digests.partitions():
-            every = 1 << 62
-            keys, digests = self.digests.scan([partition], 0, every)
-            void = ~np.isin(keys, store.index.scan([partition], 0, every)[0])
+            keys, digests = self.digests.entries(partition)
+            void = ~np.isin(keys, store.index.entries(partition)[0])
             for key, digest in zip(keys[void].tolist(), digests[void].tolist(), strict=True):
                 self.digests.discard(key, digest)
 

@@ -40,10 +40,10 @@ def header(record: Record) -> bytes:
     return twice(_HEADER.pack(key, closed_ms, tag, len(payload), crc32c(payload)))
 
 
-def parse(data: bytes, key: int) -> Record | None:
-    """The record at the start of `data`, if it is sound and has this key."""
-    if fields := _fields(data):
-        payload = data[HEADER_BYTES : HEADER_BYTES + fields[3]]
+def parse(data: bytes, key: int, at: int = 0) -> Record | None:
+    """The record at this offset of `data`, if it is sound and has this key."""
+    if fields := _fields(data[at : at + HEADER_BYTES]):
+        payload = data[at + HEADER_BYTES : at + HEADER_BYTES + fields[3]]
         if fields[0] == key and crc32c(payload) == fields[4]:
             return Record(key, fields[1], fields[2], payload)
     return None

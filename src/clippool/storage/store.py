@@ -9,7 +9,7 @@ not in the index was never stored, unless `intact` is false. One thread writes, 
 """
 
 import logging
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -24,7 +24,7 @@ from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Ro
 FORMAT = 2
 MAX_SEGMENT_RECORDS = 8192
 MAX_SEGMENT_BYTES = 256 * 2**20
-SCRUB_STEP_BYTES = 2**18
+READ_AHEAD_BYTES = 2**18
 
 logger = logging.getLogger(__name__)
 
@@ -168,6 +168,19 @@ class Store:
         """None if it fails its checksum."""
         return segment.read(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key)
 
+    def read_many(self, keys: Iterable[int]) -> Iterator[Record | None]:
+        """Quick for keys in the order of their places, since one read then serves many records."""
+        start, data = 0, b""
+        for key in keys:
+            if (place := self.index.get(key)) is None:
+                yield None
+                continue
+            if not 0 <= place - start < len(data) - segment.FIRST_READ_BYTES:
+                is_next = 0 <= place - start <= len(data)
+                size = READ_AHEAD_BYTES if is_next else segment.FIRST_READ_BYTES
+                start, data = place, self.folder.read(file_name(place >> 32), place & 0xFFFFFFFF, size)
+            yield segment.parse(data, key, place - start) or self.read(key, place)
+
     def append(self, records: Sequence[Record]) -> None:
         """Durably, and all in one segment. A record replaces any earlier one of its key."""
         if not records:
@@ -237,12 +250,12 @@ class Store:
         ends = table["offset"].astype(np.int64) + HEADER_BYTES + table["size"]
         while start < len(table):
             first = int(table["offset"][start])
-            stop = max(start + 1, int(ends.searchsorted(first + SCRUB_STEP_BYTES)))
+            stop = max(start + 1, int(ends.searchsorted(first + READ_AHEAD_BYTES)))
             data = self.folder.read(file_name(number), first, int(ends[stop - 1]) - first)
             yield [
                 (key, number << 32 | at)
-                for key, _, _, at, size in table[start:stop].tolist()
-                if not segment.parse(data[at - first : at - first + HEADER_BYTES + size], key)
+                for key, _, _, at, _ in table[start:stop].tolist()
+                if not segment.parse(data, key, at - first)
             ]
             start = stop
 
