@@ -17,6 +17,7 @@ MAX_UNSENT_BYTES = 32 * 2**20  # past this, frames to a slow peer are dropped; i
 MAX_GATHERED_FRAME_BYTES = 16 * 2**10
 DIAL_TIMEOUT_S = 1.0
 REDIAL_S = 0.05
+PEER_PROTOCOL = 2  # in the proof, so a release that could not read our frames hangs up instead of crashing
 _PROOF_BYTES = 32
 
 
@@ -39,7 +40,7 @@ class TcpNetwork:
         self._server = await loop.create_server(lambda: _Inbound(self), host, port, ssl=self._accept_tls)
 
     def proof(self, sender: str, receiver: str) -> bytes:
-        return hmac.digest(self._secret, f"peer 1\0{sender}\0{receiver}".encode(), "sha256")
+        return hmac.digest(self._secret, f"peer {PEER_PROTOCOL}\0{sender}\0{receiver}".encode(), "sha256")
 
     def set_nodes(self, nodes: Sequence[Node]) -> None:
         wanted = {
