@@ -1,0 +1,138 @@
+"""Runs Spin: `check.py [NAME ... | --large]`. With no names, the small instances and the planted bugs."""
+
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+MODEL = Path(__file__).with_name("partition.pml")
+ENTRY = "LAST_STEP=0"  # only the first register
+RESULT = "FIRST_STEP=1"  # the job starts out accepted
+REDO = "FIRST_STEP=1 LAST_STEP=2"
+MOVE = "MOVES=1 SPARES=1"
+
+SMALL = {
+    "submit, restart": f"{ENTRY} RESTARTS=1",
+    "report, close, restart": f"{RESULT} REPORT RESTARTS=1",
+    "report, redo": f"{REDO} REPORT",
+    "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST",
+}
+
+LARGE = {
+    "move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1",
+    "whole job, restart": "REPORT RESTARTS=1",
+    "three proposers": f"{ENTRY} ROUNDS=3 RESTARTS=1",
+    "submit, two restarts": f"{ENTRY} RESTARTS=2",
+    "close, two restarts": f"{RESULT} REPORT ROUNDS=1 RESTARTS=2",
+    "three restarts": f"{ENTRY} ROUNDS=1 RESTARTS=3",
+    "any old copy": f"{ENTRY} RESTARTS=1 OLD_COPIES",
+    "any old copy, two restarts": f"{ENTRY} ROUNDS=1 RESTARTS=2 OLD_COPIES",
+    "two wiped disks": f"{ENTRY} ROUNDS=1 RESTARTS=2 MANY_WIPES",
+    "new first replica": f"{ENTRY} RENEWALS=1 RESTARTS=1",
+    "redo, three proposers": f"{REDO} REPORT ROUNDS=3",
+    "redo, restart": f"{REDO} REPORT RESTARTS=1",
+    "redo, restart, read": f"{REDO} RESTARTS=1",
+    "submit, move, restart": f"{ENTRY} {MOVE} RESTARTS=1",
+    "report, move, restart": f"{RESULT} REPORT ROUNDS=1 {MOVE} RESTARTS=1",
+    "move, two restarts": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2",
+    "two moves": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=1",
+    "five slots, restart": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=1",
+    "three slots to five": f"{ENTRY} ROUNDS=1 SPARES=2 RESIZES=2",
+    "five slots to three": f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2",
+    "a fourth slot, restart": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=1",
+    "four slots to three, restart": f"{ENTRY} ROUNDS=1 SLOTS=4 RESIZES=1 RESTARTS=1",
+}
+
+# Each planted bug, an instance that shows it, and the property that it breaks there.
+BUGS = {
+    "SKIP_OVERRIDES_PROMISE": (ENTRY, "one_decision"),
+    "SKIP_IN_PRESENT_EPOCH": (f"{ENTRY} RESTARTS=1", "one_decision"),
+    "SKIP_WHEN_NOT_EMPTY": (f"{ENTRY} RESTARTS=1", "one_decision"),
+    "SKIP_WITH_SHARDS_MISSING": (f"{RESULT} REPORT ROUNDS=1", "saved_counts_unless_redone"),
+    "FIRST_WITHOUT_RENEWAL": (f"{ENTRY} RENEWALS=1", "one_decision"),
+    "NO_SEAL": (f"{RESULT} REPORT ROUNDS=1", "saved_counts_unless_redone"),
+    "MIXED_EPOCHS": (f"{RESULT} REPORT ROUNDS=1 RESTARTS=1", "saved_counts_unless_redone"),
+    "READ_ASKS_ONE": (f"{ENTRY} ROUNDS=1", "reads_never_go_back"),
+    "READ_IGNORES_ACCEPTED": (f"{RESULT} ROUNDS=1", "reads_never_go_back"),
+    "SAVED_BEFORE_ENTRY": ("REPORT", "saved_job_exists"),
+    "CLOSED_BEFORE_DECIDED": (f"{RESULT} ROUNDS=1", "closed_is_decided"),
+    "REFUSE_AFTER_PROPOSING": (f"{ENTRY} ROUNDS=1", "refused_is_never_accepted"),
+    "ENTRY_WITHOUT_QUORUM": (ENTRY, "one_decision"),
+    "PROMISES_NOT_COPIED": (f"{ENTRY} ROUNDS=3 {MOVE}", "one_decision"),
+    "CLOSED_NOT_COPIED": (f"{RESULT} ROUNDS=1 RESTARTS=1", "reads_never_go_back"),
+    "DONOR_STAYS_IN_EPOCH": (f"{RESULT} REPORT ROUNDS=1 RESTARTS=1", "saved_counts_unless_redone"),
+    "RECOVERING_STAY_SILENT": (f"{ENTRY} ROUNDS=1 RESTARTS=2", "everyone_recovers"),
+    "TRUST_UNSURE": (f"{ENTRY} ROUNDS=1 RESTARTS=1", "reads_never_go_back"),
+    "VOUCH_BEFORE_RECOVERY": (f"{ENTRY} ROUNDS=1 RESTARTS=2", "reads_never_go_back"),
+    "NO_WAIT_AFTER_TWO_LOSSES": (f"{ENTRY} ROUNDS=1 RESTARTS=2 MANY_WIPES", "reads_never_go_back"),
+    "LEAVER_AFTER_RESTART": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
+    "NEWCOMER_ANSWERS": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
+    "LEAVER_NOT_AWAITED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
+    "DONORS_MAP_IGNORED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
+    "NO_WAIT_TO_SETTLE": (f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2 DECIDED_FIRST", "reads_never_go_back"),
+    "DROP_WITHOUT_RENEWAL": (f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2", "reads_never_go_back"),
+    "REDO_BYPASSES_REGISTER": (REDO, "one_decision"),
+    "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
+    "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
+}
+SLOW_BUGS = "PROMISES_NOT_COPIED", "LEAVER_AFTER_RESTART"  # left out of the tests
+
+
+@dataclass(frozen=True)
+class Verdict:
+    broken: str | None  # the property
+    states: int
+    seconds: float
+    complete: bool
+
+
+def check(settings: str, memory_mb: int = 2000) -> Verdict:
+    with tempfile.TemporaryDirectory() as folder:
+
+        def run(*command: str) -> str:
+            return subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+        large = memory_mb > 2000
+        run("spin", "-a", *(f"-D{setting}" for setting in settings.split()), str(MODEL))
+        run(
+            "cc",
+            "-O2" if large else "-O1",
+            "-w",
+            "-DSAFETY",
+            "-DNOREDUCE",
+            "-DHC4",
+            f"-DMEMLIM={memory_mb}",
+            "-o",
+            "pan",
+            "pan.c",
+        )
+        started = time.monotonic()
+        output = run("./pan", "-n", "-w28" if large else "-w24")
+    broken = re.search(r"pan:1: (?:assertion violated )?(.*?) \(at depth", output)
+    states = re.search(r"(\S+) states, stored", output)
+    if not states:
+        raise RuntimeError(output)
+    complete = not re.search("Search not completed|too small|MEMLIM|out of memory", output)
+    return Verdict(broken[1] if broken else None, int(float(states[1])), time.monotonic() - started, complete)
+
+
+def main(names: list[str]) -> int:
+    failures = 0
+    for name in names or [*SMALL, *BUGS]:
+        settings, expected = BUGS.get(name) or ((SMALL | LARGE)[name], None)
+        verdict = check(
+            f"{settings} BUG_{name}" if expected else settings, 8000 if name in (*LARGE, *SLOW_BUGS) else 2000
+        )
+        failures += verdict.broken != expected or not (expected or verdict.complete)
+        outcome = (
+            f"breaks {verdict.broken}" if verdict.broken else "holds" if verdict.complete else "out of memory"
+        )
+        print(f"{name:30} {outcome:35} {verdict.states:12,} states {verdict.seconds:7.1f} s", flush=True)
+    return min(failures, 1)
+
+
+if __name__ == "__main__":
+    sys.exit(main(list(LARGE) if sys.argv[1:] == ["--large"] else sys.argv[1:]))

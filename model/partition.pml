@@ -1,0 +1,620 @@
+/*
+ * One job on one partition: its registers, seal and redo, under restarts, bad disks and moves.
+ * README.md says what is checked and what is left out. Each BUG_ switch plants one mistake.
+ *
+ * A request, once sent, can reach any replica at any later time, any number of times, and its answer may be lost.
+ * Every change of the map starts an epoch here, so a map's version is its epoch.
+ */
+
+#ifndef SLOTS
+#define SLOTS 3
+#endif
+#ifndef SPARES
+#define SPARES 0
+#endif
+#ifndef ROUNDS     /* proposals, with or without a prepare */
+#define ROUNDS 2
+#endif
+#ifndef FIRST_STEP /* 1: the job starts out accepted everywhere */
+#define FIRST_STEP 0
+#endif
+#ifndef LAST_STEP
+#define LAST_STEP 1
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
+#ifndef MOVES
+#define MOVES 0
+#endif
+#ifndef RESIZES    /* slots added or dropped */
+#define RESIZES 0
+#endif
+#ifndef RENEWALS   /* changes of which replica is first */
+#define RENEWALS 0
+#endif
+
+#define NODES (SLOTS + SPARES)
+#define EPOCHS (1 + RESTARTS + MOVES + RESIZES + RENEWALS)
+#define NOBODY 7
+#define BIT(n) (1 << (n))
+#define HAS(set, n) (((set) >> (n)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
+#define MAJORITY(epoch) (COUNT(members[epoch]) / 2 + 1)
+#define QUORUM(set, epoch) (COUNT(set) >= MAJORITY(epoch))
+#define BALLOT(epoch, number) (1 + (epoch) * (ROUNDS + 1) + (number))
+
+/* A value is named by the round that made it up, counting from 1. So no two are alike. */
+#define KIND(value) round[(value) - 1].kind
+#define ROWS(value) round[(value) - 1].rows
+#define ENTRY 1
+#define REOPEN 2 /* a redo that leaves the watched shard alone */
+#define REDO 3
+#define CLOSED 4
+
+#define BLANK 0
+#define UNSURE 1
+#define SURE 2
+
+/* Rows are the reports of one watched shard, as a set of generations. A job at step s is in generation s - 1. */
+typedef Disk {
+    unsigned step : 3 = FIRST_STEP; /* it knows the decisions before this one */
+    unsigned rows : 4;
+    unsigned standing : 2;
+    unsigned value : 3;
+    byte promised;
+    byte accepted
+}
+
+typedef Process {
+    unsigned view : 3;   /* the newest map that it has */
+    unsigned tenure : 3;
+    bit voting;
+    bit skipped;         /* it has skipped prepare for this step */
+    bit saw_move;        /* it has run since before it got its slot */
+    unsigned answered : 6;
+    unsigned intact : 6; /* donors that were not BLANK */
+    unsigned sure : 6
+}
+
+#define UNUSED 0
+#define PREPARING 1
+#define PROPOSING 2
+#define DECIDED 3
+
+typedef Round {
+    unsigned phase : 2;
+    unsigned step : 3;
+    unsigned epoch : 3;
+    unsigned votes : 6;
+    unsigned value : 3;
+    unsigned kind : 3;
+    unsigned rows : 4;
+    bit fast;
+    bit refused;         /* its submitter was told 429 */
+    byte ballot;
+    byte best            /* the highest accepted ballot among its promises */
+}
+
+Disk disk[NODES];
+Process process[NODES];
+Round round[ROUNDS];
+byte rounds;
+
+/* The map, by version. */
+byte latest;
+byte members[EPOCHS];
+byte renewed[EPOCHS]; /* whose tenure began with it */
+byte first[EPOCHS];
+byte unsettled;
+byte leaver[NODES] = NOBODY;
+byte spare = SLOTS;
+
+/* The truth, which no replica reads beyond the steps that it has learned. */
+byte decision[LAST_STEP + 2];
+byte steps = FIRST_STEP;
+byte closed_at = NOBODY;
+byte redone_at;       /* the watched shard's floor, from that step on */
+byte bad_disk = NOBODY;
+byte restarts, moves, resizes, renewals;
+
+/* A run follows one call: with REPORT a report, else a read that starts after a decision. */
+#ifdef REPORT
+#define FOLLOWS_REPORT true
+#else
+#define FOLLOWS_REPORT false
+#endif
+#define IDLE 0
+#define REPORTING 1
+#define SAVED 2
+#define READING 3
+byte call, call_epoch, call_votes, call_generation, call_steps;
+
+#ifdef OLD_COPIES
+Disk copy;
+byte copy_of = NOBODY;
+#endif
+
+/* The name shows in Spin's message. */
+hidden byte one_decision, saved_counts_unless_redone, saved_job_exists, void_never_counts, redo_applies_once,
+    reads_never_go_back, closed_is_decided, refused_is_never_accepted, everyone_recovers;
+#define REQUIRE(name, holds) name = (holds); assert(name)
+
+#define IS_CLOSED(step) ((step) > closed_at)
+#define FLOOR(step) ((step) > redone_at -> redone_at : 0)
+#ifdef BUG_NO_GENERATIONS
+#define VALID(rows, step) (rows)
+#else
+#define VALID(rows, step) ((rows) & ~(BIT(FLOOR(step)) - 1))
+#endif
+#define IS_VOTER(n) (process[n].voting && HAS(members[process[n].view], n))
+#ifdef BUG_MIXED_EPOCHS
+#define VOTES_IN(n, epoch) (IS_VOTER(n) && process[n].view >= (epoch))
+#else
+#define VOTES_IN(n, epoch) (IS_VOTER(n) && process[n].view == (epoch))
+#endif
+
+/* ---- The map ---- */
+
+inline forget_donors(n) {
+    process[n].answered = 0; process[n].intact = 0; process[n].sure = 0
+}
+
+inline adopt_next(n) {
+    process[n].view++;
+    if
+    :: HAS(renewed[process[n].view], n) ->
+        process[n].tenure = process[n].view; process[n].voting = 0; process[n].skipped = 0;
+        forget_donors(n)
+    :: else
+    fi
+}
+
+inline adopt(n, version) {
+    do
+    :: process[n].view < version -> adopt_next(n)
+    :: else -> break
+    od;
+    skip
+}
+
+inline change_map(holders, starting) {
+    members[latest + 1] = holders; renewed[latest + 1] = starting; first[latest + 1] = first[latest];
+    latest++
+}
+
+/* ---- Registers ---- */
+
+inline learn(n, known) {
+    if
+    :: disk[n].step < known ->
+        disk[n].rows = (IS_CLOSED(known) || FLOOR(known) > FLOOR(disk[n].step) -> 0 : disk[n].rows);
+        disk[n].step = known;
+        disk[n].promised = 0; disk[n].accepted = 0; disk[n].value = 0;
+        process[n].skipped = 0
+    :: else
+    fi
+}
+
+inline start_round(n, first_phase, its_ballot) {
+    round[rounds].phase = first_phase; round[rounds].ballot = its_ballot;
+    round[rounds].step = disk[n].step; round[rounds].epoch = process[n].view;
+    rounds++
+}
+
+#define MAY_PROPOSE(n) (rounds < ROUNDS && IS_VOTER(n) && disk[n].step <= LAST_STEP && !IS_CLOSED(disk[n].step))
+#ifdef BUG_SKIP_WHEN_NOT_EMPTY
+#define IS_EMPTY(n) (!process[n].skipped)
+#else
+#define IS_EMPTY(n) (!process[n].skipped && disk[n].promised == 0)
+#endif
+#ifdef BUG_SKIP_WITH_SHARDS_MISSING
+#define NEEDS_NO_SEAL(n) true
+#else
+#define NEEDS_NO_SEAL(n) (disk[n].step == 0 || disk[n].rows != 0 || !FOLLOWS_REPORT)
+#endif
+#define MAY_SKIP(n) (MAY_PROPOSE(n) && first[process[n].view] == n && IS_EMPTY(n) && NEEDS_NO_SEAL(n))
+
+/* Its own accept is one more message, since the proposal can leave before its log is synced. */
+inline skip_prepare(n) {
+    process[n].skipped = 1;
+    round[rounds].fast = 1; round[rounds].value = rounds + 1; round[rounds].rows = disk[n].rows;
+    round[rounds].kind = (disk[n].step == 0 -> ENTRY : CLOSED);
+#ifdef BUG_SKIP_IN_PRESENT_EPOCH
+    start_round(n, PROPOSING, BALLOT(process[n].view, 0))
+#else
+    start_round(n, PROPOSING, BALLOT(process[n].tenure, 0))
+#endif
+}
+
+#define REACHES(r, n) ((r) < rounds && VOTES_IN(n, round[r].epoch) && disk[n].step <= round[r].step)
+#define ALLOWS(r, n) (disk[n].step < round[r].step || disk[n].promised <= round[r].ballot)
+#define IS_NEW(r, n, held) (disk[n].step < round[r].step || held != round[r].ballot)
+#define AWAITS(r, n, in_phase) (round[r].phase == in_phase && !HAS(round[r].votes, n))
+#define MAY_PROMISE(r, n) (REACHES(r, n) && !round[r].fast && ALLOWS(r, n))
+#ifdef BUG_SKIP_OVERRIDES_PROMISE
+#define MAY_ACCEPT(r, n) (REACHES(r, n) && round[r].phase >= PROPOSING && (round[r].fast || ALLOWS(r, n)))
+#else
+#define MAY_ACCEPT(r, n) (REACHES(r, n) && round[r].phase >= PROPOSING && ALLOWS(r, n))
+#endif
+
+inline promise(r, n) {
+    learn(n, round[r].step);
+    disk[n].promised = round[r].ballot
+}
+
+inline hear_promise(r, n) {
+    round[r].votes = round[r].votes | BIT(n);
+    round[r].rows = round[r].rows | disk[n].rows;
+    if
+    :: disk[n].accepted > round[r].best -> round[r].best = disk[n].accepted; round[r].value = disk[n].value
+    :: else
+    fi
+}
+
+inline accept_value(r, n) {
+    promise(r, n);
+    disk[n].accepted = round[r].ballot; disk[n].value = round[r].value;
+    round[r].votes = (round[r].phase == PROPOSING -> round[r].votes | BIT(n) : 0)
+}
+
+#ifdef BUG_REDO_REPEATS
+#define REDO_IS_DUE(r) true
+#else
+#define REDO_IS_DUE(r) (redone_at == 0 || redone_at >= round[r].step)
+#endif
+#define MAY_REOPEN(r) (round[r].step > 0 && round[r].step < LAST_STEP)
+
+inline make_up(r, its_kind) {
+    round[r].value = r + 1; round[r].kind = its_kind;
+    round[r].rows = (its_kind == CLOSED -> round[r].rows : 0)
+}
+
+inline propose(r) {
+    round[r].phase = PROPOSING; round[r].votes = 0; round[r].best = 0;
+    if
+    :: round[r].value != 0 -> round[r].rows = 0
+    :: round[r].value == 0 && round[r].step == 0 -> make_up(r, ENTRY)
+    :: round[r].value == 0 && round[r].step > 0 -> make_up(r, CLOSED)
+    :: round[r].value == 0 && MAY_REOPEN(r) -> make_up(r, REOPEN)
+    :: round[r].value == 0 && MAY_REOPEN(r) && REDO_IS_DUE(r) -> make_up(r, REDO)
+#ifdef BUG_REDO_BYPASSES_REGISTER
+    :: MAY_REOPEN(r) && REDO_IS_DUE(r) -> make_up(r, REDO)
+#endif
+    fi
+}
+
+/* ---- The promises ---- */
+
+#define COUNTED ROWS(decision[closed_at])
+
+inline check_result() {
+    if
+    :: closed_at != NOBODY ->
+        REQUIRE(void_never_counts, (COUNTED & (BIT(redone_at) - 1)) == 0);
+        REQUIRE(saved_counts_unless_redone, call != SAVED || call_generation < redone_at || COUNTED != 0)
+    :: else
+    fi
+}
+
+inline decide(r) {
+    round[r].phase = DECIDED; round[r].votes = 0;
+    if
+    :: round[r].step < steps -> REQUIRE(one_decision, decision[round[r].step] == round[r].value)
+    :: else ->
+        REQUIRE(refused_is_never_accepted, !round[round[r].value - 1].refused);
+        decision[steps] = round[r].value;
+        if
+        :: KIND(round[r].value) == CLOSED -> closed_at = steps
+        :: KIND(round[r].value) == REDO -> REQUIRE(redo_applies_once, redone_at == 0); redone_at = steps
+        :: else
+        fi;
+        steps++;
+        check_result()
+    fi
+}
+
+/* ---- Reports and reads ---- */
+
+#ifdef BUG_NO_SEAL
+#define IS_SEALED(n) false
+#else
+#define IS_SEALED(n) (disk[n].promised != 0)
+#endif
+#ifdef BUG_SAVED_BEFORE_ENTRY
+#define IS_OPEN(n, g) (disk[n].step == 0 -> disk[n].accepted != 0 && (g) == 0 : !IS_SEALED(n) && (g) < disk[n].step)
+#else
+#define IS_OPEN(n, g) (!IS_SEALED(n) && (g) < disk[n].step)
+#endif
+#define TAKES(n, g) (IS_VOTER(n) && !IS_CLOSED(disk[n].step) && IS_OPEN(n, g) && VALID(BIT(g), disk[n].step))
+#define IS_ASKED(n, in_call) (call == in_call && VOTES_IN(n, call_epoch) && !HAS(call_votes, n))
+
+/* It would say "not found" or "running", although that was overtaken before the read began. */
+#ifdef BUG_READ_IGNORES_ACCEPTED
+#define IS_BEHIND(n) (disk[n].step < call_steps)
+#else
+#define IS_BEHIND(n) (disk[n].step < call_steps && disk[n].accepted == 0)
+#endif
+#ifdef BUG_READ_ASKS_ONE
+#define READ_IS_ANSWERED (call_votes != 0)
+#else
+#define READ_IS_ANSWERED QUORUM(call_votes, call_epoch)
+#endif
+#ifdef BUG_CLOSED_BEFORE_DECIDED
+#define SAYS_CLOSED(n) (IS_CLOSED(disk[n].step) || disk[n].value != 0 && KIND(disk[n].value) == CLOSED)
+#else
+#define SAYS_CLOSED(n) IS_CLOSED(disk[n].step)
+#endif
+
+inline confirm_report(n) {
+    disk[n].rows = disk[n].rows | BIT(call_generation);
+    call_votes = call_votes | BIT(n);
+    if
+    :: QUORUM(call_votes, call_epoch) ->
+        call = SAVED; call_votes = 0; call_epoch = 0;
+        REQUIRE(saved_job_exists, steps > 0);
+        check_result()
+    :: else
+    fi
+}
+
+/* ---- Recovery ---- */
+
+#define SLOTS_OF(n) members[process[n].view]
+#define IS_RECOVERING(n) (!process[n].voting && HAS(SLOTS_OF(n), n))
+#ifdef BUG_TRUST_UNSURE
+#define STANDING(n) (disk[n].standing == BLANK -> BLANK : SURE)
+#else
+#define STANDING(n) disk[n].standing
+#endif
+
+/* A newcomer that has not recovered says "later": its slot's history is still with the leaver. */
+#if defined(BUG_NEWCOMER_ANSWERS)
+#define ANSWERS(d) true
+#elif defined(BUG_RECOVERING_STAY_SILENT)
+#define ANSWERS(d) process[d].voting
+#else
+#define ANSWERS(d) (disk[d].standing != BLANK || !HAS(unsettled, d))
+#endif
+#define HAS_NEWS(n, d) (!HAS(process[n].answered, d) || STANDING(d) == SURE && !HAS(process[n].sure, d))
+#define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n), d) || leaver[n] == (d)) \
+    && ANSWERS(d) && HAS_NEWS(n, d))
+
+inline copy_register(n, d) {
+#ifndef BUG_PROMISES_NOT_COPIED
+    disk[n].promised = (disk[d].promised > disk[n].promised -> disk[d].promised : disk[n].promised);
+#endif
+    if
+    :: disk[d].accepted > disk[n].accepted ->
+        disk[n].accepted = disk[d].accepted; disk[n].value = disk[d].value;
+        disk[n].promised = (disk[n].accepted > disk[n].promised -> disk[n].accepted : disk[n].promised)
+    :: else
+    fi
+}
+
+inline pull(n, d) {
+#ifndef BUG_DONOR_STAYS_IN_EPOCH
+    adopt(d, process[n].view);
+#endif
+#ifndef BUG_DONORS_MAP_IGNORED
+    adopt(n, process[d].view);
+#endif
+    if
+#ifdef BUG_CLOSED_NOT_COPIED
+    :: IS_CLOSED(disk[d].step)
+#endif
+    :: else ->
+        learn(n, disk[d].step);
+        disk[n].rows = (IS_CLOSED(disk[n].step) -> 0 : VALID(disk[n].rows | disk[d].rows, disk[n].step));
+        if
+        :: disk[d].step == disk[n].step -> copy_register(n, d)
+        :: else
+        fi
+    fi;
+    process[n].answered = process[n].answered | BIT(d);
+    process[n].intact = process[n].intact | ((STANDING(d) != BLANK) << d);
+    process[n].sure = process[n].sure | ((STANDING(d) == SURE) << d)
+}
+
+#ifdef BUG_LEAVER_AFTER_RESTART
+#define LEAVER_IN(n, set) HAS(set, leaver[n])
+#else
+#define LEAVER_IN(n, set) (process[n].saw_move && HAS(set, leaver[n]))
+#endif
+#define SLOTS_THAT(n, set, own) (COUNT(set & SLOTS_OF(n)) + ((own) || LEAVER_IN(n, set)))
+#define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == SURE)
+#define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, STANDING(n) != BLANK)
+#ifdef BUG_LEAVER_NOT_AWAITED
+#define LEAVER_ANSWERED(n) true
+#else
+#define LEAVER_ANSWERED(n) (leaver[n] == NOBODY || HAS(process[n].answered, leaver[n]))
+#endif
+#define ALL_ANSWERED(n) ((SLOTS_OF(n) & ~process[n].answered) == BIT(n) && LEAVER_ANSWERED(n))
+#ifdef BUG_NO_WAIT_AFTER_TWO_LOSSES
+#define ENOUGH_INTACT(n) true
+#else
+#define ENOUGH_INTACT(n) (INTACT_SLOTS(n) >= MAJORITY(process[n].view))
+#endif
+#define MAY_VOTE(n) (IS_RECOVERING(n) && (SURE_SLOTS(n) >= MAJORITY(process[n].view) \
+    || INTACT_SLOTS(n) > MAJORITY(process[n].view) || ENOUGH_INTACT(n) && ALL_ANSWERED(n)))
+
+inline erase(n, as) {
+    disk[n].step = FIRST_STEP; disk[n].rows = 0; disk[n].value = 0; disk[n].promised = 0; disk[n].accepted = 0;
+    disk[n].standing = as
+}
+
+inline restart(n) {
+    restarts++;
+    change_map(members[latest], BIT(n));
+    adopt(n, latest);
+    process[n].saw_move = 0
+}
+
+/* All replicas but the first start out alike, so the first change need only try one of them. */
+#ifdef DECIDED_FIRST /* a smaller instance: the map stands until the first decision */
+#define IS_TRIED(n) (steps > FIRST_STEP && (latest > 0 || n < 2))
+#else
+#define IS_TRIED(n) (latest > 0 || n < 2)
+#endif
+#define MAY_RESTART(n) (restarts < RESTARTS && n < spare && IS_TRIED(n))
+#define MAY_GO_BAD(n) (MAY_RESTART(n) && (bad_disk == NOBODY || bad_disk == n))
+
+inline settle(n) {
+    unsettled = unsettled & ~BIT(n);
+    process[n].saw_move = 0;
+    if
+    :: leaver[n] != NOBODY ->
+        adopt(leaver[n], latest); erase(leaver[n], BLANK);
+        bad_disk = (bad_disk == leaver[n] -> NOBODY : bad_disk);
+        leaver[n] = NOBODY
+    :: else
+    fi
+}
+
+/* The next spare takes a new slot, or the slot of `from`. */
+inline join(from) {
+    change_map((members[latest] & ~BIT(from)) | BIT(spare), BIT(spare));
+    first[latest] = (first[latest] == from -> spare : first[latest]);
+    unsettled = unsettled | BIT(spare);
+    leaver[spare] = from;
+    adopt(spare, latest);
+    process[spare].saw_move = 1;
+    spare++
+}
+
+#ifdef BUG_NO_WAIT_TO_SETTLE
+#define SETTLED_BUT(n) true
+#else
+#define SETTLED_BUT(n) ((unsettled & members[latest] & ~BIT(n)) == 0)
+#endif
+#define HOLDS(n) HAS(members[latest], n)
+#define MAY_CHANGE(n) (HOLDS(n) && IS_TRIED(n))
+
+/* ---- Who does what ---- */
+
+#define ROUND_REACHES(r) \
+    :: d_step { MAY_PROMISE(r, n) && AWAITS(r, n, PREPARING) -> promise(r, n); hear_promise(r, n) } \
+    :: d_step { MAY_PROMISE(r, n) && IS_NEW(r, n, disk[n].promised) -> promise(r, n) } \
+    :: d_step { MAY_ACCEPT(r, n) && (AWAITS(r, n, PROPOSING) || IS_NEW(r, n, disk[n].accepted)) -> accept_value(r, n) }
+#define PULLS_FROM(d) \
+    :: d_step { (d) < NODES && MAY_PULL(n, (d) % NODES) -> pull(n, (d) % NODES) }
+
+proctype replica(byte n) {
+end:
+    do
+    :: d_step { process[n].view < latest && HAS(SLOTS_OF(n), n) -> adopt_next(n) }
+    :: d_step { disk[n].step < steps && HAS(SLOTS_OF(n), n) -> learn(n, disk[n].step + 1) }
+
+    /* A round outlives its proposer here, which only allows more. */
+    :: d_step { MAY_SKIP(n) -> skip_prepare(n) }
+    :: d_step { MAY_PROPOSE(n) -> start_round(n, PREPARING, BALLOT(process[n].view, rounds + 1)) }
+    ROUND_REACHES(0)
+#if ROUNDS > 1
+    ROUND_REACHES(1)
+#endif
+#if ROUNDS > 2
+    ROUND_REACHES(2)
+#endif
+#if ROUNDS > 3
+    ROUND_REACHES(3)
+#endif
+
+    :: d_step { IS_ASKED(n, REPORTING) && TAKES(n, call_generation) -> confirm_report(n) }
+    :: d_step { IS_ASKED(n, READING) && IS_BEHIND(n) ->
+        call_votes = call_votes | BIT(n); REQUIRE(reads_never_go_back, !READ_IS_ANSWERED) }
+    :: d_step { SAYS_CLOSED(n) && closed_at == NOBODY -> REQUIRE(closed_is_decided, false) }
+
+    PULLS_FROM(0)
+    PULLS_FROM(1)
+    PULLS_FROM(2)
+    PULLS_FROM(3)
+    PULLS_FROM(4)
+    PULLS_FROM(5)
+    :: d_step { MAY_VOTE(n) ->
+        process[n].voting = 1; disk[n].standing = SURE; forget_donors(n);
+        bad_disk = (bad_disk == n -> NOBODY : bad_disk) }
+
+    /* The supervisor vouches for the log; the power failed; the disk is wiped; it is an old copy. */
+#ifdef BUG_VOUCH_BEFORE_RECOVERY
+    :: d_step { MAY_RESTART(n) -> disk[n].standing = SURE; restart(n) }
+#else
+    :: d_step { MAY_RESTART(n) -> restart(n) }
+#endif
+    :: d_step { MAY_RESTART(n) && disk[n].standing == SURE -> disk[n].standing = UNSURE; restart(n) }
+#ifdef MANY_WIPES
+    :: d_step { MAY_RESTART(n) -> erase(n, BLANK); restart(n) }
+#else
+    :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, BLANK); restart(n) }
+    :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, UNSURE); restart(n) }
+#endif
+#ifdef OLD_COPIES
+    :: d_step { MAY_RESTART(n) && copy_of == NOBODY && disk[n].standing != BLANK ->
+        copy_of = n; copy.step = disk[n].step; copy.rows = disk[n].rows; copy.value = disk[n].value;
+        copy.promised = disk[n].promised; copy.accepted = disk[n].accepted }
+    :: d_step { MAY_GO_BAD(n) && copy_of == n ->
+        bad_disk = n; disk[n].step = copy.step; disk[n].rows = copy.rows; disk[n].value = copy.value;
+        disk[n].promised = copy.promised; disk[n].accepted = copy.accepted; disk[n].standing = UNSURE;
+        restart(n) }
+#endif
+
+    /* It is moved out, dropped, or made the first replica. */
+    :: d_step { moves < MOVES && spare < NODES && MAY_CHANGE(n) && SETTLED_BUT(n) -> moves++; join(n) }
+    :: d_step { resizes < RESIZES && COUNT(members[latest]) > 3 && MAY_CHANGE(n) && first[latest] != n && SETTLED_BUT(NOBODY) ->
+        resizes++; unsettled = unsettled | (members[latest] & ~BIT(n));
+#ifdef BUG_DROP_WITHOUT_RENEWAL
+        change_map(members[latest] & ~BIT(n), 0) }
+#else
+        change_map(members[latest] & ~BIT(n), members[latest] & ~BIT(n)) }
+#endif
+    :: d_step { renewals < RENEWALS && MAY_CHANGE(n) && first[latest] != n ->
+        renewals++;
+#ifdef BUG_FIRST_WITHOUT_RENEWAL
+        change_map(members[latest], 0);
+#else
+        change_map(members[latest], BIT(n));
+#endif
+        first[latest] = n }
+    :: d_step { HAS(unsettled, n) && HOLDS(n) && IS_VOTER(n) && process[n].view == latest -> settle(n) }
+    od
+}
+
+#ifdef BUG_ENTRY_WITHOUT_QUORUM
+#define IS_CHOSEN(r) (round[r].step == 0 -> round[r].votes != 0 : QUORUM(round[r].votes, round[r].epoch))
+#else
+#define IS_CHOSEN(r) QUORUM(round[r].votes, round[r].epoch)
+#endif
+
+proctype proposer(byte r) {
+end:
+    do
+    :: atomic { round[r].phase == PREPARING && QUORUM(round[r].votes, round[r].epoch) -> propose(r) }
+    :: d_step { round[r].phase == PROPOSING && IS_CHOSEN(r) -> decide(r) }
+#ifdef BUG_REFUSE_AFTER_PROPOSING
+    :: d_step { round[r].phase == PROPOSING && round[r].kind == ENTRY && !round[r].refused -> round[r].refused = 1 }
+#endif
+    od
+}
+
+#define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting)
+#define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == BLANK)
+#define HOW_MANY(are) (are(0) + are(1) + are(2) + are(3) + are(4) + are(5))
+
+init {
+    byte k;
+    atomic {
+        members[0] = BIT(SLOTS) - 1;
+        for (k : 0 .. SLOTS - 1) { process[k].voting = 1; disk[k].standing = SURE }
+        for (k : 0 .. NODES - 1) { run replica(k) }
+        for (k : 0 .. ROUNDS - 1) { run proposer(k) }
+#ifdef REPORT
+        call = REPORTING; select (call_epoch : 0 .. EPOCHS - 1); select (call_generation : 0 .. LAST_STEP - 1)
+#endif
+    }
+    do
+    :: atomic { call == IDLE && steps > FIRST_STEP -> call = READING; call_steps = steps; select (call_epoch : 0 .. EPOCHS - 1) }
+    :: d_step { resizes < RESIZES && spare < NODES && COUNT(members[latest]) < 5 && SETTLED_BUT(NOBODY) ->
+        resizes++; join(NOBODY) }
+    /* Every action changes something, so each run ends. Only two blank disks may leave a replica waiting. */
+    :: timeout -> REQUIRE(everyone_recovers, HOW_MANY(WAITS) == 0 || HOW_MANY(IS_BLANK) > 1); break
+    od
+}
