@@ -177,6 +177,7 @@ class Fetch(Message, tag=16):
 
     key: int
     late: bool
+    version: int = 0  # late reports need a quorum of one epoch
 
 
 class Fetched(Message, tag=17):
@@ -243,6 +244,7 @@ class Donation(Message, tag=25):
     copies: list[Copy] = []
     closed: list[Decide] = []  # the jobs that its archive does not have yet
     next: int | None = None
+    late: list[tuple[int, Reports]] = []  # not in its archive yet either
 
 
 # The cluster

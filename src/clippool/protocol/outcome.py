@@ -39,6 +39,8 @@ def redone(redos: list[Redo]) -> list[Redone]:
 
 
 def pool_reports(spec: Spec, reports: Reports) -> Result:
+    if not reports.rows:
+        reports = Reports(metrics=len(spec.metric_names) or 1)
     rows, values = reports.array, reports.array["values"]
     if spec.metrics:
         values = values[:, [spec.metric_names.index(name) for name in spec.metrics]]

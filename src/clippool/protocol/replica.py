@@ -53,6 +53,7 @@ class Replica:
         self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes
         self.earliest_epoch, self.held_partitions = NEVER, 0
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has
+        self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self._disk_works = True
 
     # Where it votes
@@ -93,12 +94,16 @@ class Replica:
             self._find_epochs()
 
     def _find_epochs(self) -> None:
-        before, self.epochs = self.epochs, [NEVER] * PARTITIONS
-        for placement, partitions in self.held() if self._disk_works else ():
-            tenure, epoch = self.tenure(placement), self.map.epoch(placement)
+        before, self.epochs, self.behind = self.epochs, [NEVER] * PARTITIONS, []
+        for placement, partitions in self.held():
+            tenure, epoch, behind = self.tenure(placement), self.map.epoch(placement), []
             for partition in partitions:
-                if self.recovered.get(partition) == tenure:
+                if self.recovered.get(partition) != tenure:
+                    behind.append(partition)
+                elif self._disk_works:
                     self.epochs[partition] = epoch
+            if behind:
+                self.behind.append((placement, behind))
         self.earliest_epoch = min(self.epochs)
         self.held_partitions = sum(len(partitions) for _, partitions in self.held())
         if self.epochs != before:

@@ -96,7 +96,7 @@ class Answers:
             if not fetch.late:
                 unarchived = self._state.unarchived.get(key)
                 return Fetched((unarchived and unarchived.reports) or await self._archive.counted(key))
-            if self._replica.votes_on(key, self._replica.map.version):
+            if self._replica.votes_on(key, fetch.version):
                 late = [reports for late_key, reports in self._state.late if late_key == key]
                 stored = await self._archive.late(key)
                 return Fetched(merged([stored, *late] if stored else late))

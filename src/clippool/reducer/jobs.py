@@ -269,7 +269,7 @@ class Jobs:
             for holder in holders:
                 if (
                     not self._peers.is_lost(holder)
-                    and (fetched := await self._fetch(holder, closed, late=False))
+                    and (fetched := await self._fetch(holder, closed, Fetch(key, late=False)))
                     and fetched.reports
                 ):
                     return fetched.reports
@@ -278,15 +278,14 @@ class Jobs:
     async def late(self, closed: Closed) -> Reports:
         """Each was kept by a quorum before it was refused."""
         placement = self._quorum.placement(key := key_of(closed.summary.id))
-        asked = [
-            self._fetch(name, closed, late=True) for name in placement.reducers if self._peers.is_live(name)
-        ]
+        fetch = Fetch(key, late=True, version=self._maps.current.version)
+        asked = [self._fetch(name, closed, fetch) for name in placement.reducers if self._peers.is_live(name)]
         answers = [answer for answer in await asyncio.gather(*asked) if answer]
         if len(answers) < placement.quorum:
             raise self._quorum.unavailable(key)
         return merged([answer.reports for answer in answers if answer.reports]) or Reports()
 
-    async def _fetch(self, holder: str, closed: Closed, *, late: bool) -> Fetched | None:
+    async def _fetch(self, holder: str, closed: Closed, fetch: Fetch) -> Fetched | None:
         timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD
-        answer = await self._peers.call(holder, Fetch(key_of(closed.summary.id), late), timeout_s)
+        answer = await self._peers.call(holder, fetch, timeout_s)
         return answer if isinstance(answer, Fetched) else None

@@ -34,6 +34,11 @@ def _ignore(_: Message) -> None:
     pass
 
 
+def _not_yet(_sender: str, _message: Message, reply: Reply) -> None:
+    """This process is still starting."""
+    reply(Nothing())
+
+
 class Peers:
     """Siblings share a partition with this reducer. They beat more often, and so are missed sooner."""
 
@@ -85,14 +90,14 @@ class Peers:
 
     def tell(self, reducer: str, message: Message) -> None:
         if reducer == self.name:
-            self._handlers[type(message)](reducer, message, _ignore)
+            self._handlers.get(type(message), _not_yet)(reducer, message, _ignore)
         else:
             self._network.send(reducer, encode((0, self.version, message)))
 
     def ask(self, reducer: str, message: Message, reply: Reply) -> None:
         """`reply` is called once, with None if no answer will come."""
         if reducer == self.name:
-            self._handlers[type(message)](reducer, message, reply)
+            self._handlers.get(type(message), _not_yet)(reducer, message, reply)
             return
         self._number += 1
         if self._network.send(reducer, encode((self._number, self.version, message))):
@@ -140,10 +145,9 @@ class Peers:
         if number < 0:
             if call := self._calls.pop(-number, None):
                 call[1](message)
-        elif handler := self._handlers.get(type(message)):
+        else:
+            handler = self._handlers.get(type(message), _not_yet)
             handler(sender, message, partial(self._send_answer, sender, -number) if number else _ignore)
-        elif number:  # this process is still starting
-            self._send_answer(sender, -number, Nothing())
 
     def _send_answer(self, reducer: str, number: int, message: Message) -> None:
         self._network.send(reducer, encode((number, self.version, message)))

@@ -160,6 +160,9 @@ class Reducer:
         names = {
             name for placement in shared for slot in placement.slots for name in (slot.reducer, slot.leaver)
         }
+        names.update(
+            *(placement.target for placement in shared)
+        )  # a newcomer watches them, so must hear them
         self.peers.set_siblings(names - {"", self.name})
         self._has_peer_changed = True
         self.driver.flush_soon()

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.messages import Decide, Donation, Recover
+from clippool.protocol.messages import Decide, Donation, Late, Recover
 from clippool.protocol.partitions import Placement, node_of, partition_of
 from clippool.protocol.recovery import Disk, History, Verdict, donors, judge, missing_donors
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
@@ -67,9 +67,10 @@ class Rejoin:
         self._replica.run_id = run_id
         self._replica.adopt(self._maps.current)
 
-    def _disk(self, partition: int) -> Disk:
-        since = self._replica.map.placement(partition).kept_since(self._replica.name)
-        return self._history.disk(partition, since, self._voucher)
+    def _disks(self, partitions: list[int]) -> list[Disk]:
+        partition_map, disk, voucher = self._replica.map, self._history.disk, self._voucher
+        since = [placement.kept_since(self._replica.name) for placement in partition_map.placements]
+        return [disk(partition, since[partition_map.index[partition]], voucher) for partition in partitions]
 
     async def _on_recover(self, _sender: str, recover: Recover) -> Donation | None:
         """By having the asker's map, this replica has left the old epoch."""
@@ -77,12 +78,12 @@ class Rejoin:
         if replica.map.version < recover.version or not replica.has_claimed:
             return None
         self._driver.flush()
-        donation = Donation(
-            replica.map.version, replica.run_id, list(map(self._disk, recover.partitions)), [], []
-        )
+        donation = Donation(replica.map.version, replica.run_id, self._disks(recover.partitions), [], [])
         if recover.after is None:
             return donation
         wanted, size = set(recover.partitions), 0
+        if recover.after < 0:
+            donation.late = [pair for pair in state.late if partition_of(pair[0]) in wanted]
         for key in sorted(
             k for k in (*state.jobs, *state.unarchived) if k > recover.after and partition_of(k) in wanted
         ):
@@ -97,22 +98,13 @@ class Rejoin:
                 break
         return donation
 
-    def behind(self) -> list[tuple[Placement, list[int]]]:
-        replica = self._replica
-        held = [(placement, replica.tenure(placement), some) for placement, some in replica.held()]
-        left = [
-            (placement, [p for p in some if replica.recovered.get(p) != tenure])
-            for placement, tenure, some in held
-        ]
-        return [pair for pair in left if pair[1]]
-
     def waiting_for(self) -> str | None:
-        for placement, _ in self.behind():
+        for placement, _ in self._replica.behind:
             return self._reasons.get(placement, "the reports of its open jobs")
         return None
 
     async def recover_all(self) -> None:
-        behind = self.behind()
+        behind = self._replica.behind
         self._reasons = {
             placement: self._reasons[placement] for placement, _ in behind if placement in self._reasons
         }
@@ -137,9 +129,7 @@ class Rejoin:
         self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]
     ) -> list[Verdict]:
         known: dict[tuple[Disk, ...], Verdict] = {}
-        standings = list(
-            zip(map(self._disk, partitions), *(one.disks for one in given.values()), strict=True)
-        )
+        standings = list(zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True))
         for own, *others in set(standings):
             copied = dict(zip(given, others, strict=True))
             known[own, *others] = judge(self._replica.map, placement, self._replica.name, own, copied)
@@ -157,13 +147,14 @@ class Rejoin:
         for name in list(probed):  # copy from no more donors than the verdicts need
             fewer = {other: answer for other, answer in probed.items() if other != name}
             if (
-                self._disk(partitions[0]) == Disk.SURE
+                self._disks(partitions[:1]) == [Disk.SURE]
                 and self._verdicts(placement, partitions, fewer) == verdicts
             ):
                 probed = fewer
         for name in probed:
             await self._copy_open_jobs(name, partitions)
             await self._repair.copy_jobs(name, partitions)
+            await self._repair.copy_late(name, partitions)
         # A donor that restarted meanwhile may have given from another disk.
         again = await self._probe(probed, partitions)
         for name, first in probed.items():
@@ -188,6 +179,9 @@ class Rejoin:
                 self._replica.on_copy(copy, now)
             for decide in donation.closed:
                 self._replica.on_decide(decide, now)
+            if donation.late:
+                self._state.keep_late(late := Late(donation.late))
+                self._replica.out.records.append(late)
             await self._driver.durable()
             after = donation.next
 

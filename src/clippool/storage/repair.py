@@ -7,7 +7,8 @@ through the keys once, however many jobs close meanwhile.
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 
 import msgspec
 import numpy as np
@@ -75,6 +76,14 @@ def _opened(body: bytes) -> bytes:
     return data
 
 
+@contextmanager
+def _unless_disk_fails() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise Unavailable(f"the archive's disk failed: {error}") from error
+
+
 class Repair:
     """`ask` takes a message to the `answer` of the named reducer, or raises `Unavailable`."""
 
@@ -86,10 +95,8 @@ class Repair:
         request = msgspec.msgpack.decode(_opened(body), type=Compare | Fetch)
         if isinstance(request, Compare):
             return _seal(self._compare(request))
-        try:
+        with _unless_disk_fails():
             return _seal(Fetched(*await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)))
-        except OSError as error:
-            raise Unavailable(f"the archive cannot be read: {error}") from error
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -144,7 +151,8 @@ class Repair:
 
     async def _absorb(self, kind: Kind, items: list[Item]) -> None:
         if items:
-            await self._archive.absorb(kind, items)
+            with _unless_disk_fails():
+                await self._archive.absorb(kind, items)
 
     async def copy_jobs(self, donor: str, partitions: Sequence[int]) -> None:
         """On return, every job that the donor held in these partitions at the start is durably ours too."""
@@ -174,16 +182,21 @@ class Repair:
             refused += sum(key not in self._archive for key in await self._copy(donor, "results", page))
         return refused
 
+    async def copy_late(self, donor: str, partitions: Sequence[int]) -> None:
+        async for chunks, _ in self._missing(donor, "late", partitions):
+            await self._copy(donor, "late", chunks.tolist())
+
     async def copy_reports(self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int) -> int:
         """Fetch rotten results, lacking reports and late ones, from a partition's other replicas.
 
-        Returns how many are still lacking because a holder did not answer; its late reports count as one.
+        Returns how many are still lacking because a holder did not answer.
         """
         silent: set[str] = set()
         waiting, lost = await self._copy_from_any("results", self._archive.rotten(), holders_of, silent)
-        async for keys in self._archive.lacking(expired_before_ms):
-            more_waiting, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
-            waiting, lost = waiting + more_waiting, lost + more_lost
+        with _unless_disk_fails():
+            async for keys in self._archive.lacking(expired_before_ms):
+                more_waiting, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
+                waiting, lost = waiting + more_waiting, lost + more_lost
         if lost > self.lost:
             logger.error("no replica has a good copy of the result or the reports of %d closed jobs", lost)
         self.lost = lost
@@ -192,12 +205,9 @@ class Repair:
             for holder in holders_of(partition):
                 shared.setdefault(holder, []).append(partition)
         for holder in sorted(shared.keys() - silent):
-            try:
-                async for chunks, _ in self._missing(holder, "late", shared[holder]):
-                    await self._copy(holder, "late", chunks.tolist())
-            except Unavailable:
-                silent.add(holder)
-        return waiting + len(silent)
+            with suppress(Unavailable):  # recovery has brought those that a quorum kept
+                await self.copy_late(holder, shared[holder])
+        return waiting
 
     async def _copy_from_any(
         self, kind: Kind, keys: list[int], holders_of: Callable[[int], Sequence[str]], silent: set[str]
