@@ -21,7 +21,7 @@ def attempt(bug, seed):
         with plant(bug):
             return run_schedule(seed)
     except Violation as violation:
-        return str(violation)
+        return str(violation)[:300]
 
 
 def main():
@@ -39,7 +39,7 @@ def main():
     seeds, totals, failures = range(args.first, args.first + args.count), Counter(), 0
     with ProcessPoolExecutor(args.processes) as pool:
         for seed, outcome in zip(
-            seeds, pool.map(partial(attempt, args.plant), seeds, chunksize=5), strict=True
+            seeds, pool.map(partial(attempt, args.plant), seeds, chunksize=2), strict=True
         ):
             if isinstance(outcome, str):
                 failures += 1

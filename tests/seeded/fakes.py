@@ -1,17 +1,27 @@
 """The ports of a reducer, as unreliable as their contracts allow. A dead process's calls do nothing."""
 
-import asyncio
-import copy
 from dataclasses import dataclass, field
+from typing import get_args
 
-import numpy as np
+import msgspec
 
 from clippool.ledger.store import Stored
 from clippool.model.errors import Unavailable
+from clippool.protocol.messages import Sent
 from clippool.reducer.tasks import resolve
+from tests.seeded.archive import ArchiveDisk
 
 LEDGER_TIMEOUT_S = 1.0
 MAX_LATE_S = 3.0
+LONG_CALLS = "Extension", "Recover", "Donation"
+
+_KINDS = {kind.__struct_config__.tag: kind.__name__ for kind in get_args(Sent)}
+_decode_outside = msgspec.msgpack.Decoder(tuple[int, int, msgspec.Raw]).decode
+
+
+def kind_of(frame):
+    """The name of its message's class. The tag follows the one byte that starts a short array."""
+    return _KINDS[memoryview(_decode_outside(frame)[2])[1]]
 
 
 @dataclass
@@ -23,9 +33,9 @@ class Weather:
     late: float = 0
     spares_heartbeats: bool = False  # so that replicas differ while everyone seems well
     # Gaps must outlive the gossip that would fill them, or a mistake in catching up stays hidden.
-    muted: tuple[bytes, ...] = ()  # kinds of message that are nearly always lost
-    slow_appends: bool = False
-    laggard: str = "-"  # a machine that misses most reports
+    muted: tuple[str, ...] = ()  # kinds of message that are nearly always lost
+    held: tuple[str, ...] = ()  # kinds of message that often take long
+    laggard: str = "-"  # a machine that misses most reports and proposals
     ledger_failures: float = 0
     stale_scans: float = 0
     latency_s: float = 0.001
@@ -60,27 +70,36 @@ class Network:
         world, weather, random = self._world, self._world.weather, self._world.random
         if not self._process.loop.alive or (reducer not in world.processes and random.random() < 0.5):
             return False
-        if b"Heartbeat" not in frame[:16]:
+        if (kind := kind_of(frame)) != "Heartbeat":
             world.trace_frame(self._process.name, reducer, frame)
-            world.on_activity(self._process, frame)
+            world.on_activity(self._process, kind)
         elif weather.spares_heartbeats:
-            world.scheduler.after(weather.latency_s, self._deliver, reducer, frame)
+            world.scheduler.after(weather.latency_s, self._deliver, reducer, frame, kind)
             return True
-        is_muted = any(kind in frame[:24] for kind in weather.muted)
-        held_s = 0
-        if b"Append" in frame[:24]:
-            is_muted |= reducer.startswith(weather.laggard)
-            held_s = weather.slow_appends * random.choice((0, 0.2))
-        if random.random() >= (0.95 if is_muted else weather.lost):
-            for _ in range(1 + (random.random() < weather.repeated)):
-                delay_s = held_s + weather.delay_s(random, weather.latency_s)
-                world.scheduler.after(delay_s, self._deliver, reducer, frame)
+        is_muted = kind in weather.muted or (
+            kind in ("Append", "Accept") and reducer.startswith(weather.laggard)
+        )
+        if random.random() < (0.95 if is_muted else weather.lost):
+            self._lose(reducer, kind)
+            return True
+        held_s = random.choice((0, 0.2, 0.6)) if kind in weather.held else 0
+        for _ in range(1 + (random.random() < weather.repeated)):
+            delay_s = held_s + weather.delay_s(random, weather.latency_s)
+            world.scheduler.after(delay_s, self._deliver, reducer, frame, kind)
         return True
 
-    def _deliver(self, reducer, frame):
+    def _deliver(self, reducer, frame, kind):
         receiver = self._world.processes.get(reducer)
         if receiver and receiver.network.on_frame and self._world.reaches(self._process, receiver):
             receiver.loop.call_soon(receiver.network.on_frame, self._process.name, memoryview(frame))
+        else:
+            self._lose(reducer, kind)
+
+    def _lose(self, reducer, kind):
+        """Both ends mostly hear of the broken connection, or schedules would be spent on long time-outs."""
+        if kind in LONG_CALLS and self._world.random.random() < 0.97:
+            self._world.tell_lost(self._process.name, reducer, 0.1)
+            self._world.tell_lost(reducer, self._process.name, 0.1)
 
 
 @dataclass
@@ -89,11 +108,11 @@ class Disk:
 
     segments: dict = field(default_factory=dict)  # each a list of blocks, each a list of records
     damaged: set = field(default_factory=set)  # segments with a bad block before a good one
-    archive: dict = field(default_factory=dict)
+    archive: ArchiveDisk = field(default_factory=ArchiveDisk)
 
     def snapshot(self):
         segments = {number: list(blocks) for number, blocks in self.segments.items()}
-        return Disk(segments, set(self.damaged), copy.copy(self.archive))
+        return Disk(segments, set(self.damaged), self.archive.copy())
 
 
 class Log:
@@ -160,38 +179,12 @@ class Log:
         return 0 if self._process.machine.troubles["full"] else 2**40
 
 
-class Archive:
-    def __init__(self, process, disk):
-        self._process, self._disk, self._stored = process, disk, disk.archive
-
-    async def put(self, items):
-        await asyncio.sleep(self._process.write_s())
-        if items and self._process.machine.troubles["full"]:
-            raise OSError("database or disk is full")
-        self._stored.update({key: blob for key, _, blob in items})
-
-    async def get(self, key):
-        await asyncio.sleep(self._process.write_s())
-        return self._stored.get(key)
-
-    async def lacking(self, keys):
-        await asyncio.sleep(self._process.write_s())
-        return [key for key in keys if key not in self._stored]
-
-    async def keys(self):
-        await asyncio.sleep(self._process.write_s())
-        return np.array(sorted(self._stored), np.uint64)
-
-    async def expire(self, before_ms):
-        pass
-
-
 class Ledger:
     """The one true state of the store, with its history for stale scans."""
 
     def __init__(self, scheduler):
         self.versions = [(0.0, {})]  # by revision: when it was written, and every key
-        self.on_write = lambda txn: None
+        self.on_write = lambda: None
         self._scheduler = scheduler
 
     @property
@@ -207,7 +200,7 @@ class Ledger:
             state = {key: stored for key, stored in state.items() if key not in txn.deletes}
             state.update({key: Stored(key, value, self.revision + 1) for key, value in txn.puts.items()})
             self.versions.append((self._scheduler.now, state))
-            self.on_write(txn)
+            self.on_write()
         return self.read(txn.guards)
 
     def scan(self, start, end, stale_s, least_revision):
@@ -225,7 +218,7 @@ class Store:
         self._seen_revision = 0
 
     async def commit(self, txn):
-        self._world.on_activity(self._process, b"")
+        self._world.on_activity(self._process, "commit")
         return await self._call(lambda: self._ledger.commit(txn), is_fresh=True)
 
     async def read(self, keys):

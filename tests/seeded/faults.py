@@ -9,8 +9,9 @@ from contextlib import contextmanager
 
 from msgspec.structs import replace
 
+from clippool.protocol.partitions import node_of
 from tests.seeded.fakes import Disk, Weather
-from tests.seeded.oracle import require
+from tests.seeded.story import require
 from tests.seeded.world import Machine
 
 MAX_MACHINES = 6
@@ -18,11 +19,22 @@ WATCH_S = 0.05
 KINDS = (
     *("crash", "power_loss", "blackout", "pause", "isolate", "cut_links", "no_ledger", "ledger_outage"),
     *("slow_disk", "full_disk", "clock_jump", "empty_disk", "old_disk", "corrupt_disk", "two_empty_disks"),
-    *("gone_for_good", "drain", "add_node"),
+    *("gone_for_good", "given_up_too_soon", "drain", "add_node", "change_replicas"),
 )
 
 AMNESIA = ("crash", "power_loss", "blackout", "empty_disk", "old_disk", "corrupt_disk")
-MUTED = {b"Holding": 0.7, b"News": 0.3, b"Seal": 0.1, b"Copy": 0.1, b"Choose": 0.05}
+MOVES = ("drain", "add_node", "change_replicas")
+MUTED = {
+    "Holding": 0.7,
+    "Decide": 0.3,
+    "Doubt": 0.2,
+    "Copy": 0.1,
+    "Prepare": 0.05,
+    "Accepted": 0.05,
+    "Map": 0.2,
+}
+HELD = {"Append": 0.1, "Accept": 0.2, "Prepare": 0.1, "Promise": 0.1, "Look": 0.1, "Recover": 0.1}
+VOTES = "Ack", "Accepted", "Promise"
 
 
 class Faults:
@@ -34,12 +46,14 @@ class Faults:
         self._tasks = []
         self._backups = []
         self._is_recovering = False
-        self._may_rot = True
+        self._added = 0
+        self.lost_two_disks = False
+        self.gone = []  # machines that an operator would give up, if anything waited for them
 
     async def run(self, length_s):
         """Returns once the faults have ended. What an operator has begun may still be going on."""
         world, random = self._world, self._random
-        self._aim_at_votes() if random.random() < 0.15 else self._draw_weather()
+        random.choices((self._draw_weather, self._aim_at_votes, self._aim_at_moves), (6, 2, 2))[0]()
         world.trace(f"{self._kinds} {world.weather} {world.tuning}")
         gap_s = random.choice((0.3, 1, 3))
         while world.now < length_s:
@@ -48,7 +62,7 @@ class Faults:
             )
             await asyncio.sleep(min(random.expovariate(1 / gap_s), length_s))
             self._strike(random.choice(list(world.machines.values())))
-        world.on_activity = lambda process, frame: None
+        world.on_activity = lambda process, kind: None
         world.weather = Weather()
         while any(+machine.troubles for machine in world.machines.values()) or +world.cuts:
             await asyncio.sleep(WATCH_S)
@@ -57,10 +71,11 @@ class Faults:
         world, random = self._world, self._random
         world.weather = Weather(
             lost=random.choice((0, 0, 0.02, 0.1, 0.3)),
-            repeated=random.choice((0, 0.1)),
+            repeated=0.1 * world.repeats_frames,
             late=random.choice((0, 0.02, 0.1, 0.3)),
             spares_heartbeats=random.random() < 0.7,
             muted=tuple(kind for kind, chance in MUTED.items() if random.random() < chance),
+            held=tuple(kind for kind, chance in HELD.items() if random.random() < chance),
             laggard=random.choice([*world.machines, "-"]),
             ledger_failures=random.choice((0, 0, 0.05, 0.2)),
             stale_scans=random.choice((0, 0.5)),
@@ -68,22 +83,38 @@ class Faults:
             write_s=random.choice((0.0002, 0.005, 0.05)),
         )
         # Some faults strike a process just as it sends or commits, to hit windows of a millisecond.
-        chance = random.choice((0, 0.003, 0.01, 0.03))
+        chance = random.choice((0, 0.001, 0.003, 0.01))
         world.on_activity = lambda process, _: random.random() < chance and self._strike(process.machine)
 
     def _aim_at_votes(self):
         """A replica votes, forgets, and is back before the second vote is cast."""
         world, random = self._world, self._random
         self._kinds, self._durations_s = random.sample(AMNESIA, 2), (0.01,)
-        world.weather = Weather(
-            spares_heartbeats=True,
-            muted=(b"Holding", b"News"),
-            slow_appends=True,
-            laggard=random.choice(list(world.machines)),
+        self._keep_gaps(held=random.choice((("Append",), ("Accept", "Prepare"), ("Append", "Accept"))))
+        chance = random.choice((0.05, 0.2))
+        world.on_activity = lambda process, kind: (
+            kind in VOTES and random.random() < chance and self._strike(process.machine)
         )
-        world.on_activity = lambda process, frame: (
-            b"Votes" in frame[:24] and random.random() < 0.2 and self._strike(process.machine)
-        )
+
+    def _aim_at_moves(self):
+        """Disks fail while slots change hands."""
+        world, random = self._world, self._random
+        self._kinds, self._durations_s = [*MOVES, *random.sample(AMNESIA, 2)], (0.01, 0.3)
+        self._keep_gaps(held=random.choice(((), ("Recover",))))
+
+        def on_activity(_, kind):
+            if kind == "commit" and random.random() < 0.15:
+                world.loop.call_later(
+                    random.choice((0.003, 0.2)), self._strike, random.choice(list(world.machines.values()))
+                )
+
+        world.on_activity = on_activity
+
+    def _keep_gaps(self, held):
+        """What is saved or decided stays on a bare quorum."""
+        muted = self._random.choice((("Holding",), ("Holding", "Decide"), ("Holding", "Decide", "Copy")))
+        laggard = self._random.choice(list(self._world.machines))
+        self._world.weather = Weather(spares_heartbeats=True, muted=muted, held=held, laggard=laggard)
 
     @property
     def are_over(self):
@@ -172,110 +203,157 @@ class Faults:
         self._begin("clock jump", machine.name)
         machine.skew_s = self._random.uniform(-600, 600)
 
-    async def _lose_disks(self, kind, machines, how, spoil):
+    async def _lose_disks(self, kind, machines, spoil):
         if self._is_recovering:
             return
-        self._is_recovering = True
+        self._is_recovering, lost_at = True, self._world.now
         for machine in machines:
             self._world.shut_down(machine)
-            self._oracle.lose_disk(machine, how)
             machine.disks = {name: spoil(name, disk) for name, disk in machine.disks.items()}
         await self._suffer(kind, machines, "down")
         await self._recover()
+        # Rot can lie unseen in a reducer that is well, so no other disk is lost after it.
+        if any(machine.has_rot for machine in machines):
+            self._is_recovering = True
+        else:
+            self._check_refilled([machine.name for machine in machines], lost_at)
 
     async def _recover(self):
         while self._world.waiting():
             await asyncio.sleep(WATCH_S)
-        for process in self._world.processes.values():
-            self._oracle.notice_catch_up(process)
-        for story in self._oracle.open_stories():
-            is_whole = set(story.lost_slots.values()) <= {"moved"}
-            require(is_whole, "well too soon", story, f"has not caught up: {story.lost_slots}")
         self._is_recovering = False
 
+    def _check_refilled(self, nodes, lost_at):
+        for story in self._oracle.stories.values():
+            if story.closed_at < lost_at - 1 and not story.may_lose_counted:
+                placement = self._world.map.placement_of(story.key)
+                lacking = [name for name in placement.reducers if self._oracle.lacks_a_copy(story, name)]
+                is_short = len(placement.reducers) - len(lacking) < placement.quorum
+                require(
+                    not is_short or set(map(node_of, lacking)).isdisjoint(nodes),
+                    "well too soon",
+                    story,
+                    lacking,
+                )
+
     async def empty_disk(self, machine):
-        await self._lose_disks("empty disk", [machine], "empty", lambda name, disk: Disk())
+        await self._lose_disks("empty disk", [machine], lambda name, disk: Disk())
 
     async def old_disk(self, machine):
-        backup = self._random.choice(self._backups)
-        await self._lose_disks(
-            "old disk", [machine], "old", lambda name, _: backup.get(name, Disk()).snapshot()
+        """The whole disk goes back in time, or only its log, or only its archive."""
+        backup, part = (
+            self._random.choice(self._backups),
+            self._random.choice(("all", "all", "log", "archive")),
         )
 
-    async def corrupt_disk(self, machine):
-        await self._lose_disks("corrupt disk", [machine], "old", lambda _, disk: self._corrupt(disk))
+        def spoil(name, disk):
+            old = backup.get(name, Disk()).snapshot()
+            log, archive = (disk if part == "archive" else old), (disk if part == "log" else old).archive
+            return Disk(log.segments, log.damaged, archive)
 
-    def _corrupt(self, disk):
+        await self._lose_disks("old disk", [machine], spoil)
+
+    async def corrupt_disk(self, machine):
+        await self._lose_disks("corrupt disk", [machine], lambda _, disk: self._corrupt(machine, disk))
+
+    def _corrupt(self, machine, disk):
         """A bad block at a segment's end looks like a torn write."""
         random = self._random
-        if numbers := [number for number, blocks in disk.segments.items() if blocks]:
+        if random.random() < 0.3 and any(
+            data for f in disk.archive.folders.values() for data in f.files.values()
+        ):
+            machine.has_rot = True
+            disk.archive.flip_bit(random)
+        elif numbers := [number for number, blocks in disk.segments.items() if blocks]:
             number = random.choice((numbers[-1], random.choice(numbers)))
             at = random.randrange(len(disk.segments[number]))
             del disk.segments[number][at]
             if at < len(disk.segments[number]):
                 disk.damaged.add(number)
-        if disk.archive and self._may_rot:
-            self._may_rot, key = False, random.choice(list(disk.archive))
-            blob = bytearray(disk.archive[key])
-            blob[random.randrange(len(blob))] ^= 1 << random.randrange(8)
-            disk.archive[key] = bytes(blob)
         return disk
 
     async def two_empty_disks(self, _):
         if not self._is_recovering:
+            self.lost_two_disks = True
             for story in self._oracle.stories.values():
                 story.may_lose_counted = True
             machines = self._random.sample(list(self._world.machines.values()), 2)
-            await self._lose_disks("two empty disks", machines, "empty", lambda name, disk: Disk())
+            await self._lose_disks("two empty disks", machines, lambda name, disk: Disk())
+
+    def _staying(self):
+        world = self._world
+        return [node for node in world.membership.nodes if not node.draining and node.name in world.machines]
 
     def _can_spare(self, machine):
-        staying = [node.name for node in self._world.membership.nodes if not node.draining]
-        return not self._is_recovering and machine.name in staying and len(staying) > 3
-
-    def _drop(self, machine):
-        nodes = self._world.membership.nodes
-        self._world.change_membership(nodes=[node for node in nodes if node.name != machine.name])
+        """A ledger member hands its seat on first, as the operations do."""
+        nodes = {node.name: node for node in self._staying()}
+        heirs = [name for name, node in nodes.items() if not node.ledger]
+        if machine.name not in nodes or not heirs or not self._world.map:
+            return False
+        if nodes[machine.name].ledger:
+            seats = {machine.name: False, heirs[0]: True}
+            nodes = self._world.membership.nodes
+            self._world.change_nodes([replace(n, ledger=seats.get(n.name, n.ledger)) for n in nodes])
+        return True
 
     def _destroy(self, machine):
         self._world.shut_down(machine)
-        self._oracle.lose_disk(machine, "moved")
-        del self._world.machines[machine.name]
+        self._world.machines.pop(machine.name)
+
+    async def _remove(self, machine):
+        self._world.change_node(machine.name, draining=True)
+        while self._is_used(machine):
+            await asyncio.sleep(WATCH_S)
+        self._world.change_nodes([node for node in self._world.membership.nodes if node.name != machine.name])
+
+    def _is_used(self, machine):
+        return self._world.map.holds(machine.name) or machine.name in map(
+            node_of, self._world.map.planned_for
+        )
 
     async def gone_for_good(self, machine):
-        if self._can_spare(machine):
+        if not self._is_recovering and self._can_spare(machine):
             self._begin("gone for good", machine.name)
             self._is_recovering = True
             self._destroy(machine)
+            self.gone.append(machine)
             await self._a_while()
-            self._drop(machine)
-            await self._until_unused(machine)
+            if self._random.random() < 0.3:
+                self._world.change_map(lambda latest: latest.give_up(machine.disks))
+            await self._remove(machine)
+            await self._recover()
+
+    async def given_up_too_soon(self, machine):
+        """It is only cut off, and goes on in its old epoch for as long as it can."""
+        if not self._is_recovering and self._world.map:
+            self._begin("given up too soon", machine.name)
+            self._is_recovering = True
+            self._world.change_map(lambda latest: latest.give_up(machine.disks))
+            await self.isolate(machine)
+            while machine.name in self._world.machines and machine.disks.keys() & self._world.map.given_up:
+                await asyncio.sleep(WATCH_S)
             await self._recover()
 
     async def drain(self, machine):
         if self._can_spare(machine):
             self._begin("drain", machine.name)
-            self._is_recovering = True
-            nodes = self._world.membership.nodes
-            self._world.change_membership(
-                nodes=[replace(node, draining=True) if node.name == machine.name else node for node in nodes]
-            )
-            await self._until_unused(machine)
-            await self._recover()
-            self._is_recovering = True
-            self._drop(machine)
+            await self._remove(machine)
             self._destroy(machine)
-            await self._until_unused(machine)
-            await self._recover()
-
-    async def _until_unused(self, machine):
-        await asyncio.sleep(2.5)  # for every reducer to rescan
-        while any(machine.disks.keys() & story.entry.reducers for story in self._oracle.open_stories()):
-            await asyncio.sleep(WATCH_S)
 
     async def add_node(self, _):
         world = self._world
-        if len(world.machines) < MAX_MACHINES:
-            machine = Machine(f"added{world.counts['fault: add node']}", 1)
-            world.machines[machine.name] = machine
-            world.change_membership(nodes=[*world.membership.nodes, machine.node])
+        if len(world.machines) < MAX_MACHINES and world.map:
+            self._added += 1
+            machine = world.machines[f"added{self._added}"] = Machine(f"added{self._added}", 1)
+            world.change_nodes([*world.membership.nodes, machine.node])
             await self._suffer("add node", [machine], "down")
+
+    async def change_replicas(self, _):
+        """From three to five, or back."""
+        world, staying = self._world, [node.name for node in self._staying()]
+        members = 8 - sum(node.ledger for node in world.membership.nodes)
+        if len(staying) >= members and world.map:
+            self._begin(f"{members} replicas", "everywhere")
+            world.change_nodes(
+                [replace(n, ledger=n.name in staying[:members]) for n in world.membership.nodes]
+            )

@@ -4,20 +4,25 @@ import math
 from collections.abc import Callable
 from contextlib import nullcontext
 from functools import partial
+from types import SimpleNamespace
 from typing import NamedTuple
 from unittest.mock import patch
 
-from clippool.ledger.jobs import JobLedger
-from clippool.reducer.desk import Desk
-from clippool.reducer.held import Contents, HeldJob
-from clippool.reducer.messages import Votes
-from clippool.reducer.replay import Replayed
-from clippool.reducer.replica import Replica
-from clippool.reducer.sealer import Sealer
 from msgspec.structs import replace
 
-from clippool.scheduler import job as dealing
-from tests.seeded.fakes import Log, Store
+from clippool.protocol.job import JobReplica
+from clippool.protocol.proposer import Proposer
+from clippool.protocol.recovery import Disk, History, Verdict
+from clippool.protocol.register import NO_BALLOT, Proposal, Register
+from clippool.protocol.replica import Replica
+from clippool.protocol.state import State
+from clippool.protocol.tables import Table
+from clippool.reducer import driver, rejoin
+from clippool.reducer.quorum import Quorum
+from clippool.reducer.reading import Reading
+from clippool.reducer.rejoin import Rejoin
+from clippool.storage.repair import Repair
+from tests.seeded.fakes import Log
 
 
 class Bug(NamedTuple):
@@ -27,6 +32,8 @@ class Bug(NamedTuple):
 
 BUGS = {}
 LOSS = "lost saved report|wrong report"
+FORGOT = "lost job|changed result"
+CHANGED = f"{FORGOT}|changed redo"
 
 
 def planted(owner, method, breaks):
@@ -47,86 +54,133 @@ def plant(name):
     return BUGS[name].patch() if name else nullcontext()
 
 
-@planted(Log, "when_durable", LOSS)
+@planted(Log, "when_durable", f"{LOSS}|{FORGOT}")
 def answers_before_the_disk(real, log, callback):
     callback()
 
 
-@planted(Replica, "take_copy", LOSS)
-def votes_without_catching_up(real, replica, job, copy):
-    if job.voter:
-        real(replica, job, copy)
+# Recovery
 
 
-@planted(Replayed, "judge", LOSS)
-def trusts_any_disk(real, *args):
-    return False, True
-
-
-@planted(Replayed, "judge", LOSS)
-def goes_on_with_two_disks_lost(real, *args):
-    return False, real(*args)[1]
-
-
-@planted(Replica, "in_epoch", LOSS)
-def stays_in_the_old_epoch(real, replica, key, entry):
-    return replica.jobs.get(key)
-
-
-@planted(Replica, "_on_append", LOSS)
-def saves_after_the_seal(real, replica, sender, append, reply):
-    def vote_anyway(answer):
-        jobs = [replica.jobs.get(key) for key in append.keys]
-        reply(Votes([job.vote if job else vote for job, vote in zip(jobs, answer.votes, strict=True)]))
-
-    real(replica, sender, append, vote_anyway)
-
-
-@planted(HeldJob, "end_lease", f"wrong receipt|lost counted reports|{LOSS}")
-def keeps_its_lease(real, job):
+@planted(Rejoin, "_copy_open_jobs", f"{LOSS}|{FORGOT}")
+async def votes_without_catching_up(real, rejoin, donor, partitions):
     pass
 
 
-@planted(Sealer, "_choose", LOSS)
-def ignores_the_other_seal(real, sealer, job, entry, other, cause):
-    return real(sealer, job, entry, replace(other, reports=None), cause)
+@planted(Repair, "copy_jobs", FORGOT)
+async def recovers_no_closed_jobs(real, repair, donor, partitions):
+    pass
 
 
-@planted(Replica, "_on_choose", "lost counted reports")
-def does_not_keep_the_chosen_set(real, replica, sender, choose, reply):
-    job = replica.jobs.get(choose.key)
-    reply(Votes([job.vote if job else -1]))
+@planted(History, "disk", f"{LOSS}|{FORGOT}")
+def trusts_any_disk(real, *args):
+    return Disk.SURE
 
 
-@planted(Store, "commit", "changed result")
-def overwrites_the_result(real, store, txn):
-    if any(key.startswith(b"closed/") for key in txn.puts):
-        stored = store._ledger.read(txn.guards)
-        txn = txn._replace(
-            guards={key: now.revision if now else 0 for key, now in zip(txn.guards, stored, strict=True)}
-        )
-    return real(store, txn)
+@planted(History, "disk", f"{LOSS}|{FORGOT}")
+def trusts_an_old_disk(real, *args):
+    return Disk.SURE if real(*args) else Disk.BLANK
 
 
-@planted(JobLedger, "close", f"changed result|wrong receipt|{LOSS}")
-async def answers_before_the_commit(real, ledger, key, entry, closed):
-    ledger.store._process.reducer.directory.learn(key, closed)
-    return await real(ledger, key, entry, closed)
+@planted(rejoin, "judge", f"{LOSS}|{FORGOT}")
+def goes_on_with_two_disks_lost(real, *args):
+    return Verdict.VOTE if real(*args) else Verdict.WAIT
 
 
-@planted(Desk, "_find", "wrong status")
-def reads_from_its_cache(real, desk, job_id, fresh=False):
-    return real(desk, job_id)
+@planted(driver, "take_frames", LOSS)
+def counts_votes_across_epochs(real, replica, frames, now):
+    return real(replica, [replace(frame, version=replica.map.version) for frame in frames], now)
 
 
-@planted(Contents, "take_age", "early deadline")
+# Registers
+
+
+@planted(Replica, "touch", LOSS)
+def saves_after_the_seal(real, replica, job):
+    real(replica, job)
+    if job.entry:
+        job.table.open_from(replica.epochs[job.partition])
+
+
+@planted(Proposer, "on_promise", LOSS)
+def ignores_the_other_seal(real, proposer, sender, promise, now):
+    real(proposer, sender, replace(promise, reports=None), now)
+
+
+@planted(Proposer, "on_promise", CHANGED)
+def ignores_an_accepted_value(real, proposer, sender, promise, now):
+    real(proposer, sender, replace(promise, accepted=None), now)
+
+
+@planted(Replica, "on_accept", CHANGED)
+def accepts_any_ballot(real, replica, accept, now):
+    if job := replica.state.jobs.get(accept.key):
+        job.register.promised = min(job.register.promised, accept.ballot)
+    return real(replica, accept, now)
+
+
+@planted(Proposer, "on_accepted", f"{CHANGED}|{LOSS}")
+def decides_on_one_vote(real, proposer, sender, accepted, now):
+    for voter in sender, "nobody", "nobody else":
+        real(proposer, voter, accepted, now)
+
+
+@planted(State, "proposal_in", "lost counted reports|well too soon")
+def does_not_keep_the_chosen_set(real, state, job, accept):
+    return real(state, job, accept) or Proposal(accept.value)
+
+
+@planted(Proposer, "_start_at", "stuck")
+def leaves_another_replicas_seal(real, proposer, job, turn, now):
+    return (math.inf, None) if job.is_sealed and turn.highest == NO_BALLOT else real(proposer, job, turn, now)
+
+
+# Answers
+
+
+@planted(Quorum, "placement", f"wrong status|{FORGOT}|{LOSS}")
+def takes_one_replicas_word(real, quorum, key):
+    placement = real(quorum, key)
+    return SimpleNamespace(slots=placement.slots, reducers=placement.reducers, quorum=1)
+
+
+@planted(Replica, "on_look", "wrong status|lost job|changed redo")
+def reads_past_an_accepted_value(real, replica, look, now):
+    job = replica.state.jobs.get(look.key)
+    with patch.object(job, "register", Register()) if job else nullcontext():
+        return real(replica, look, now)
+
+
+@planted(Reading, "page", "lost job")
+async def never_says_partial(real, reading, search):
+    return replace(await real(reading, search), partial=False)
+
+
+@planted(JobReplica, "take_age", "early deadline")
 def counts_an_age_twice(real, job, age_s, now):
     job.opened_at -= age_s
 
 
-@planted(HeldJob, "needs", "was sealed as|wrong status")
-def seals_without_the_reports(real, job, cause):
-    return 0
+@planted(JobReplica, "_rollout_coverage", "wrong status")
+def ignores_unscored_rollouts(real, job):
+    return 1
 
 
-BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, dealing, "LEASE_S", math.inf), "stuck")
+# Redo and late reports
+
+
+@planted(Table, "redo", "void report counts|wrong receipt")
+def takes_void_reports_again(real, table, ranges, now):
+    real(table, ranges, now)
+    table._own(table.tables._floors)[:] = 0
+
+
+@planted(JobReplica, "take_note", "wrong redo")
+def repeats_a_redo(real, job, note, now):
+    real(job, note, now)
+    job.notes.add(note)
+
+
+@planted(State, "keep_late", "lost late report|lost saved report")
+def drops_late_reports(real, state, late):
+    pass

@@ -5,18 +5,22 @@ import gc
 import logging
 import warnings
 
-from clippool.ledger.records import Closed
 from clippool.model.errors import ClippoolError
+from clippool.protocol.layout import reducers_of
+from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.values import Closed
 from tests.seeded.faults import Faults
 from tests.seeded.loop import Violation
-from tests.seeded.oracle import Oracle, require
+from tests.seeded.oracle import Oracle
+from tests.seeded.story import require
 from tests.seeded.teams import Teams
-from tests.seeded.world import World
+from tests.seeded.world import World, describe
 
-MAX_STEPS = 3_000_000
-SETTLE_S = 20
+MAX_STEPS = 5_000_000
+OPERATOR_AFTER_S = 3
+SETTLE_S = 45  # a lost frame can cost a repair's time-out, twice
 MAX_INFERENCE_S = 400  # after one lone report, the rule waits for many times as long as that took
-POLL_S = 0.2
+POLL_S = 0.1
 
 
 def run_schedule(seed, on_trace=None):
@@ -46,14 +50,14 @@ class Schedule:
         world.spawn(self._watch())
         await asyncio.gather(self._teams.run(length_s), self._faults.run(length_s))
         world.trace("CALM")
-        self._teams.fleet.mishaps = 0
         await self._recover()
         await self._finish_jobs()
+        await self._teams.run_one_more()
         await self._read_everything()
 
     async def _watch(self):
         while True:
-            await asyncio.sleep(POLL_S / 4)
+            await asyncio.sleep(POLL_S / 2)
             self._oracle.check_voters()
 
     async def _until(self, limit_s, pending):
@@ -64,33 +68,68 @@ class Schedule:
         return pending()
 
     def _unwell(self):
-        return self._world.waiting() or ({} if self._faults.are_over else {"an operator": "a node to empty"})
+        world = self._world
+        if waiting := world.waiting():
+            return waiting
+        if not self._faults.are_over:
+            return {"an operator": "a node to empty"}
+        if world.map.planned_for != sorted(reducers_of(world.membership.nodes)):
+            return {"the map": "a plan with every node"}
+        for placement in world.map.placements:
+            if placement.reducers[0] != placement.target[0] or set(placement.reducers) != set(
+                placement.target
+            ):
+                return {describe(placement): "a move"}
+            if not all(slot.settled for slot in placement.slots):
+                return {describe(placement): "a slot to settle"}
+        return {}
 
     async def _recover(self):
-        world = self._world
-        if await self._until(SETTLE_S, self._unwell):
-            for process in world.processes.values():
-                for key, held in process.reducer.replica.behind.items():
-                    if "an operator" in (held.waiting_for or ""):
-                        story = self._oracle.stories[key]
-                        require(story.losses > 1, "stuck", story, "needs an operator, with one disk lost")
-                        world.counts["waited for an operator"] += not story.may_lose_saved
-                        story.may_lose_saved = True
-            world.trace("operator: accept loss")
-            world.change_membership(accept_loss_before=world.ledger.revision + 1)
-        if unwell := await self._until(SETTLE_S, self._unwell):
-            raise Violation(f"stuck: still waiting for {unwell}")
+        """The operator does what `/healthz` has asked for some time, and nothing else."""
+        world, asked = self._world, {}
+        give_up_at = world.now + SETTLE_S
+        while unwell := self._unwell():
+            if world.now > give_up_at:
+                raise Violation(f"stuck: still waiting for {unwell}")
+            asked = {reason: asked.get(reason, world.now) for reason in world.waiting().values()}
+            for reason, since in asked.items():
+                if world.now > since + OPERATOR_AFTER_S and self._operate(reason):
+                    asked, give_up_at = {}, world.now + SETTLE_S
+                    break
+            await asyncio.sleep(POLL_S)
+
+    def _operate(self, reason):
+        world, faults = self._world, self._faults
+        gone = [name for machine in faults.gone for name in machine.disks if name not in world.map.given_up]
+        if "gone for good" in reason and any(name in reason for name in gone):
+            world.trace(f"operator: give up {gone}")
+            world.counts["operator gave up a node"] += 1
+            world.change_map(lambda latest: latest.give_up(gone))
+            return True
+        if not reason.startswith("an operator"):
+            return False
+        # A slot that changes hands is blank too. Nothing is lost then, but no replica can know that.
+        if not faults.lost_two_disks and not world.counts["map versions with a move"]:
+            raise Violation("stuck: needs an operator, with one disk lost")
+        world.trace("operator: accept loss")
+        world.counts[
+            f"operator accepted loss of {'two disks' if faults.lost_two_disks else 'one disk, in a move'}"
+        ] += 1
+        for story in self._oracle.stories.values():
+            story.is_forfeit |= faults.lost_two_disks
+        world.change_map(PartitionMap.accept_loss)
+        return True
 
     def _due(self, inferred):
         due = []
         for story in self._oracle.open_stories():
-            spec, saved = story.spec, set() if story.may_lose_saved else set(story.saved)
-            if inferred and spec.task and not story.may_lose_saved:
-                saved = {shard for shard in range(spec.shards) if story.mishaps[shard] < spec.max_attempts}
-            infers = spec.task or (spec.close == "auto" and not spec.from_job)
-            has_ended = story.close_confirmed or (inferred and infers)
+            spec, owed = story.spec, story.owed()
+            short = {report.shard for report in story.candidates() if report.unscored}
+            is_covered = len(owed - short) >= spec.min_shards
+            infers = inferred and spec.close == "auto" and not (spec.task or spec.from_job or story.redone)
+            has_ended = story.close_confirmed_in == len(story.redone) or infers or len(owed) == spec.shards
             is_late = story.accepted_at + spec.deadline_s < self._world.now
-            if is_late or len(saved) == spec.shards or (has_ended and len(saved) >= spec.min_shards):
+            if not story.is_forfeit and (is_late or (has_ended and is_covered)):
                 due.append(story)
         return due
 
@@ -98,30 +137,44 @@ class Schedule:
         for limit_s, inferred in (SETTLE_S, False), (MAX_INFERENCE_S, True):
             for story in await self._until(limit_s, lambda inferred=inferred: self._due(inferred)):
                 require(False, "stuck", story, "does not close")
+        # A register that was left half decided is finished by some replica, with no client to ask.
+        if await self._until(SETTLE_S, self._sealed):
+            raise Violation(f"stuck: sealed for good: {self._sealed()}")
         for story in self._oracle.open_stories():
             await self._teams.read(story)
             await self._teams.cancel(story)
             require(story.closed, "stuck", story, "cannot be cancelled")
+        if await self._until(SETTLE_S, self._held_open):
+            raise Violation(f"stuck: never let go of {self._held_open()}")
+
+    def _held_open(self, is_wanted=lambda job: True):
+        return [
+            (name, self._oracle.stories[key].id)
+            for name, process in self._world.processes.items()
+            for key, job in process.reducer.state.jobs.items()
+            if is_wanted(job) and not self._oracle.stories[key].is_forfeit
+        ]
+
+    def _sealed(self):
+        return self._held_open(lambda job: job.is_sealed)
 
     def _short_of_copies(self):
-        disks = [disk for machine in self._world.machines.values() for disk in machine.disks.values()]
         return [
-            story
+            (story, name)
             for story in self._oracle.stories.values()
-            if story.closed and not story.may_lose_counted and sum(story.key in d.archive for d in disks) < 3
+            if story.closed and not story.may_lose_counted and not story.is_forfeit
+            for name in self._world.map.placement_of(story.key).reducers
+            if self._oracle.lacks_a_copy(story, name)
         ]
 
     async def _read_everything(self):
-        for story in await self._until(SETTLE_S, self._short_of_copies):
-            require(False, "lost counted reports", story, "is in fewer than three archives")
+        for story, name in await self._until(SETTLE_S, self._short_of_copies):
+            require(False, "lost counted reports", story, f"is not in the archive of {name}")
         for story in [story for story in self._oracle.stories.values() if story.closed]:
-            for name in self._world.processes:
+            for name in list(self._world.processes):
                 require(isinstance(await self._teams.read(story, name), Closed), "stuck", story, "is unread")
-            name = self._world.random.choice(list(self._world.processes))
-            if (
-                not story.may_lose_counted
-                or story.key in self._world.processes[name].machine.disks[name].archive
-            ):
-                counted = await self._teams.counted(story, name)
-                is_lost = isinstance(counted, ClippoolError) and not story.may_lose_counted
-                require(not is_lost, "lost counted reports", story, counted)
+            if not story.may_lose_counted:
+                counted = await self._teams.counted(story)
+                require(not isinstance(counted, ClippoolError), "lost counted reports", story, counted)
+        if not await self._teams.list_jobs():
+            raise Violation("stuck: a listing is partial after the faults")

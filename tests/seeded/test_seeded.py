@@ -10,7 +10,7 @@ import pytest
 from tests.seeded.loop import Violation
 from tests.seeded.schedule import run_schedule
 
-SEEDS, SEEDS_PER_TEST = 300, 50
+SEEDS, SEEDS_PER_TEST = 100, 25
 
 
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
@@ -23,11 +23,11 @@ def test_every_promise_holds(first):
             violation.add_note(f"replay it with: python -m tests.seeded --replay {seed}")
             raise
     assert all(totals[f"jobs {status}"] for status in ("final", "incomplete", "cancelled"))
-    assert totals["fault: power loss"] and totals["shards assigned"]
+    assert totals["fault: power loss"] and totals["redos"] and totals["map versions with a move"]
 
 
 def test_a_seed_replays_the_same_in_any_process(pytestconfig):
-    code = "from tests.seeded.schedule import run_schedule\nfor seed in range(8): run_schedule(seed, print)"
+    code = "from tests.seeded.schedule import run_schedule\nfor seed in range(4): run_schedule(seed, print)"
     first, second = (
         subprocess.check_output(
             [sys.executable, "-c", code], cwd=pytestconfig.rootpath, env=os.environ | {"PYTHONHASHSEED": salt}

@@ -2,34 +2,37 @@
 
 import asyncio
 from collections import Counter
+from contextlib import suppress
 from random import Random
 
-from clippool.reducer.messages import decode_envelope
-from clippool.server.ledger_scheduling import LedgerScheduling
 from msgspec.structs import replace
 
+from clippool.ledger.partitions import MAP_KEY, pack_map, unpack_map
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Unavailable
+from clippool.protocol.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
-from clippool.server.scheduling import Scheduling
 from tests.seeded import fakes
+from tests.seeded.archive import MemoryArchive
 from tests.seeded.loop import Loop, Scheduler
 
+MAX_TRACE_CHARS = 400
 CLIENT_TIMEOUT_S = 4.0
 
 
 class Machine:
-    def __init__(self, name, reducers):
-        self.node = Node(name=name, host=name, port=0, reducers=reducers, ledger=False)
+    def __init__(self, name, reducers, ledger=False):
+        self.node = Node(name=name, host=name, port=0, reducers=reducers, ledger=ledger)
         self.name = name
         self.disks = {f"{name}/{index}": fakes.Disk() for index in range(reducers)}
         self.troubles = Counter()  # the faults of each kind that are in force; they may overlap
         self.voucher = None  # None while its supervisor is not running
         self.skew_s = 0.0
+        self.has_rot = False
 
 
 class Process:
@@ -37,7 +40,7 @@ class Process:
         self.world, self.machine, self.name = world, machine, name
         self.loop = Loop(world.scheduler, name, origin_s=world.random.uniform(0, 1e5))
         self.network = fakes.Network(self)
-        self.reducer = self.routes = None
+        self.reducer = None
         self.loop.spawn(self._run())
 
     async def _run(self):
@@ -46,15 +49,33 @@ class Process:
             clock=fakes.Clock(self),
             network=self.network,
             log=fakes.Log(self, disk),
-            archive=fakes.Archive(self, disk),
+            archive=MemoryArchive(disk.archive, self._on_damage, self._wait_for_disk),
             store=fakes.Store(self),
             offload=self._offload,
             random=Random(world.random.getrandbits(64)),
         )
-        self.reducer = Reducer(self.name, world.configured, world.tuning, self.machine.voucher, ports)
-        scheduling = Scheduling(LedgerScheduling(self.reducer), "secret", ports.random)
-        self.routes = {route.pattern: route.handler for route in scheduling.routes()}
+        self.reducer = Reducer(self.name, world.membership.nodes, world.tuning, self.machine.voucher, ports)
+        world.on_start(self)
+        if self.machine.has_rot:
+            self.loop.spawn(self._scrub(ports.archive))
         await self.reducer.run()
+
+    async def _scrub(self, archive):
+        while True:
+            await asyncio.sleep(1)
+            with suppress(OSError):
+                async for _ in archive.scrub():
+                    pass
+                return
+
+    def _on_damage(self):
+        self.world.kill(self.name, is_noticed=True)
+        self.world.loop.call_later(0.1, self.world.boot, self.machine)
+
+    async def _wait_for_disk(self):
+        await asyncio.sleep(self.write_s() / 2)
+        if self.machine.troubles["full"]:
+            raise OSError("No space left on device")
 
     async def _offload(self, work):
         await asyncio.sleep(self.world.weather.delay_s(self.world.random, 0.01))
@@ -65,27 +86,41 @@ class Process:
         return usual_s * self.world.random.random()
 
 
+def describe(placement):
+    slots = (
+        f"{slot.reducer}@{max(slot.since, slot.renewed)}{'' if slot.settled else '<' + slot.leaver}"
+        for slot in placement.slots
+    )
+    return f"{' '.join(slots)} -> {' '.join(placement.target)}"
+
+
 class World:
     def __init__(self, seed, on_trace=None):
-        self.random = random = Random(seed)
+        self.seed, self.random = seed, (random := Random(seed))
         self.scheduler = Scheduler()
         self.loop = Loop(self.scheduler, "clients")
         self.spawn = self.loop.spawn
         self.ledger = fakes.Ledger(self.scheduler)
+        self.ledger.on_write = self._read_map
+        self.map = None  # the ledger's
         self.weather = fakes.Weather()
+        self.repeats_frames = random.random() < 0.5
         self.segment_turnover = random.choice((0, 0.1, 0.7))
-        self.tuning = Tuning(replace_after_s=random.choice((0.5, 2, 5)))
+        self.tuning = Tuning(
+            replace_after_s=random.choice((0.5, 2, 5)), max_open_jobs=random.choice((3, *[5000] * 7))
+        )
         self.machines = {}
         self.processes = {}
         self.cuts = Counter()  # by (sending machine, receiving machine)
         self.counts = Counter()
-        self.on_activity = lambda process, frame: None
-        self.on_kill = lambda process: None
+        self.on_activity = lambda process, kind: None
+        self.on_start = lambda process: None
         self._on_trace = on_trace
-        for index in range(random.choice((3, 3, 4, 4, 5))):
-            self.machines[f"n{index}"] = Machine(f"n{index}", random.choice((1, 1, 1, 2)))
-        self.configured = [machine.node for machine in self.machines.values()]
-        self.membership = Membership(nodes=self.configured)
+        nodes, members = random.choice(((3, 3), (3, 3), (3, 3), (4, 3), (4, 3), (5, 3), (5, 5)))
+        for index in range(nodes):
+            reducers = random.choice((1, 1, 1, 1, 1, 2))
+            self.machines[f"n{index}"] = Machine(f"n{index}", reducers, ledger=index < members)
+        self.membership = Membership(nodes=[machine.node for machine in self.machines.values()])
 
     @property
     def now(self):
@@ -97,7 +132,7 @@ class World:
 
     def trace_frame(self, sender, receiver, frame):
         if self._on_trace:
-            self.trace(f"  {sender} -> {receiver} {decode_envelope(frame)}")
+            self.trace(f"  {sender} -> {receiver} {decode_envelope(frame)}"[:MAX_TRACE_CHARS])
 
     def reaches(self, sender, receiver):
         return not self.cuts[sender.machine.name, receiver.machine.name]
@@ -113,22 +148,46 @@ class World:
 
     def kill(self, name, is_noticed):
         if process := self.processes.pop(name, None):
-            self.on_kill(process)
             process.loop.alive = False
             for other in self.processes.values():
-                if is_noticed and other.network.on_lost and self.reaches(process, other):
-                    delay_s = self.weather.delay_s(self.random, self.weather.latency_s)
-                    other.loop.call_later(delay_s, other.network.on_lost, name)
+                if is_noticed and self.reaches(process, other):
+                    self.tell_lost(other.name, name, self.weather.latency_s)
+
+    def tell_lost(self, name, lost, usual_s):
+        if (process := self.processes.get(name)) and process.network.on_lost:
+            process.loop.call_later(self.weather.delay_s(self.random, usual_s), process.network.on_lost, lost)
 
     def shut_down(self, machine):
         is_noticed, machine.voucher = self.random.random() < 0.5, None
-        for name in machine.disks:
+        for name, disk in machine.disks.items():
             self.kill(name, is_noticed)
+            disk.archive.lose_power()
 
-    def change_membership(self, **changes):
-        self.membership = replace(self.membership, **changes)
-        self.configured = self.membership.nodes
+    def change_nodes(self, nodes):
+        self.membership = replace(self.membership, nodes=nodes)
         self.ledger.commit(Txn({}, {MEMBERSHIP_KEY: to_json(self.membership)}))
+
+    def change_node(self, name, **changes):
+        self.change_nodes([replace(n, **changes) if n.name == name else n for n in self.membership.nodes])
+
+    def change_map(self, change):
+        if self.map:
+            self.ledger.commit(Txn({}, {MAP_KEY: pack_map(change(self.map))}))
+
+    def _read_map(self):
+        earlier, self.map = self.map, unpack_map(self.ledger.read([MAP_KEY])[0])
+        if self.map and self.map != earlier:
+            self.counts["map versions"] += 1
+            self.counts["map versions with a move"] += any(
+                slot.since == self.map.version for one in self.map.placements for slot in one.slots
+            )
+            if self._on_trace:
+                runs = {name: run.incarnation for name, run in self.map.runs.items()}
+                self.trace(f"MAP {self.map.version} {runs} given up: {self.map.given_up}")
+                for placement in (
+                    self.map.placements if not earlier or earlier.placements != self.map.placements else ()
+                ):
+                    self.trace(f"  MAP {describe(placement)}")
 
     def waiting(self):
         """What `/healthz` would say of each reducer that is not well."""
