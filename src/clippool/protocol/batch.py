@@ -172,7 +172,7 @@ class Batch:
         if part.acks < part.quorum:
             return part.places
         unsettled = []
-        for row in part.exceptions:
+        for row in sorted(part.exceptions):  # `frames` takes places to be ascending
             if not (verdict := part.verdict(row)):
                 unsettled.append(row)
             elif code := REFUSALS.get(verdict[0]):
