@@ -1,5 +1,6 @@
 """A shard that has been dealt and has no report yet, and the attempts at it."""
 
+import math
 from dataclasses import dataclass, field
 
 from clippool.scheduler.failures import Strike
@@ -57,11 +58,12 @@ class OpenShard:
     live: list[Attempt] = field(default_factory=list)
     ended: set[tuple[int, str]] = field(default_factory=set)  # (attempt, worker): ignore all but a record
     strikes: list[Strike] = field(default_factory=list)
+    failed_at: float = -math.inf
     retry_at: float = 0
     is_refused: bool = False  # by the replicas
     hangs: int = 0
     losses: int = 0
-    lost_at: float = -1  # when the last attempt that counted as a loss fell silent
+    lost_at: float = -math.inf  # when the last attempt that counted as a loss fell silent
     backups: int = 0
     leeway: float = 1  # grows when a healthy worker's backup gains nothing
 

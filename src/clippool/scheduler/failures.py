@@ -27,6 +27,7 @@ class Streak:
     """The failures since the last success."""
 
     since: float = 0
+    until: float = 0
     length: int = 0
     first_tries: int = 0
     _strikes: list[Strike] = field(default_factory=list)
@@ -34,6 +35,7 @@ class Streak:
     def add(self, strike: Strike, now: float) -> None:
         if not self.length:
             self.since = now
+        self.until = now
         self.length += 1
         self.first_tries += strike.is_first_try
         self._strikes.append(strike)

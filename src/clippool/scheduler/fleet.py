@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from clippool.coding.placement import spread
 from clippool.model.fleet import Verdict
-from clippool.scheduler.failures import Streak
+from clippool.scheduler.failures import STREAK, Streak
 from clippool.wire.work import Mailbox, WorkerInfo
 
 LEASE_S = 5.0
@@ -32,8 +32,14 @@ class Worker:
     slow_in_a_row: int = 0
     overtaken: bool = False
     is_hasty: bool = False
+    vouched_s: float = 0  # its time for a shard when others last vouched for its speed
     is_suspect: bool = False
     verdict: Verdict | None = None
+
+    @property
+    def is_proven(self) -> bool:
+        """It has finished a shard, and has not failed much since."""
+        return self.shards > 0 and self.streak.length < STREAK
 
     @property
     def is_slow(self) -> bool:
@@ -45,7 +51,9 @@ class Worker:
         return self.overtaken or self.slow_in_a_row >= SLOW_SHARDS_TO_NAME
 
     def is_written_off(self, now: float) -> bool:
-        return now - self.heard_at > SILENT_S or (self.streak.is_wide and now - self.streak.since > FAILING_S)
+        return now - self.heard_at > SILENT_S or (
+            self.streak.is_wide and self.streak.until - self.streak.since > FAILING_S
+        )
 
     def note_time(self, ratio: float) -> None:
         """`ratio` is a finished shard's time over the typical one."""
@@ -63,6 +71,7 @@ class Census(NamedTuple):
     slots: int
     failing: int
     written_off: int
+    proven: int
     hasty: int
     zones: int
 
@@ -116,6 +125,7 @@ class Fleet:
                 slots=sum(info.slots for _, info in able),
                 failing=sum(worker.streak.is_wide for worker, _ in able),
                 written_off=sum(worker.is_written_off(now) for worker, _ in able),
+                proven=sum(worker.is_proven for worker, _ in able),
                 hasty=sum(worker.is_hasty for worker, _ in able),
                 zones=len({info.zone for _, info in able}),
             )

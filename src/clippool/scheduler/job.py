@@ -18,6 +18,7 @@ from clippool.scheduler.fleet import LEASE_S, SLOW, Census, Fleet, Worker
 from clippool.scheduler.outbox import Outbox, Report
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
 from clippool.scheduler.shards import Shards
+from clippool.scheduler.share import AT_ONCE_S, Shares
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
 
 MIN_BEAT_S = 0.05
@@ -26,6 +27,7 @@ HANG_SHARDS = 20
 PATIENCE = 0.25  # of the deadline
 OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
 LAST_OUTAGE_S = 10.0  # how long a job that could close without them waits for its last shards
+STANDSTILL_S = 10.0
 MAX_SCAN = 64
 
 
@@ -54,8 +56,9 @@ class Job:
         self._streak = Streak()
         self._dealt_at = self._moved_at = -math.inf  # `_moved_at`: by a worker within its rights
         self._recovered_at = -math.inf  # from an outage
+        self._stood_still_at = -math.inf
         self._named: set[str] = set()
-        self._most_slots = 0
+        self._shares = Shares(id, spec.shards, self.paces, shared.fleet)
         self._has_ended = False
 
     @cached_property
@@ -84,12 +87,12 @@ class Job:
         self, worker: Worker, info: WorkerInfo, now: float, keep_last: bool
     ) -> tuple[int, Attempt] | None:
         shards, deck, fleet = self.shards, self.shards.deck, self._census(now)
-        member = self.paces.members.get(worker.name)
-        if not deck or (member and now < member.rest_until):
+        member = self.paces.members.get(worker.name) or Member()
+        if not deck or now < member.rest_until:
             return None
         if self._moved_at == -math.inf:
             self._moved_at = now
-        is_past_share = self._is_past_share(worker, info, member, fleet)
+        is_past_share = self._shares.is_past(worker, info.slots, member, fleet)
         if is_past_share and not self._may_pass_share(worker, member, fleet, now):
             return None
         if (
@@ -110,7 +113,7 @@ class Job:
             self.blocks.note_dealt(shard.index, worker, fleet.workers)
             if deck.size <= keep_last:
                 self.blocks.note_all_dealt()
-        member = member or self.paces.member(worker.name)
+        self.paces.members[worker.name] = member
         attempt = Attempt(shard.next_attempt, worker, member, info.zone, now, now, now, self._beat_s())
         attempt.generation, attempt.is_past_share, self._dealt_at = self.generation, is_past_share, now
         self._start(shard, attempt, now)
@@ -123,21 +126,24 @@ class Job:
         if not attempt.member.shard_s:
             self.paces.note_change()
 
-    def _is_past_share(self, worker: Worker, info: WorkerInfo, member: Member | None, fleet: Census) -> bool:
-        """Shares are rounded up, which would give a hasty worker a large part of every small job."""
-        self._most_slots = max(self._most_slots, fleet.slots, info.slots)  # others' silence earns it nothing
-        share = self.spec.shards * info.slots / self._most_slots
-        if worker.is_hasty and 2 * fleet.hasty < fleet.workers:
-            share = math.floor(share + key_of(f"{self.id} {worker.name}") / 2**64)
-        return (member.won + member.running if member else 0) >= share
-
-    def _may_pass_share(self, worker: Worker, member: Member | None, fleet: Census, now: float) -> bool:
-        """A broken worker often answers at once, and an estimator cannot outvote a majority."""
+    def _has_backing(self, worker: Worker, member: Member, fleet: Census, now: float) -> bool:
         self.paces.refresh(now)
-        member = member or Member()
-        if self.paces.is_vouched_for(member, fleet):
-            return True
-        return self.paces.cannot_be_outvoted(member, fleet) or self._is_out_of_patience(self._moved_at, now)
+        return self._shares.is_vouched_for(member, fleet, now) or self._shares.is_true_to_form(
+            worker, member, self._longest_running_s()
+        )
+
+    def _may_pass_share(self, worker: Worker, member: Member, fleet: Census, now: float) -> bool:
+        """Without backing, the result names it."""
+        if now - self._moved_at > STANDSTILL_S and not self._shared.running.total():
+            self._stood_still_at = now  # those with room in their shares are not taking any
+        does_work = member.shard_s >= AT_ONCE_S if member.shard_s else not member.running
+        return (
+            (does_work and self._stood_still_at > self._moved_at)
+            or self._has_backing(worker, member, fleet, now)
+            or self._shares.is_typical_of_the_rest(member, fleet, now)
+            or self._shares.cannot_be_outvoted(member, fleet)
+            or self._is_out_of_patience(self._moved_at, now)
+        )
 
     def _is_out_of_patience(self, since: float, now: float) -> bool:
         return now - since > PATIENCE * self.spec.deadline_s
@@ -157,7 +163,10 @@ class Job:
         return info.zone not in taken or len(taken) >= fleet.zones
 
     def _may_retry(self, shard: OpenShard, worker: Worker, fleet: Census, now: float) -> bool:
-        """A worker that may be broken must not use up a shard's tries alone."""
+        """A worker that may be broken must not use up a shard's tries."""
+        is_last_try = shard.failures + len(shard.live) >= self.spec.max_attempts - 1 and shard.failures > 0
+        if (is_last_try or shard.hangs) and fleet.proven and not worker.is_proven:
+            return self._is_out_of_patience(shard.retry_at, now)
         own = [strike for strike in shard.strikes if strike.worker == worker.name]
         if not own or len({strike.worker for strike in shard.strikes}) >= fleet.workers:
             return True
@@ -172,16 +181,16 @@ class Job:
 
     def _beat_s(self) -> float:
         if not self.paces.shard_s:
-            return min(max(self._unscored_s() / 4, 2 * MIN_BEAT_S), MAX_BEAT_S)
+            return min(max(self._longest_running_s(), MAX_BEAT_S) / 4, MAX_BEAT_S)
         is_watched = self._in_last_wave() and self.policy.kind != "none"
         return min(max(self.paces.shard_s * (0.1 if is_watched else 1.5), MIN_BEAT_S), MAX_BEAT_S)
 
-    def _unscored_s(self) -> float:
-        """About how long the oldest running attempt has taken."""
+    def _longest_running_s(self) -> float:
+        """Roughly: shards are listed in the order of their first attempts."""
         for shard in islice(self.shards.open.values(), MAX_SCAN):
             if shard.live:
-                return max(shard.live[0].elapsed_s, MAX_BEAT_S)
-        return MAX_BEAT_S
+                return shard.live[0].elapsed_s
+        return 0
 
     # News
 
@@ -231,9 +240,9 @@ class Job:
         limit_s = (
             max(HANG_SHARDS * max(known_s) if known_s else patience_s, MIN_HANG_S) * 2**attempt.hangs_before
         )
-        if shard.failures >= self.spec.max_attempts - 1:
-            limit_s = max(limit_s, patience_s)
-        if paces.finishes and attempt.stalled_s > limit_s:
+        is_last_try = shard.failures >= self.spec.max_attempts - 1
+        limit_s = max(limit_s, patience_s) if is_last_try else min(limit_s, max(patience_s, MIN_HANG_S))
+        if self.shards.done and attempt.stalled_s > limit_s:
             shard.hangs = max(shard.hangs, attempt.hangs_before + 1)
             self.fail(shard.index, attempt, f"hung: no score for {attempt.stalled_s:.0f} s", now)
             return True
@@ -252,24 +261,17 @@ class Job:
         paces.refresh(now)
         if paces.shard_s:
             worker.note_time(max(elapsed_s, MIN_SHARD_S) / paces.shard_s)
-        self._judge_haste(worker, member, now)
+        self._shares.judge(worker, member, self._census(now), now)
         for rival in shard.live if (shard := self.shards.open.get(news.shard)) else ():
             least_s = rival.elapsed_s / (rival.steps + 1) * paces.steps_per_shard
             if rival is not attempt and least_s > SLOW * max(elapsed_s, MIN_BEAT_S):
                 rival.worker.note_time(least_s / max(elapsed_s, MIN_BEAT_S))
 
-    def _judge_haste(self, worker: Worker, member: Member, now: float) -> None:
-        paces = self.paces
-        if member.finished and paces.slower_shard_s < math.inf:
-            worker.is_hasty = paces.is_hasty(member) and not paces.cannot_be_outvoted(
-                member, self._census(now)
-            )
-
     def accept(self, worker: Worker, attempt: Attempt | None, report: Report, now: float) -> None:
         member, fleet = self.paces.member(worker.name), self._census(now)
         member.won += 1
         worker.shards += 1
-        if not (attempt and attempt.is_past_share) or self.paces.is_vouched_for(member, fleet):
+        if not (attempt and attempt.is_past_share) or self._has_backing(worker, member, fleet, now):
             self._moved_at = now
         elif worker.name not in self._named:
             self._named.add(worker.name)
@@ -292,7 +294,7 @@ class Job:
             len(self.shards.done) == self.spec.shards
         ):  # in a small job, the quickest finished before any could judge
             for name, each in self.paces.members.items():
-                self._judge_haste(self._shared.fleet.named(name), each, now)
+                self._shares.judge(self._shared.fleet.named(name), each, fleet, now)
 
     def release(self, index: int, attempt: Attempt, now: float) -> None:
         shard = self.shards.open[index]
@@ -324,6 +326,7 @@ class Job:
         shard.strikes = [each for each in shard.strikes if each.counts or each.worker != worker.name] + [
             strike
         ]
+        strike.counts = attempt.started_at >= shard.failed_at  # copies that ran together are one try
         self._streak.add(strike, now)
         worker.streak.add(strike, now)
         worker.failures += 1
@@ -335,13 +338,14 @@ class Job:
         worker.failed_job, fleet = self.id, self._census(now)
         if self._is_outage(fleet, now):
             shared.excused += self._streak.excuse()
-            shard.retry_at = now + failures.probe_s(now - self._streak.since, self.spec.deadline_s)
+            wait_s = failures.probe_s(now - self._streak.since, self.spec.deadline_s)
+            shard.retry_at = max(shard.retry_at, now + wait_s)
         elif attempt.started_at < self._recovered_at:
-            strike.counts, shard.retry_at = False, now
+            strike.counts = False
         elif worker.streak.is_wide and fleet.failing < fleet.workers:
             shared.excused += worker.streak.excuse()
-            shard.retry_at = now
-        else:
+        elif strike.counts:
+            shard.failed_at = now
             shard.retry_at = now + failures.retry_s(shard.failures, self.spec.deadline_s)
         self._note(index, attempt, error)
         self.release(index, attempt, now)

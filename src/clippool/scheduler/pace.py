@@ -1,17 +1,12 @@
-"""How fast one job's workers go, and whether others vouch for a worker's speed.
+"""How fast one job's workers go.
 
 Each worker has one vote, however many shards it answers. Only a score is evidence of speed: a worker with
 none may be hung or on a long shard, so it counts as slower than all that have one.
 """
 
 import math
-from bisect import bisect_right
 from dataclasses import dataclass
 
-from clippool.scheduler.fleet import Census
-
-HASTY = 8  # times faster than the workers that could vouch for it
-AT_ONCE_S = 0.1
 MIN_SHARD_S = 0.002  # below this, timings are noise
 RECENT_SHARDS = 4
 MAX_STALE_S = 0.5
@@ -40,8 +35,8 @@ class Paces:
         self.slower_shard_s = math.inf  # the upper median
         self.longest_pause_s = 0.0  # between two scores, in a shard that then finished in ordinary time
         self.finishes = 0
-        self._times: list[float] = []
-        self._voters = self._steps = self._changes = 0
+        self.voters = self.recounts = 0
+        self._steps = self._changes = 0
         self._refreshed_at = -math.inf
 
     def member(self, worker: str) -> Member:
@@ -76,29 +71,10 @@ class Paces:
             return
         self._changes, self._refreshed_at = 0, now
         members = self.members.values()
-        self._times = times = sorted([each.shard_s for each in members if each.shard_s])
-        self._voters = len(times) + len([each for each in members if each.running and not each.shard_s])
-        lower, upper = (self._voters - 1) // 2, self._voters // 2
+        self.recounts += 1
+        times = sorted([each.shard_s for each in members if each.shard_s])
+        self.voters = len(times) + len([each for each in members if each.running and not each.shard_s])
+        lower, upper = (self.voters - 1) // 2, self.voters // 2
         self.shard_s = times[lower] if 0 <= lower < len(times) else 0
         self.slower_shard_s = times[upper] if upper < len(times) else math.inf
         self.step_s = self.shard_s / self.steps_per_shard
-
-    def is_vouched_for(self, member: Member, fleet: Census) -> bool:
-        """Half of the other workers have shown that this job's shards can be done about as fast."""
-        if not member.shard_s:
-            return False
-        agreeing = bisect_right(self._times, HASTY * member.shard_s) - 1
-        return 2 * agreeing >= max(fleet.workers - fleet.written_off - 1, 1)
-
-    def is_hasty(self, member: Member) -> bool:
-        return bool(member.shard_s and HASTY * member.shard_s < self.slower_shard_s < math.inf)
-
-    def cannot_be_outvoted(self, member: Member, fleet: Census) -> bool:
-        """One other voter may simply be slow or hung, and one more that has yet to come may never do so.
-
-        That is no excuse for a worker that answers at once, unless no other can work at all.
-        """
-        if fleet.workers - fleet.written_off <= 1:
-            return True
-        does_work = (member.shard_s or 0) >= AT_ONCE_S
-        return does_work and self._voters <= 2 and fleet.workers - self._voters <= 1

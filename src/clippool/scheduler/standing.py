@@ -16,7 +16,9 @@ from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alar
 RECORD_SHARDS = 50  # by then a tenth of a fleet that is half a deviation off is alarming
 MAX_STORED_WORKERS = 2_000
 
-_Records = dict[str, tuple[int, int, dict[str, bytes]]]  # shards, failures, evidence by metric
+_Records = dict[
+    str, tuple[int, int, float, dict[str, bytes]]
+]  # shards, failures, vouched_s, evidence by metric
 
 
 class Standings:
@@ -89,7 +91,7 @@ class Standings:
         latest = sorted(self._fleet.known.values(), key=lambda worker: -worker.heard_at)[:MAX_STORED_WORKERS]
         return msgspec.msgpack.encode(
             {
-                each.name: (each.shards, each.failures, self._reputation.record_of(each.name))
+                each.name: (each.shards, each.failures, each.vouched_s, self._reputation.record_of(each.name))
                 for each in latest
             }
         )
@@ -99,10 +101,11 @@ class Standings:
             decoded = msgspec.msgpack.decode(records, type=_Records)
         except msgspec.DecodeError:  # they only save time
             return
-        for name, (shards, failures, evidence) in decoded.items():
+        for name, (shards, failures, vouched_s, evidence) in decoded.items():
             worker = self._fleet.named(name)
             worker.shards += shards
             worker.failures += failures
+            worker.vouched_s = worker.vouched_s or vouched_s
             self._reputation.restore(name, evidence)
 
     def statuses(self) -> list[WorkerStatus]:
