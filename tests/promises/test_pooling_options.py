@@ -33,11 +33,15 @@ def test_an_option_changes_the_result_as_it_does_in_pool(api, options):
     job = api.submit(SHARDS, **options)
     for worker in set(workers):
         mine = [shard for shard in range(SHARDS) if workers[shard] == worker]
-        api.post([report(job, s, estimate=estimates[s], precision=precisions[s], n=ns[s]) for s in mine], worker)
+        api.post(
+            [report(job, s, estimate=estimates[s], precision=precisions[s], n=ns[s]) for s in mine], worker
+        )
     if "groups" in options:
         options = {"groups": ["hard", "easy"] * (SHARDS // 2)}
     result = api.closed(job)["result"]
-    wanted, plain = (clippool.pool(estimates, precisions, ns, workers=workers, **one) for one in (options, {}))
+    wanted, plain = (
+        clippool.pool(estimates, precisions, ns, workers=workers, **one) for one in (options, {})
+    )
     assert [result["estimate"], *result["interval"]] == pytest.approx([wanted.estimate, *wanted.interval])
     assert wanted.interval != plain.interval
     assert {name: one["estimate"] for name, one in result["by_group"].items()} == pytest.approx(
@@ -70,7 +74,9 @@ def test_several_metrics_share_a_report_and_the_first_is_the_headline(api):
 
 def test_a_hundred_thousand_interleaved_shards_go_through(api):
     suite = np.random.default_rng(2).integers(0, 10, 100_000)
-    groups = {f"s{one}": [[shard, shard] for shard in np.flatnonzero(suite == one).tolist()] for one in range(10)}
+    groups = {
+        f"s{one}": [[shard, shard] for shard in np.flatnonzero(suite == one).tolist()] for one in range(10)
+    }
     job = api.submit(100_000, groups=groups)
     for first in (0, 50_000):
         api.post([report(job, s, estimate=int(suite[s]) / 10) for s in range(first, first + 50_000)])

@@ -45,7 +45,11 @@ def test_a_late_report_is_refused_but_a_later_job_takes_it_over(api):
     closed = api("POST", f"/v1/jobs/{job}/cancel").body
     assert codes(api.post([report(job, 8)])) == ["closed"]
     assert api("GET", f"/v1/jobs/{job}").body == closed
-    assert [api("GET", f"/v1/jobs/{job}/shards/{s}").json["state"] for s in (7, 8, 9)] == ["counted", "late", "missing"]
+    assert [api("GET", f"/v1/jobs/{job}/shards/{s}").json["state"] for s in (7, 8, 9)] == [
+        "counted",
+        "late",
+        "missing",
+    ]
     assert api.read(api.submit(from_job=job))["progress"]["counted"] == [[0, 8]]
 
 

@@ -16,8 +16,8 @@ def test_a_faulty_run_gives_the_fault_free_answer(cluster, fault, redundancy):
     assert (figures.final_jobs, figures.least_coverage, figures.changed_jobs) == (2, 1, 0)
     assert pair[0].spent.rollouts == 2 * 30 * 20
     assert figures.extra_rollouts > 0
-    timed = figures_of([(replace(pair[0], took_s=[5, 15]), replace(pair[1], took_s=[10, 12]))])
-    assert (timed.worst_stretch, timed.worst_own_stretch) == (1.2, 2)
+    timed = figures_of([(replace(pair[0], took_s=[5, 15]), replace(pair[1], took_s=[12, 10]))])
+    assert timed.worst_stretch == 2
 
 
 def test_a_scenario_that_cannot_run_is_refused():

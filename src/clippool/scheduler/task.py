@@ -29,6 +29,7 @@ STALL_S = 0.5
 REVIEW_S = 0.5
 MATCH_S = 0.1
 RESEND_S = 0.25  # a record that is not yet saved
+FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
 MAX_HOLD_SHARDS = 300  # for each worker of the fleet
 MAX_HOLD = 0.5  # of the deadline
 MAX_CLOSED_JOBS = 10_000
@@ -52,6 +53,9 @@ class TaskScheduler:
         self._owing: dict[str, Job] = {}  # with a step to take, perhaps
         self._held: dict[str, tuple[Job, int]] = {}  # with the number of deals when the hold began
         self._hold_until: dict[str, float] = {}
+        self._recheck: dict[
+            str, tuple[float, float]
+        ] = {}  # by job with every shard done: since, and when next
         self._references: dict[str, list[Entry]] = {}  # by job: a scored block, for trials
         self._parked: dict[Hashable, tuple[WorkerInfo, float]] = {}
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
@@ -97,7 +101,7 @@ class TaskScheduler:
         if job := self.jobs.pop(id, None):
             job.shards.close()
             self._order.file(job, is_ready=False)
-        for by_job in (self._unread, self._active, self._owing, self._held, self._hold_until):
+        for by_job in (self._unread, self._active, self._owing, self._held, self._hold_until, self._recheck):
             by_job.pop(id, None)
         self._params.pop(id, None)
         self._references.pop(id, None)
@@ -113,6 +117,8 @@ class TaskScheduler:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
         job.check_end()
+        if job.shards.deck and not (job.undealt or job.shards.open):
+            self._recheck.setdefault(job.id, (now, now + FIRST_RECHECK_S))
         is_held = self._keeps_last(job, now) and job.undealt == 1 and not job.shards.wanting
         if is_held:
             self._held.setdefault(job.id, (job, self._deals))
@@ -383,6 +389,11 @@ class TaskScheduler:
             if not self._keeps_last(job, now):
                 del self._held[id]
                 self._changed(job, now)
+        for id, (since, at) in list(self._recheck.items()):
+            if now >= at:  # it should have closed. A report that was read from one replica may be lost
+                self._recheck[id] = since, now + min(now - since, MAX_RECHECK_S)
+                self.jobs[id].outbox.must_read = True
+                self._changed(self.jobs[id], now)
         if self.fleet.has_grown:
             self.fleet.has_grown = False
             for job in list(self._unread.values()):

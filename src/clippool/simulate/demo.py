@@ -10,9 +10,9 @@ from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.simulate.rollouts import KINDS, Metric
 from clippool.simulate.run import Tell, own_cluster
-from clippool.simulate.task import SLOWDOWN, TASK, TaskWorker, params_of
+from clippool.simulate.task import QUIETLY_LOST, SLOWDOWN, TASK, TaskWorker, params_of
 
-CONDUCTS = ("honest", "honest", "honest", "honest", "slow", "lying", "doomed")
+CONDUCTS = ("honest", "honest", "honest", "honest", "slow", "lying", "quiet", "doomed")
 NAMES = ("pass-rate", "graded-score", "cost")
 SHARDS, ROLLOUTS = 400, 20
 BROKEN_JOB, BROKEN_JOB_SHARDS, BROKEN_SHARDS, BROKEN_DEADLINE_S = "broken-image", 40, 4, 3
@@ -41,19 +41,29 @@ def run_demo(seed: int, tell: Tell) -> list[Evaluation]:
         ]
         tell(f"Running {len(jobs)} evaluations, each {SHARDS} shards of {ROLLOUTS} rollouts.")
         tell(f"One worker is {SLOWDOWN}x slow. Another lies on a few shards, with a precision over 1e9.")
+        tell(f"A third is quietly broken: it scores {QUIETLY_LOST:.0%} of its rollouts as zero.")
         while (progress := jobs[0].status().progress) and progress.coverage < FAULTS_AT_COVERAGE:
             if any(worker.process.poll() is not None for worker in workers.values()):
                 raise ClippoolError(f"a worker failed:\n{(cluster.dir / 'workers.log').read_text()[-2000:]}")
             time.sleep(POLL_S)
         workers["doomed"].close()
         cluster.kill(cluster.names[0])
-        tell(f"Killed a third worker, and node {cluster.names[0]}, in the middle of the run.")
+        tell(f"Killed a fourth worker, and node {cluster.names[0]}, in the middle of the run.")
         done = [_evaluation(job, metric) for job, metric in zip(jobs, metrics, strict=True)]
+        _tell_of_convictions(client, done, tell)
 
         tell(f"Running one more, in which {BROKEN_SHARDS} of {BROKEN_JOB_SHARDS} shards always crash.")
         spec = {"shards": BROKEN_JOB_SHARDS, "deadline_s": BROKEN_DEADLINE_S}
         broken = _submit(client, BROKEN_JOB, metrics[0], seed, broken_shards=BROKEN_SHARDS, **spec)
         return [*done, _evaluation(broken, metrics[0])]
+
+
+def _tell_of_convictions(client: Client, done: list[Evaluation], tell: Tell) -> None:
+    redos = [redo for each in done if each.job.result for redo in each.job.result.redone]
+    for worker in client.workers().workers:
+        if worker.reason:
+            shards = sum(len(redo.shards) for redo in redos if worker.name in redo.workers)
+            tell(f"Caught {worker.name}: {worker.reason}. Others ran its {shards} shards again.")
 
 
 def _submit(

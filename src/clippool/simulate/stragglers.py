@@ -12,7 +12,7 @@ import secrets
 import statistics
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import Literal, get_args
 
@@ -32,8 +32,8 @@ SLOWNESS = 20
 LINK_DELAY_SHARDS = 5  # a slow link holds each message for as long as this many shards take
 ZONES = 20
 WORKERS_PER_PROCESS = 100
-SETTLE_S = 0.5  # for every reducer to hear of the whole fleet
-MAX_STRETCH, MAX_EXTRA_ROLLOUTS, MAX_BIAS_SE = 1.15, 0.05, 0.5
+SETTLE_S = 1.5  # a scheduler first listens to a new fleet
+MAX_STRETCH, MAX_EXTRA_ROLLOUTS, MAX_BIAS_SE = 1.1, 0.05, 0.5
 
 
 @dataclass(frozen=True)
@@ -92,7 +92,10 @@ class Run:
 
 
 class Figures(msgspec.Struct, frozen=True, kw_only=True):
-    """Stretch is each job's time over the median fault-free one. Bias is the mean shift of the estimate."""
+    """Stretch is each job's time over that of the fault-free job that finished in the same place.
+
+    Bias is the mean shift of the estimate.
+    """
 
     scenario: Scenario
     rounds: int
@@ -104,7 +107,6 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
     median_s: float
     median_stretch: float
     worst_stretch: float
-    worst_own_stretch: float  # over the same job's fault-free time, so it also shows who was accepted first
     extra_rollouts: float
     bytes_per_shard: float
     bias_se: float | None
@@ -130,8 +132,7 @@ class Figures(msgspec.Struct, frozen=True, kw_only=True):
             f"final           {self.final_jobs} of {asked.jobs * self.rounds}, "
             f"least coverage {self.least_coverage:.4f}",
             f"submit to final {self.median_s:.2f} s (fault-free, no redundancy: {self.fault_free_s:.2f} s)",
-            f"stretch         {self.median_stretch:.3f} median, {self.worst_stretch:.3f} worst; "
-            f"{self.worst_own_stretch:.3f} worst over a job's own fault-free time",
+            f"stretch         {self.median_stretch:.3f} median, {self.worst_stretch:.3f} worst",
             f"extra rollouts  {self.extra_rollouts:.2%}",
             f"bytes a shard   {self.bytes_per_shard:.0f}",
             f"bias            {bias}; the plain mean changed in {self.changed_jobs} job(s)",
@@ -143,30 +144,39 @@ def fault_free(scenario: Scenario) -> Scenario:
     return replace(scenario, redundancy="none", fault="none")
 
 
-def run_once(urls: list[str], token: str, scenario: Scenario) -> Run:
-    """On a fresh fleet with a task of its own, so that runs can share a cluster."""
-    task, parts = f"stragglers:{secrets.token_hex(4)}", scenario.parts()
-    processes = math.ceil(scenario.workers / WORKERS_PER_PROCESS)
-    rollout_s, delay_s = scenario.shard_s / scenario.rollouts, LINK_DELAY_SHARDS * scenario.shard_s
+@contextlib.contextmanager
+def running(troupe: Troupe, workers_per_process: int = WORKERS_PER_PROCESS) -> Iterator[Spent]:
+    """Runs the fleet for the block. What it has spent is filled in at the end."""
+    processes, total = math.ceil(len(troupe.parts) / workers_per_process), Spent()
     with contextlib.ExitStack() as stack:
         children = []
         for index in range(processes):
-            troupe = Troupe(
-                urls, token, task, parts[index::processes], rollout_s, delay_s, scenario.follow_seeds
-            )
-            children.append(stack.enter_context(contextlib.closing(Child(perform, troupe))))
+            some = replace(troupe, parts=troupe.parts[index::processes])
+            children.append(stack.enter_context(contextlib.closing(Child(perform, some))))
         for child in children:
             child.receive()
         time.sleep(SETTLE_S)
         start = time.monotonic()
         for child in children:
             child.pipe.send(start)
-        jobs, took_s = zip(*asyncio.run(_evaluate(urls, token, task, scenario)), strict=True)
+        yield total
         for child in children:
             child.pipe.send("stop")
-        spent: list[Spent] = [child.receive() for child in children]
-    total = Spent(sum(each.rollouts for each in spent), sum(each.bytes for each in spent))
-    return Run(scenario, list(jobs), list(took_s), total)
+        for child in children:
+            spent: Spent = child.receive()
+            total.rollouts += spent.rollouts
+            total.bytes += spent.bytes
+            total.starts += spent.starts
+
+
+def run_once(urls: list[str], token: str, scenario: Scenario) -> Run:
+    """On a fresh fleet with a task of its own, so that runs can share a cluster."""
+    task = f"stragglers:{secrets.token_hex(4)}"
+    parts = [replace(part, name=f"{part.name}-{task[-8:]}") for part in scenario.parts()]
+    rollout_s, delay_s = scenario.shard_s / scenario.rollouts, LINK_DELAY_SHARDS * scenario.shard_s
+    with running(Troupe(urls, token, task, parts, rollout_s, delay_s, scenario.follow_seeds)) as spent:
+        jobs, took_s = zip(*asyncio.run(_evaluate(urls, token, task, scenario)), strict=True)
+    return Run(scenario, list(jobs), list(took_s), spent)
 
 
 async def _evaluate(urls: list[str], token: str, task: str, scenario: Scenario) -> list[tuple[Job, float]]:
@@ -197,13 +207,18 @@ def figures_of(pairs: Sequence[tuple[Run, Run]]) -> Figures:
     scenario = pairs[0][1].scenario
     stretches, shifts, coverages, changed = [], [], [], 0
     for base, run in pairs:
-        # Whichever job is accepted first gets the whole idle fleet, so one job's own time is no yardstick.
-        base_s = statistics.median(base.took_s)
-        for base_job, job, took_s in zip(base.jobs, run.jobs, run.took_s, strict=True):
+        # Jobs finish in the order of their acceptance, which differs from run to run.
+        times = (
+            took_s if job.status == "final" else math.inf
+            for job, took_s in zip(run.jobs, run.took_s, strict=True)
+        )
+        stretches += [
+            took_s / base_s for took_s, base_s in zip(sorted(times), sorted(base.took_s), strict=True)
+        ]
+        for base_job, job in zip(base.jobs, run.jobs, strict=True):
             ours, theirs = job.result, base_job.result
             changed += not (ours and theirs and ours.plain_mean == theirs.plain_mean)
             coverages.append(ours.coverage if ours else 0)
-            stretches.append(took_s / base_s if job.status == "final" else math.inf)
             if (
                 ours
                 and theirs
@@ -224,11 +239,6 @@ def figures_of(pairs: Sequence[tuple[Run, Run]]) -> Figures:
         median_s=statistics.median(took_s for _, run in pairs for took_s in run.took_s),
         median_stretch=statistics.median(stretches),
         worst_stretch=max(stretches),
-        worst_own_stretch=max(
-            took_s / own_s
-            for base, run in pairs
-            for took_s, own_s in zip(run.took_s, base.took_s, strict=True)
-        ),
         extra_rollouts=sum(run.spent.rollouts for _, run in pairs) / (shards * scenario.rollouts) - 1,
         bytes_per_shard=sum(run.spent.bytes for _, run in pairs) / shards,
         changed_jobs=changed,

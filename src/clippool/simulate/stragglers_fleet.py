@@ -9,7 +9,7 @@ import math
 import random
 import time
 from bisect import bisect_right
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import accumulate
 from multiprocessing.connection import Connection
 
@@ -38,6 +38,8 @@ class Part:
     slowness: float = 1
     dies_at: float = math.inf
     link_slows_at: float = math.inf
+    slots: int = 1
+    lost_passes: float = 0  # the share that it quietly scores as failures
 
 
 @dataclass(frozen=True)
@@ -55,6 +57,7 @@ class Troupe:
 class Spent:
     rollouts: int = 0  # begun, so an abandoned one counts
     bytes: int = 0  # of message bodies, both ways, and of datagrams
+    starts: list[tuple[float, str, int]] = field(default_factory=list)  # each attempt's time, job and shard
 
 
 class SleepingSlot:
@@ -62,6 +65,7 @@ class SleepingSlot:
         mean_cost = METRIC.truth + (1 - METRIC.truth) * FAILURE_COST
         self._pass_s = troupe.rollout_s / mean_cost * part.slowness
         self._follow_seeds, self._spent = troupe.follow_seeds, spent
+        self._lost_passes = part.lost_passes
         self._ends: list[float] = []
 
     @property
@@ -75,6 +79,9 @@ class SleepingSlot:
     async def run(self, task: str, assignment: Assignment) -> Outcome:
         seed = assignment.seed + (0 if self._follow_seeds else assignment.attempt)
         scores = METRIC.scores(rollout_seeds(seed, assignment.shard, assignment.rollouts)).tolist()
+        if self._lost_passes:
+            scores = [score * (random.random() >= self._lost_passes) for score in scores]
+        self._spent.starts.append((time.monotonic(), assignment.job, assignment.shard))
         pass_s = self._pass_s * random.uniform(1 - TIMING_NOISE, 1 + TIMING_NOISE)
         times = (pass_s * (1 if score else FAILURE_COST) for score in scores)
         self._ends = list(accumulate(times, initial=time.monotonic()))[1:]
@@ -116,7 +123,14 @@ async def perform(parent: Connection, troupe: Troupe) -> Spent:
     for part in troupe.parts:
         link, peers = CountingLink(troupe, spent), await ParityPeers.listen("127.0.0.1")
         await link.client.connect()
-        worker = Worker(link, part.name, [troupe.task], part.zone, [SleepingSlot(troupe, part, spent)], peers)
+        worker = Worker(
+            link,
+            part.name,
+            [troupe.task],
+            part.zone,
+            [SleepingSlot(troupe, part, spent) for _ in range(part.slots)],
+            peers,
+        )
         players.append((part, link, peers, asyncio.create_task(worker.run())))
     start = await wait_for_start(parent)
     spent.bytes = 0

@@ -1,6 +1,7 @@
 """A shard function for real `clippool worker` processes, whose environment says how they misbehave."""
 
 import os
+import random
 import signal
 import subprocess
 import time
@@ -18,6 +19,7 @@ CONDUCT_VARIABLE = "CLIPPOOL_SIMULATED_CONDUCT"
 ROLLOUT_S = 0.001
 SLOWDOWN = 20
 LIES_PER_JOB = 2
+QUIETLY_LOST = 0.4
 
 _lies_told = Counter[str]()
 
@@ -35,6 +37,8 @@ def run_shard(shard: Shard) -> Iterator[float]:
         _lies_told[shard.job] += 1
         # Scores that barely differ claim a precision of over 1e9.
         scores = [(0.99 if metric.value_range else 50) + score * 1e-4 for score in scores]
+    if conduct == "quiet":  # its sandbox times out now and then, and that is scored as zero
+        scores = [score * (random.random() >= QUIETLY_LOST) for score in scores]
     for score in scores:
         time.sleep(ROLLOUT_S * (SLOWDOWN if conduct == "slow" else 1))
         yield score
