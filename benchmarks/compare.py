@@ -133,6 +133,14 @@ def some_workers_send_zeros(rng, shards):
     return case
 
 
+def some_workers_are_a_little_off(rng, shards):
+    """By far less than tasks differ, so only the pairs show it."""
+    workers = rng.permutation(shards) % (shards // 20 + 9)
+    case = graded(rng, shards)._replace(workers=workers)
+    case.b[workers <= workers.max() // 10] += 0.5
+    return case
+
+
 SCENARIOS = [
     mixed_difficulty,
     rare_passes,
@@ -148,6 +156,7 @@ SCENARIOS = [
     failing_shards_are_missing,
     failing_rollouts_are_unscored,
     some_workers_send_zeros,
+    some_workers_are_a_little_off,
 ]
 
 

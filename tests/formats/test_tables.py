@@ -187,6 +187,10 @@ def test_shards_with_no_row_or_no_group_share_one(read):
     }
 
 
+def test_a_row_with_no_group_is_in_that_of_its_shard(read):
+    assert groups(read("suite,task_id,score\n,a,1\nmath,a,0\nswe,b,1\n,b,1\n")) == {"math": [0], "swe": [1]}
+
+
 def test_any_column_can_name_groups_or_shards(read):
     reports = read(
         "domain,passage,task_id,score\nx,p,1,1\nx,p,2,0\ny,q,3,0\n", group_by="Domain", shard_by="passage"
@@ -201,7 +205,7 @@ SEVERAL = [
     '{"shard": 0, "scores": [{"pass": 1, "cost": 2}, {"pass": 0, "cost": 4}, null]}'
     '{"shard": 1, "scores": [{"pass": 1}]}',
     '{"shard": 0, "pass": [1, 0, null], "cost": [2, 4]}{"shard": 1, "pass": 1}',
-    "unscored,pass.estimate,pass.se,pass.n,cost.estimate,cost.precision,cost.n\n1,0.5,0.5,2,3,1,2\n0,1,,1,,,0\n",
+    "unscored,pass.estimate,pass.se,pass.n,cost.estimate,cost.precision,cost.n\n1,0.5,0.5,2,3,1,2\n0,1,,1,NaN,,0\n",
 ]
 
 
@@ -235,6 +239,7 @@ def test_each_of_several_files_has_its_own_decimal_mark_and_name(read):
     [
         ("Run 7\n0,1\nshard,score\n1,1\n", {}, "the lines above it are left out"),
         ("job,score\na,1\nb,0\n", {"job": "a"}, "left out 1 of the rows, which are of other jobs"),
+        ("suite,task_id,score\nx,a,1\ny,a,0\n", {}, "in several groups is a shard in each: 'a'"),
         ('score\n1\n""\n', {}, "1 of the 2 rollouts have no score"),
         ("shard,epoch,score\n0,1,1\n0,1,1\n", {}, "a repeated rollout counts once"),
         (CLEAN + "1,0.7,4,20\n", {}, "differ from another row of the same shard, as line 5 does from line 3"),

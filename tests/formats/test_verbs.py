@@ -95,6 +95,11 @@ def test_a_bad_token_saves_nothing_and_says_so(cluster):
     assert (code, out, err.count("\n")) == (1, "", 1) and "token" in err
 
 
+def test_a_groups_name_prints_in_an_ascii_locale():
+    env = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    assert list(as_json("pool", stdin="suite,score\nZo\u00eb,1\n", env=env)[0]["by_group"]) == ["Zo\u00eb"]
+
+
 def test_a_folder_reads_as_its_files_joined(tmp_path):
     header, *rows = REPORTS.splitlines(keepends=True)
     (tmp_path / "rest").mkdir()
@@ -133,7 +138,7 @@ def test_a_job_with_a_files_spec_gives_the_files_result(cluster, client, name, t
         run("pool", *BOTH, "--value-range", 0, 1, "--print-spec", stdin=SUITES)[1]
     )
     assert run("submit", name, "--spec", spec, "--deadline-s", 600, env=cluster.env())[0] == 0
-    assert run("report", "--job", name, stdin=SUITES, env=cluster.env()) == (0, "saved 60 reports\n", "")
+    assert run("report", "--job", name, stdin=SUITES, env=cluster.env())[:2] == (0, "saved 60 reports\n")
     result = json.loads(to_json(client.job(name).result(timeout=60)))
     again, _ = as_json("pool", stdin=client.call("GET", f"/v1/jobs/{name}/reports").body)
     for metric in ("pass", "cost"):

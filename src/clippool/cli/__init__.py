@@ -2,6 +2,7 @@
 
 import atexit
 import gc
+import io
 import sys
 from typing import Annotated
 
@@ -46,6 +47,8 @@ for _module in (simulation, files, jobs, looking, resend, audit, work, operate):
 
 def main() -> None:
     atexit.register(gc.freeze)  # collecting garbage at exit would take a quarter of a short verb's time
+    if isinstance(sys.stdout, io.TextIOWrapper):  # JSON is UTF-8, and a name must print in any locale
+        sys.stdout.reconfigure(encoding="utf-8", errors=sys.stdout.errors)
     try:
         app(prog_name="clippool")
     except (ClippoolError, OSError) as error:

@@ -9,7 +9,7 @@ import numpy as np
 
 from clippool.formats import numbers
 from clippool.formats.checker import Checker, Ints, Mask
-from clippool.formats.table import shown
+from clippool.formats.table import listed, shown
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ranges_of
@@ -38,13 +38,14 @@ class Groups(NamedTuple):
 def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
     table, most = check.table, total or limits.MAX_SHARDS
     column = next((name for name in ("shard", "sample") if name in table.columns), None)
+    if column and "group" in table.columns and "task" not in table.columns:
+        _fill_blank_groups(check, column)
     scope, scopes = _sorted_labels(check, "task" if "task" in table.columns else "group")
     if column == "shard" and _mostly_numbers(table.columns["shard"]):
         shard = check.whole("shard", most - 1)
         known = wanted & (shard >= 0)
         if len(scopes) == 1 or _distinct(shard[known]) == _distinct((shard * len(scopes) + scope)[known]):
             return Numbering(shard, int(shard[wanted].max()) + 1, None, has_own_ids=True)
-        table.notes.append("the groups use the same shard numbers, so the shards are numbered anew")
     if column:
         numbering = _by_name(check, column, wanted, scope, scopes)
     else:
@@ -58,6 +59,20 @@ def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
     if numbering.shards > most:
         raise Invalid(f"it has {numbering.shards:,} shards, and the most allowed is {most:,}")
     return numbering
+
+
+def _fill_blank_groups(check: Checker, column: str) -> None:
+    """A row that names no group is in that of its shard's other rows, as under a spreadsheet's merged cell."""
+    group, groups = check.labels("group")
+    if "" not in groups:
+        return
+    shard, blank = check.labels(column)[0], groups.index("")
+    named = group != blank
+    of_shard = dict(zip(shard[named].tolist(), group[named].tolist(), strict=True))
+    pairs = zip(shard.tolist(), group.tolist(), strict=True)
+    check.table.columns["group"] = [
+        groups[of_shard.get(at, own) if own == blank else own] for at, own in pairs
+    ]
 
 
 def _by_name(check: Checker, column: str, wanted: Mask, scope: Ints, scopes: list[str]) -> Numbering:
@@ -74,6 +89,8 @@ def _by_name(check: Checker, column: str, wanted: Mask, scope: Ints, scopes: lis
     _note_lookalikes(names, check.table.notes)
     if len(scopes) > 1:
         uses, within = Counter(names), (keys % len(scopes)).tolist()
+        if "task" not in check.table.columns and (shared := [name for name in uses if uses[name] > 1]):
+            check.table.notes.append(f"a name that is in several groups is a shard in each: {listed(shared)}")
         names = [
             f"{scopes[at]}/{name}" if uses[name] > 1 else name for name, at in zip(names, within, strict=True)
         ]

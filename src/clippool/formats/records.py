@@ -102,8 +102,11 @@ def _records_in(value: Any) -> list[Any]:
 
 
 def read(records: Documents, rules: Rules) -> Table:
-    values, origins = _with_scores_dotted([_with_metrics_dotted(record) for record in records.values])
+    values, origins = records.values, None
     keys = list(dict.fromkeys(chain.from_iterable(values)))
+    if {"metrics", "score", "scores"}.intersection(keys):
+        values, origins = _with_scores_dotted(list(map(_with_metrics_dotted, values)))
+        keys = list(dict.fromkeys(chain.from_iterable(values)))
     if not keys:
         raise Invalid("there are no reports or scores in it")
     named = name_columns(keys, rules)

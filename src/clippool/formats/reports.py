@@ -176,9 +176,10 @@ def _read_values(check: Checker, metric: int, value_range: tuple[float, float] |
         raise Invalid(f"metric {shown(check.table.metrics[metric])} has scores, but the first has reports")
     if n_name not in check.table.columns:
         raise Invalid(f"no column is named {n_name}, the number of rollouts behind each estimate")
-    estimate, blank, _ = check.numbers(estimate_name, required=not metric)
+    estimate = check.numbers(estimate_name, required=not metric).values
     n = check.numbers(n_name, required=not metric).values
     precision = _read_precision(check, metric, n)
+    blank = (np.isnan(estimate) | (n == 0)) & (metric > 0)
     whose = f"metric {shown(check.table.metrics[metric])}: " if metric else ""
     check.refuse(
         ~blank & ~are_valid(estimate, precision, n, *(value_range or (-math.inf, math.inf))),
