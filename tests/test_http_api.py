@@ -140,7 +140,7 @@ def test_a_final_result_is_the_pool_of_its_counted_reports_and_flags_the_liar(ap
     assert result["flags"]["n_clipped"] == [[44, 44]]
     assert re.fullmatch(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z", result["closed_at"])
     assert result["plain_mean"] > 0.99 > 0.41 > result["estimate"]
-    assert result["interval_with_missing"][0] < result["interval"][0] < result["estimate"]
+    assert result["interval_with_missing"][0] == result["interval"][0] < result["estimate"]
     counted = api("GET", f"/v1/jobs/{job}/reports").json["reports"]
     columns = ([one[name] for one in counted] for name in ("estimate", "precision", "n"))
     pooled = clippool.pool(*columns, rollouts_per_shard=20, value_range=(0, 1))

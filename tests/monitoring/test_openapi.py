@@ -41,7 +41,7 @@ class Caller:
 
     def __call__(self, route, expected, body=None, job="api-doc", query=""):
         method, pattern = route.split()
-        url = self.url + pattern.format(id=job, name="app.js") + query
+        url = self.url + pattern.format(id=job, name="app.js", shard=0) + query
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         status, headers, answer = self.fetch(url, self.token, method, data)
         assert status == expected, answer
@@ -67,7 +67,7 @@ def test_it_is_valid_openapi_with_exactly_the_routes_that_are_served(document):
 def test_the_documented_roles_are_the_enforced_ones(cluster, fetch, document):
     for route, operation in operations(document).items():
         method, pattern = route.split()
-        url = cluster.urls[0] + pattern.format(id="api-doc-nobody", name="app.js")
+        url = cluster.urls[0] + pattern.format(id="api-doc-nobody", name="app.js", shard=0)
         allowed = {need["token"][0] for need in operation["security"]}
         assert (fetch(url, None, method)[0] == 401) == bool(allowed), route
         for role in ("submit", "report", "read"):
@@ -91,6 +91,9 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("POST /v1/jobs/{id}/failures", 202, {"shard": 2, "error": "no sandbox"})
     call("GET /v1/jobs/{id}", 200)
     call("GET /v1/jobs/{id}/reports", 409)
+    call("GET /v1/jobs/{id}/peek", 200)
+    call("GET /v1/jobs/{id}/shards/{shard}", 200)
+    call("POST /v1/jobs/{id}/redo", 200, {"shards": [[2, 4, 2]]})
     call("POST /v1/jobs/{id}/close", 202)
     call("GET /v1/jobs/{id}", 200, query="?wait=30")
     call("GET /v1/jobs/{id}/reports", 200)
@@ -101,7 +104,7 @@ def test_real_answers_of_every_route_fit_it(cluster, fetch, document):
     call("POST /v1/workers/ban", 200, {"worker": "api-doc"})
     call("GET /v1/workers", 200)
     call("POST /v1/workers/clear", 200, {"worker": "api-doc"})
-    call("GET /v1/jobs", 200, query="?limit=2")
+    call("GET /v1/jobs", 200, query="?limit=2&label=a=b&status=final")
     call("GET /v1/jobs", 422, query="?cursor=x")
     call("POST /v1/jobs/{id}/cancel", 200, job="api-doc-task")
     for path in ("/v1/cluster", "/healthz", "/metrics", "/openapi.json", "/", "/assets/{name}"):

@@ -158,7 +158,7 @@ def test_recover_gives_up_a_dead_node_while_the_ledger_runs_and_is_safe_to_repea
 def test_recovering_from_two_lost_disks_still_asks_before_it_accepts_loss(own):
     closed = start_jobs(own)
     lose_n3_and_recover(own, own.wipe)
-    eventually(lambda: "two of the three disks" in (own.trouble("n2") or ""))
+    eventually(lambda: "accept-loss" in (own.trouble("n2") or ""))
     cli("cluster", "accept-loss", own.dir)
     replace(own, "n3")
     with connect(own) as client:
@@ -193,7 +193,7 @@ def test_two_dead_nodes_that_share_open_jobs_are_removed_after_accept_loss(tmp_p
         for name in "n4", "n5":
             five.wipe(name)
         for name in "n4", "n5":
-            assert "open jobs" in cli("cluster", "drain", five.dir, name, "--timeout", 8, code=1).stderr
+            assert "partitions to move" in cli("cluster", "drain", five.dir, name, "--timeout", 8, code=1).stderr
         cli("cluster", "accept-loss", five.dir)
 
         def accept_when_a_spare_asks():

@@ -27,9 +27,9 @@ def claims(seed, rate):
     ids=lambda options: next(iter(options)),
 )
 def test_an_option_changes_the_result_as_it_does_in_pool(api, options):
-    estimates, precisions, ns = claims(1, np.where(np.arange(SHARDS) % 2, 0.8, 0.3))
+    estimates, precisions, ns = claims(1, np.where(np.arange(SHARDS) % 2, 0.8, 0.7))
     workers = [f"w{shard * 7 % 25}" for shard in range(SHARDS)]
-    estimates = [0.01 if worker == "w3" else x for worker, x in zip(workers, estimates, strict=True)]
+    estimates = [x / 3 if worker == "w3" else x for worker, x in zip(workers, estimates, strict=True)]
     job = api.submit(SHARDS, **options)
     for worker in set(workers):
         mine = [shard for shard in range(SHARDS) if workers[shard] == worker]

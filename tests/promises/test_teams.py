@@ -59,6 +59,7 @@ def test_a_token_outlasts_a_restart_and_its_revocation_reaches_an_open_stream(ow
     token = make_token(own, "team")
     own.kill(*own.names)
     own.start(*own.names)
+    own.wait_healthy()
     with clippool.Client(own.urls, token, timeout=90) as client:
         job = client.submit("job", **SPEC)
         cli("cluster", "token", "revoke", own.dir, "team")

@@ -259,8 +259,8 @@ def _partitions_on(partition_map: PartitionMap, node: str) -> int:
 
 
 def _holdup(view: ClusterView, leaving: str) -> str:
-    for reducer in view.reducers:
-        if reducer.node != leaving and (reducer.waiting_for or not reducer.live):
-            state = f"waits for {reducer.waiting_for}" if reducer.live else "is down"
-            return f"; {reducer.name} {state}"
-    return ""
+    """One that asks for the operator says the most."""
+    others = [reducer for reducer in view.reducers if reducer.node != leaving]
+    states = [f"{one.name} waits for {one.waiting_for}" for one in others if one.live and one.waiting_for]
+    states += [f"{one.name} is down" for one in others if not one.live]
+    return f"; {max(states, key=lambda state: 'clippool cluster' in state)}" if states else ""
