@@ -246,46 +246,34 @@ def test_restore_refuses_what_is_no_backup(cluster, tmp_path, kind):
     assert str(file) in cli("cluster", "restore", cluster.dir, file, code=1).stderr
 
 
-def test_removing_a_dead_node_waits_until_its_stand_in_has_the_copies(own):
-    with connect(own) as client:
-        client.submit("old", shards=SHARDS, deadline_s=600)
-        report(client, "old", range(SHARDS))
-        client.job("old").result(timeout=60)
-    cli("cluster", "add", own.dir)
-    own.start("n4")
-    own.wait_healthy()
+def test_once_a_dead_node_is_removed_its_stand_in_has_the_closed_jobs(own):
+    closed = start_jobs(own)
     own.wipe("n3")
-    archive = sqlite3.connect(own.data_dir("n4") / "reducer-0" / "archive.db", isolation_level=None)
-    archive.execute("BEGIN IMMEDIATE")  # so that n4 cannot store its copy
-    stuck = subprocess.run(command("cluster", "remove", own.dir, "n3", "--timeout", 8), capture_output=True)
-    assert stuck.returncode and b"n4/0 to copy the reports" in stuck.stderr
-    archive.execute("ROLLBACK")
-    cli("cluster", "remove", own.dir, "n3", "--timeout", 120)
-    assert archive.execute("SELECT count(*) FROM counted").fetchone() == (1,)
-    archive.close()
+    replace(own, "n3")
+    own.kill("n1", "n2")
+    with connect(own, "n4") as client:
+        assert {job: served(client, job) for job in closed} == closed
 
 
-def test_a_dead_node_that_may_have_a_last_copy_is_removed_only_after_accept_loss(own):
-    with connect(own) as client:
-        client.submit("old", shards=SHARDS, deadline_s=600)
-        report(client, "old", range(SHARDS))
-        result = client.job("old").result(timeout=60)
-    own.stop(*own.names)
-    for name in own.names:
+def test_a_dead_node_that_may_have_a_last_copy_is_not_removed_and_an_earlier_accept_loss_does_not_count(own):
+    closed = start_jobs(own)
+    cli("cluster", "add", own.dir)
+    own.kill("n3")
+    cli("cluster", "accept-loss", own.dir)
+    for name in ("n1", "n2"):
+        (reducer,) = own.reducer_pids(name)
+        os.kill(reducer, signal.SIGSTOP)
         shutil.rmtree(own.data_dir(name) / "reducer-0")
-    own.start(*own.names)
-    own.wait_healthy()
-    own.wipe("n3")
-    cli("cluster", "accept-loss", own.dir)  # too early to cover n3
-    cli("cluster", "add", own.dir)
+        os.kill(reducer, signal.SIGKILL)
     own.start("n4")
-    own.wait_healthy("n4")
-    os.kill(own.reducer_pids("n1")[0], signal.SIGKILL)
-    stuck = subprocess.run(command("cluster", "remove", own.dir, "n3", "--timeout", 8), capture_output=True)
-    assert stuck.returncode and b"the reports of closed jobs" in stuck.stderr
+    assert "accept-loss" in cli("cluster", "remove", own.dir, "n3", "--timeout", 15, code=1).stderr
+    with connect(own, "n1", "n2") as client, pytest.raises(clippool.Unavailable):
+        client.job("closed-0").status()
 
+    own.start("n3")
+    eventually(lambda: all("an operator" in (own.trouble(name) or "") for name in ("n1", "n2")))
     cli("cluster", "accept-loss", own.dir)
     cli("cluster", "remove", own.dir, "n3", "--timeout", 120)
-    own.wait_healthy()
+    own.wipe("n3")
     with connect(own) as client:
-        assert own.names == ["n1", "n2", "n4"] and client.job("old").result(timeout=60) == result
+        assert {job: served(client, job) for job in closed} == closed
