@@ -6,6 +6,7 @@ import shutil
 import signal
 import sqlite3
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -193,17 +194,18 @@ def test_two_dead_nodes_that_share_open_jobs_are_removed_after_accept_loss(tmp_p
         for name in "n4", "n5":
             five.wipe(name)
         for name in "n4", "n5":
-            assert "partitions to move" in cli("cluster", "drain", five.dir, name, "--timeout", 8, code=1).stderr
+            assert (
+                "partitions to move" in cli("cluster", "drain", five.dir, name, "--timeout", 8, code=1).stderr
+            )
         cli("cluster", "accept-loss", five.dir)
 
-        def accept_when_a_spare_asks():
-            if any("an operator" in (five.trouble(name) or "") for name in ("n1", "n2", "n3")):
-                cli("cluster", "accept-loss", five.dir)
-            return not any(status(five)["open_jobs_by_node"][name] for name in ("n4", "n5"))
-
-        eventually(accept_when_a_spare_asks)
         for name in "n4", "n5":
-            cli("cluster", "remove", five.dir, name, "--timeout", 120)
+            with subprocess.Popen(command("cluster", "remove", five.dir, name, "--timeout", 180)) as removing:
+                while removing.poll() is None:
+                    if any("an operator" in (five.trouble(left) or "") for left in ("n1", "n2", "n3")):
+                        cli("cluster", "accept-loss", five.dir)
+                    time.sleep(0.2)
+            assert removing.returncode == 0
         with connect(five) as client:
             for job in jobs:
                 report(client, job, range(2))

@@ -50,7 +50,7 @@ def status(as_json: AsJson = False) -> None:
         return
     header = ["node", "address", "ledger", "reducers", "open jobs", "state"]
     print_table(header, (_row(view, node) for node in view.nodes))
-    print(f"{count(view.open_jobs, 'open job')}; the ledger holds {view.ledger_bytes / 2**20:,.1f} MiB.")
+    print(f"{count(view.open_jobs, 'open job')}.")
 
 
 @verbs.command()
@@ -62,7 +62,7 @@ def add(
     reducers: Reducers = None,
     as_json: AsJson = False,
 ) -> None:
-    """Add a node. It takes new jobs once it is started."""
+    """Add a node. It takes its share of the jobs once it is started."""
     from clippool.node import config
 
     new = _run(folder, lambda operator: operator.add(host, name, port, reducers))
@@ -79,7 +79,7 @@ def drain(
     undo: Annotated[bool, typer.Option("--undo", help="Let the node take jobs again.")] = False,
     timeout_s: Timeout = TIMEOUT_S,
 ) -> None:
-    """Move a node's open jobs and stored reports to the others. It keeps its seat in the ledger."""
+    """Move a node's partitions, with all their jobs, to the others. It keeps its seat in the ledger."""
     _run(folder, lambda operator: operator.undrain(name) if undo else operator.drain(name), timeout_s)
     print(f"{name} takes jobs again." if undo else f"{name} is drained.")
 
@@ -129,7 +129,7 @@ def ledger(
 
 @verbs.command()
 def accept_loss(folder: Folder) -> None:
-    """Let open jobs that have lost two of their three disks go on. Saved reports of theirs may be gone.
+    """Let partitions that have lost most of their disks go on. Saved reports and results may be gone.
 
     It also gives up the disks of nodes that are draining and down, even if they have a job's last copy.
     """
@@ -145,7 +145,7 @@ def recover(
 ) -> None:
     """Start a ledger that waits for lost disks or machines. Writes that only they held are lost.
 
-    Open jobs stop waiting for the nodes in --without, even if the ledger is running.
+    Partitions stop waiting for the nodes in --without, even if the ledger is running.
     """
     gone = _split(without)
     _run(folder, lambda operator: operator.recover(gone), timeout_s)

@@ -35,7 +35,7 @@ def init(
     port: Annotated[int, typer.Option(help=PORT_HELP)] = 7400,
     hosts: Annotated[str | None, typer.Option(help="Names or IP addresses, comma-separated.")] = None,
     reducers: Reducers = None,
-    ledger_members: Annotated[int, typer.Option(help="3 outlast one lost node, and 5 outlast two.")] = 3,
+    ledger_members: Annotated[int, typer.Option(help="And replicas: 3 outlast one lost node, 5 two.")] = 3,
     as_json: AsJson = False,
 ) -> None:
     """Write a new cluster's config, tokens and certificates."""
