@@ -3,7 +3,15 @@ import pytest
 from msgspec.structs import replace
 
 import clippool
-from benchmarks.compare import SCENARIOS, a_block_falls, final_job, graded, job_of, measure
+from benchmarks.compare import (
+    SCENARIOS,
+    a_block_falls,
+    final_job,
+    graded,
+    job_of,
+    measure,
+    some_workers_are_a_little_off,
+)
 from clippool.client.compare import compare_jobs
 from clippool.model.report import Measure
 from clippool.model.samples import sample_key
@@ -18,7 +26,8 @@ def changed(counted, change, **fields):
 
 @pytest.mark.parametrize("scenario", SCENARIOS)
 def test_intervals_hold_the_true_difference(scenario):
-    outcome = measure(scenario, 200, 150)
+    shards = 1000 if scenario is some_workers_are_a_little_off else 200  # two workers are too few to show it
+    outcome = measure(scenario, shards, 150)
     assert min(outcome.coverage, outcome.unpaired_coverage) >= 0.89  # 95%, less three standard errors
 
 

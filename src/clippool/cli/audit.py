@@ -92,8 +92,8 @@ def _print_comparison(comparison: "Comparison") -> None:
         other = comparison.other_reading
         reading = "" if other is None else f" (the other reading is {figure(other)})"
         print(
-            f"\nThe interval is wide because a job could not tell whether some reports were honest{reading}: "
-            "declare the suites as groups, or --assignment random if shards were dealt at random."
+            f"\nThe interval is wide because some reports may be faulty, or may be of other tasks{reading}: "
+            "declare the suites as groups, or run the doubtful shards again on other workers."
         )
     if "missing" in wide:
         print("\nThe interval is wide because a job lacks some shards or rollouts: run them again.")

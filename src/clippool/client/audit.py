@@ -90,16 +90,20 @@ def values_of(spec: Spec, reports: Sequence[CountedReport]) -> NDArray[np.float6
     return np.array(values, np.float64).reshape(len(reports), 1 + len(others), 3)
 
 
+def worker_keys(reports: Sequence[CountedReport]) -> NDArray[np.uint64]:
+    return np.array([key_of(one.worker) if one.worker else 0 for one in reports], np.uint64)
+
+
 def pool_reports(spec: Spec, reports: Sequence[CountedReport]) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
     by_shard = {one.shard: one for one in reversed(reports)}
     reports = [by_shard[shard] for shard in sorted(by_shard)]
-    keys = [key_of(one.worker) if one.worker else 0 for one in reports]
+    keys = worker_keys(reports)
     return pool_counted(
         np.array([one.shard for one in reports], np.int64),
         values_of(spec, reports),
-        np.array(keys, np.uint64),
-        {key: one.worker for key, one in zip(keys, reports, strict=True)}.__getitem__,
+        keys,
+        {key: one.worker for key, one in zip(keys.tolist(), reports, strict=True)}.__getitem__,
         total_shards=spec.shards,
         unscored=np.array([one.unscored for one in reports], np.int64),
         group=spec.group_index() if spec.groups else None,

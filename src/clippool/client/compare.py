@@ -7,8 +7,9 @@ from typing import Literal, NamedTuple
 import msgspec
 import numpy as np
 from msgspec.structs import asdict, replace
+from numpy.typing import NDArray
 
-from clippool.client.audit import pool_reports, values_of
+from clippool.client.audit import pool_reports, values_of, worker_keys
 from clippool.client.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
 from clippool.model.errors import Conflict, Incomplete
 from clippool.model.job import Job
@@ -58,6 +59,7 @@ class _Counted(NamedTuple):
     samples: Ints
     values: Floats
     ran: Floats
+    workers: NDArray[np.uint64]
 
     @classmethod
     def of(cls, job: Job, reports: Reports) -> "_Counted":
@@ -69,12 +71,15 @@ class _Counted(NamedTuple):
             np.array([one.sample for one in reports], np.uint64).view(np.int64),
             values,
             values[:, 0, 2] + [one.unscored for one in reports],
+            worker_keys(reports),
         )
 
     def side(self, metric: str | None) -> Side:
         spec = self.job.spec
         column = list(spec.metrics or ()).index(metric) if metric else 0
-        return Side.of(spec, _figures(self.judged, metric), self.shards, self.values[:, column], self.ran)
+        return Side.of(
+            spec, _figures(self.judged, metric), self.shards, self.values[:, column], self.ran, self.workers
+        )
 
 
 def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports | None) -> Comparison:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from clippool.model.result import MetricResult, Result
 from clippool.model.spec import Spec
+from clippool.pooling import pool_counted
 from clippool.pooling.chance import t_975
 
 Floats = NDArray[np.float64]
@@ -23,6 +24,8 @@ MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
 MAX_N = 1e18
 ROUNDING = 1e-6
+
+_OF_WORKERS = ("workers_cut", "workers_counted", "workers_differ", "outvoted")
 
 
 class Side(NamedTuple):
@@ -36,10 +39,17 @@ class Side(NamedTuple):
     undecided: Mask
     extremes: tuple[float, float]  # of any score
     width: float  # of the range of a score, or 0 if that is not known
+    worker: NDArray[np.uint64]  # 0 for none
 
     @classmethod
     def of(
-        cls, spec: Spec, result: Result | MetricResult, shards: Ints, values: Floats, ran: Floats
+        cls,
+        spec: Spec,
+        result: Result | MetricResult,
+        shards: Ints,
+        values: Floats,
+        ran: Floats,
+        workers: NDArray[np.uint64],
     ) -> "Side":
         """`values` are the reports' (estimate, precision, n), and `ran` their rollouts, scored or not."""
         estimate, size, scored = np.full(spec.shards, math.nan), np.zeros(spec.shards), np.zeros(spec.shards)
@@ -56,7 +66,9 @@ class Side(NamedTuple):
         known = np.nan_to_num(estimate) * scored
         width = most - least if result.missing_range_basis in ("declared", "evident") else 0.0
         low, high = known + (1 - scored) * least, known + (1 - scored) * most
-        return cls(estimate, size, low, high, trusted, undecided, (least, most), width)
+        worker = np.zeros(spec.shards, np.uint64)
+        worker[shards] = workers
+        return cls(estimate, size, low, high, trusted, undecided, (least, most), width, worker)
 
     def bounds(self, among: Mask) -> tuple[float, float]:
         """The least and the most that the mean score of these shards can be."""
@@ -115,6 +127,28 @@ class Pairs:
         ways = [(side.trusted[own], (side.trusted ^ side.undecided)[own]) for side, own in ((a, i), (b, j))]
         others = [first & second & self._scored for first in ways[0] for second in ways[1]]
         self._other_readings = [kept for kept in others if (kept != self.trusted).any()]
+        self._settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
+        self._by_workers = [found for found in map(self._judge_workers, (a, b), at) if found]
+
+    def _judge_workers(self, side: Side, own: Ints) -> Result | None:
+        """The settled differences pooled by one job's workers, if those differ.
+
+        A worker that is off by less than tasks differ passes in its own job, and shows only in the pairs.
+        """
+        kept = np.flatnonzero(self._settled)[own[self._settled].argsort()]
+        if len(np.unique(workers := side.worker[own[kept]])) < 2:
+            return None
+        pooled = pool_counted(
+            np.arange(len(kept)),
+            np.stack(np.broadcast_arrays(self._differences[kept], math.inf, 1.0), axis=-1)[:, None],
+            workers,
+            str,
+            total_shards=len(kept),
+            group=self._strata.of_pair[kept],
+            group_names=[str(group) for group in range(len(self._strata.shares))],
+            weighting="shards",
+        )
+        return pooled if any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts) else None
 
     def difference(self, groups: Sequence[int]) -> Paired | None:
         """Over these groups, each by its planned share. None with too few pairs."""
@@ -126,9 +160,14 @@ class Pairs:
             self._read(among & kept) for kept in self._other_readings if (among & kept).sum() >= MIN_PAIRS
         ]
         mean, margin = likelier.difference, likelier.margin
-        below = max(mean - margin - (one.difference - one.margin) for one in (likelier, *others))
-        above = max(one.difference + one.margin - (mean + margin) for one in (likelier, *others))
-        farthest = max((one.difference for one in others), key=lambda other: abs(other - mean), default=mean)
+        ends = [one.difference + way * one.margin for one in (likelier, *others) for way in (-1, 1)]
+        readings = [one.difference for one in (likelier, *others)]
+        for pooled in self._by_workers:
+            part = pooled.by_group[str(groups[0])] if len(groups) == 1 else pooled
+            ends += part.interval or ()
+            readings += [] if part.estimate is None or not pooled.suspect_workers else [part.estimate]
+        below, above = mean - margin - min(ends), max(ends) - (mean + margin)
+        farthest = max(readings, key=lambda other: abs(other - mean))
         least, most = self._with_missing(groups)
         missing = max(mean - least, 0.0), max(most - mean, 0.0)
         interval = mean - margin - below - missing[0], mean + margin + above + missing[1]
