@@ -122,3 +122,26 @@ def test_the_light_client_has_the_bounds_of_the_full_install():
     light = project("client")
     bounds = {*light["dependencies"], *light["optional-dependencies"]["parity"]}
     assert bounds < set(project(".")["dependencies"])
+
+
+def test_the_light_client_needs_no_compiler_and_nothing_of_the_server(source, tmp_path, cluster, name):
+    run(sys.executable, "-m", "venv", "venv", cwd=tmp_path)
+    requirement = f"{commit(source)}#subdirectory=client"
+    pip = (tmp_path / "venv/bin/pip", "install", "--quiet", "--only-binary", ":all:")
+    run(*pip, requirement, cwd=tmp_path, CC="false")
+    (packages,) = tmp_path.glob("venv/lib/*/site-packages")
+    assert "py3-none-any" in next(packages.glob("clippool_client-*/WHEEL")).read_text()
+    installed = {path.name for path in (*packages.iterdir(), *(packages / "clippool").iterdir())}
+    assert not installed & {
+        "aiohttp",
+        "cryptography",
+        "grpc",
+        "psutil",
+        "pyeclib",
+        "uvloop",
+        "server",
+        "node",
+    }
+    use_the_clients_verbs(tmp_path, cluster, name)
+    for verb in ("up", "demo"):
+        assert "needs the server" in run(tmp_path / "venv/bin/clippool", verb, cwd=tmp_path, code=1)

@@ -182,6 +182,8 @@ def test_every_new_spec_field_is_an_option(run, client, name):
 def test_a_job_waits_for_close_and_a_later_one_leaves_reports_out(run, client, name):
     run("submit", name, "--shards", 100, "--deadline", 600)
     report(client, name, [0.5] * 99)
+    assert "`close`" in run("status", name)
+    assert "`close`" in run("result", name, "--timeout", 0.1, code=1)
     assert "not both" in run("close", name, "--expect", 99, "--expect-shards", "0-98", code=2)
     assert run("close", name, "--expect-shards", "0-98", "--wait", "--json")["status"] == "final"
     job = run("submit", f"{name}-2", "--from", name, "--without-shards", "3,10-19", "--json")

@@ -36,9 +36,8 @@ def test_a_job_with_no_quorum_does_not_starve_a_reporters_other_jobs(tmp_path):
 
 
 def test_a_worker_may_start_before_submit_returns(client, name):
-    with client.reporter(wait_for_job_s=120) as patient, client.reporter() as usual:
-        patient.report(name, 0, 0.5, 10, 20)
-        usual.report(name, 1, 0.5, 10, 20)
+    with client.reporter() as reporter:
+        reporter.report_many(name, range(2), 0.5, 10, 20)
         time.sleep(1)
         job = client.submit(name, shards=2, deadline_s=600)
     assert job.result(60).coverage == 1

@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import time
 from contextlib import contextmanager
 from urllib.parse import urlsplit
@@ -15,6 +16,7 @@ import pytest
 import clippool
 from clippool.node import config
 from clippool.node.local import LocalCluster
+from clippool.worker.process import _own_address
 
 SBIN = f"{os.environ['PATH']}:/usr/sbin"
 NGINX, TINYPROXY = shutil.which("nginx", path=SBIN), shutil.which("tinyproxy")
@@ -82,6 +84,17 @@ def run_a_job(client, name, shards):
     assert [one.estimate for one in job.reports()] == estimates[1:].tolist()
 
 
+def run_a_task(client, name, folder, env):
+    (folder / "proxied.py").write_text("def run(shard):\n    yield from [0, 1] * 10\n")
+    command = [sys.executable, "-m", "clippool", "worker", "--task", "proxied:run", "--slots", "2"]
+    with subprocess.Popen(command, cwd=folder, env=os.environ | env) as worker:
+        try:
+            job = client.submit(name, shards=30, deadline_s=600, rollouts_per_shard=20, task="proxied:run")
+            assert job.result(120).estimate == 0.5
+        finally:
+            worker.terminate()
+
+
 @needs_nginx
 @pytest.mark.parametrize("setup", SETUPS)
 def test_a_job_through_nginx(cluster, tmp_path, name, setup):
@@ -89,6 +102,8 @@ def test_a_job_through_nginx(cluster, tmp_path, name, setup):
         for number in range(3):  # a later client's upgrade meets a connection that nginx has kept
             with clippool.Client(url, cluster.token) as client:
                 run_a_job(client, f"{name}-{number}", 100 if number else 60_000)
+        with clippool.Client(url, cluster.token) as client:
+            run_a_task(client, f"{name}-task", tmp_path, cluster.env() | {"CLIPPOOL_URL": url})
         with pytest.raises(clippool.NotFound):
             clippool.Client(url, cluster.token).job("absent").status()
         with pytest.raises(clippool.Unauthorized):
@@ -163,6 +178,7 @@ def test_https_proxy_is_honoured(tls_cluster, tmp_path, monkeypatch):
     with serving([TINYPROXY, "-d", "-c", tmp_path / "proxy.conf"], port) as proxy:
         monkeypatch.setenv("HTTPS_PROXY", proxy.replace("//", "//team:se%2Ecret@"))
         with clippool.Client() as client:
+            run_a_task(client, "task", tmp_path, {})
             run_a_job(client, "proxied", 5000)
         assert "CONNECT 127.0.0.1:" in log.read_text() and tls_cluster.token not in log.read_text()
         with pytest.raises(clippool.Unavailable, match="not trusted"), monkeypatch.context() as patch:
@@ -180,3 +196,12 @@ def test_https_proxy_is_honoured(tls_cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", "socks5://127.0.0.1:1")
     with pytest.raises(clippool.Invalid, match="HTTPS_PROXY must look like"):
         clippool.Client()
+
+
+def test_a_worker_behind_a_proxy_needs_no_name_lookup_of_its_own(monkeypatch):
+    for variable in ("https_proxy", "no_proxy", "NO_PROXY"):
+        monkeypatch.delenv(variable, raising=False)
+    monkeypatch.setenv("HTTPS_PROXY", "http://127.0.0.1:3128")
+    monkeypatch.setenv("CLIPPOOL_URL", "https://cluster.invalid:7000")
+    monkeypatch.setenv("CLIPPOOL_TOKEN", "token")
+    assert _own_address() == "127.0.0.1"

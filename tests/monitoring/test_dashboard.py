@@ -1,9 +1,12 @@
 """The dashboard in a real browser, against a real cluster."""
 
+from typing import get_args
+
 import numpy as np
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from clippool.model.result import DoubtCause
 from tests.monitoring.browsing import (
     MARKUP,
     PHONE,
@@ -143,6 +146,33 @@ def test_a_refresh_keeps_focus_selection_and_sideways_scroll(page, cluster, clie
     assert scroller.evaluate("box => box.scrollLeft") == 15
 
 
+def test_every_missing_shard_failure_and_flagged_report_can_be_reached(page, cluster, client, name):
+    job = client.submit(name, shards=3000, deadline_s=600, min_coverage=0.9, close="manual")
+    missing, greedy = np.arange(0, 600, 4), np.arange(2001, 2900, 6)
+    shards = np.setdiff1d(np.arange(3000), missing)
+    with client.reporter("w") as reporter:
+        for shard in missing:
+            reporter.fail(name, shard, f"reason {shard}.")
+        estimates = np.random.default_rng(0).normal(0.3, 0.1, len(shards))
+        reporter.report_many(name, shards, estimates, np.where(np.isin(shards, greedy), 1e9, 100), 20)
+    job.close(expect=shards)
+    flagged = set().union(*job.result(60).flags.values())
+    assert len(flagged) >= len(greedy) > 100
+    sign_in(page, cluster, f"jobs/{name}")
+    region(page, "Shards").get_by_role("button", name="Show the other 90").click()
+    expect(region(page, "Shards")).to_contain_text("592, 596")
+    region(page, "Flagged reports").get_by_role("button").click()
+    expect(region(page, "Flagged reports").locator("tbody tr")).to_have_count(len(flagged))
+    failures = region(page, "Failures")
+    failures.get_by_role("button", name="Show the other").click()
+    if failures.get_by_role("button", name="Look up").count():
+        failures.get_by_role("button", name="Look up").click()
+    expect(failures.locator("tbody tr")).to_have_count(len(missing))
+    page.get_by_label("Shard", exact=True).fill("596")
+    page.keyboard.press("Enter")
+    expect(region(page, "Shards").get_by_role("status")).to_have_text(job.explain(596).text)
+
+
 def share_a_spot(client, name, liar="liar"):
     """A liar says 0.75 for forty shards, and one honest worker's lucky shard says the same, earlier."""
     job = client.submit(name, shards=1000, deadline_s=600, assignment="random", labels={"model": "m" * 90})
@@ -198,6 +228,99 @@ def test_a_job_that_waits_for_a_worker_says_so(page, cluster, client, name):
     expect(region(page, "Waiting")).to_contain_text("clippool worker --task nobody:runs")
     job.cancel()
     expect(region(page, "Waiting")).to_have_count(0)
+
+
+def test_jobs_are_found_by_name_label_and_status_with_a_labels_results_over_time(page, cluster, client, name):
+    for number in range(3):
+        job = client.submit(f"{name}-night{number}", shards=20, deadline_s=600, labels={"model": name})
+        with client.reporter() as reporter:
+            reporter.report_many(job.id, range(20), np.linspace(0.1, 0.3, 20) + number / 10, 80, 20)
+        job.result(60)
+    client.submit(f"{name}-open", shards=20, deadline_s=600, labels={"model": "another"})
+    sign_in(page, cluster)
+    rows = region(page, "Jobs").locator("tbody tr")
+    page.get_by_label("Part of an id").fill(name[5:])
+    page.keyboard.press("Enter")
+    expect(rows).to_have_count(4)
+    page.get_by_label("Accepted").select_option("Last 24 hours")
+    page.get_by_label("Status").select_option("running")
+    expect(rows).to_have_count(1)
+    page.reload()
+    expect(rows).to_contain_text([f"{name}-open"])
+    page.get_by_label("Status").select_option("cancelled")
+    expect(region(page, "Jobs")).to_contain_text("None matches")
+    page.get_by_label("Status").select_option("final")
+    page.get_by_role("link", name=f"model: {name}").first.click()
+    marks = region(page, "Results over time").get_by_role("link")
+    expect(marks).to_have_count(3)
+    heights = [mark.bounding_box()["y"] for mark in marks.all()]
+    assert heights == sorted(heights, reverse=True)
+    marks.last.locator("circle").click()
+    expect(page.get_by_role("heading", level=1).last).to_contain_text(f"{name}-night2")
+
+
+def test_groups_and_metrics_show_while_a_job_runs_and_after(page, cluster, client, name):
+    groups, metrics = (
+        {"easy": range(30), MARKUP: range(30, 60)},
+        {"pass": {"value_range": [0, 1]}, "cost": {}},
+    )
+    job = client.submit(name, shards=60, deadline_s=600, groups=groups, metrics=metrics)
+    rng = np.random.default_rng(0)
+
+    def report(shards):
+        with client.reporter() as reporter:
+            for shard in shards:
+                rate = 0.8 if shard < 30 else 0.2
+                rollouts = [{"pass": rng.random() < rate, "cost": rng.gamma(9, 5)} for _ in range(20)]
+                reporter.report_scores(name, shard, rollouts)
+
+    report(range(40))
+    sign_in(page, cluster, f"jobs/{name}")
+    expect(region(page, "Provisional")).to_contain_text("This is no result")
+    expect(region(page, "Groups, provisional")).to_contain_text(MARKUP)
+    expect(region(page, "Estimate")).to_contain_text("Not yet")
+    report(range(40, 60))
+    result = job.result(60)
+    expect(region(page, "Metrics")).to_contain_text(f"cost{result.metrics['cost'].estimate:.2f}")
+    expect(region(page, "Provisional")).to_have_count(0)
+    expect(region(page, "Groups")).to_contain_text(f"easy{result.by_group['easy'].estimate:.3f}")
+    page.get_by_role("button", name="cost").click()
+    expect(region(page, "Groups")).to_contain_text(
+        f"easy{result.metrics['cost'].by_group['easy'].estimate:.2f}"
+    )
+    assert page.locator("main img, td b").count() == 0
+
+
+def test_a_doubtful_result_shows_both_readings(page, cluster, client, name):
+    job = client.submit(name, shards=1000, deadline_s=600, value_range=(0, 1))
+    rng = np.random.default_rng(0)
+    for worker in range(50):
+        with client.reporter(f"w{worker}") as reporter:
+            for shard in range(worker, 1000, 50):
+                reporter.report_scores(name, shard, rng.random(20) < (0.1 if worker % 10 == 3 else 0.8))
+    result = job.result(60)
+    sign_in(page, cluster, f"jobs/{name}")
+    expect(region(page, "Other reading")).to_contain_text(f"{result.other_reading:.3f}"[:4])
+    expect(region(page, "Why the interval is wide")).to_contain_text("The interval holds both")
+    expect(region(page, "Funnel plot")).to_contain_text(f"{len(result.flags['undecided'])} undecided")
+
+
+def test_every_cause_of_doubt_has_its_sentence(cluster, fetch):
+    script = fetch(f"{cluster.urls[0]}/assets/figures.js")[2].decode()
+    assert [cause for cause in get_args(DoubtCause) if f"\n  {cause}:" not in script] == []
+
+
+def test_a_workers_standing_shows(page, cluster, client, name):
+    client.ban(worker := f"{name} {MARKUP}")
+    try:
+        sign_in(page, cluster)
+        expect(region(page, "Slow and suspect workers")).to_contain_text(f"{worker}banned")
+        page.get_by_role("link", name="Workers").click()
+        row = region(page, "Workers").get_by_role("row").filter(has_text=name)
+        expect(row).to_contain_text(f"{worker}banned")
+    finally:
+        client.clear(worker)
+    expect(row.filter(has_text="banned")).to_have_count(0)
 
 
 def test_the_page_has_a_strict_policy_and_serves_only_its_own_files(cluster, fetch):

@@ -13,7 +13,7 @@ from clippool.model.errors import ClippoolError, Overloaded
 if TYPE_CHECKING:
     from clippool.client.spool import Spool
 
-MAX_PENDING_REPORTS = 2_000_000  # of one metric: 96 MB
+MAX_PENDING_REPORTS = 2_000_000  # of one metric: 112 MB
 MAX_BATCH_BYTES = 1_000_000  # nginx refuses a body over 1 MiB by default
 
 _MAX_PENDING_BYTES = MAX_PENDING_REPORTS * record_bytes(())

@@ -7,13 +7,15 @@ import { intervalBars } from "./plots.js";
 const FIRST_GROUPS = 30;
 const DOUBTS = {
   workers_cut:
-    "Workers unlike the rest were cut, but may have been dealt the hard shards. Declare groups, or a random assignment.",
+    "Workers unlike the rest were cut, but may have been dealt the hard shards. Run their shards again elsewhere, or declare groups or a random assignment where those hold.",
   workers_counted:
     "Workers unlike the rest were counted, as a suite perhaps, but may be broken. Declare groups, or run their shards again.",
   outvoted: "A worker or two sent much of the job, and disagree with the rest. Run their shards again.",
+  workers_differ: "Workers disagree more than chance allows. Declare groups, or look for workers set up differently.",
   far_cut: "A few far reports were cut, but may be honest. Run those shards again, or declare a value range.",
   far_counted: "A set of far reports was counted, but may be lies. Declare groups, or run those shards again.",
   n_clipped: "A few reports claim far more rollouts than the rest, perhaps truly. Declare rollouts_per_shard.",
+  sizes: "n varies with the score. If each shard should count alike, set weighting to shards.",
   precision: "The mean by precision differs from the mean by n.",
   missing: "Some shards or rollouts gave no score. Run them again.",
 };
@@ -33,7 +35,7 @@ export function tiles(job, peek) {
   const { status, spec, result } = job;
   if (status !== "final") {
     const why = status === "cancelled" ? "The job was cancelled" : `Needs ${percent(spec.min_coverage)} coverage`;
-    const left = peek?.time_left_s && tile("Time left", `About ${duration(peek.time_left_s)}`, "At the pace so far");
+    const left = peek?.time_left_s && tile("Time left", duration(peek.time_left_s), "If the pace so far holds");
     return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), left];
   }
   const { estimate, stderr, interval, plain_mean, clip_bound, other_reading } = result;
