@@ -1,4 +1,4 @@
-"""What a spec says about pooling reaches the estimator: each result is `clippool.pool` of the same reports."""
+"""A spec's options reach the estimator: each result is `clippool.pool` of the same reports."""
 
 import numpy as np
 import pytest
