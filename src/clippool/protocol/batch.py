@@ -116,7 +116,9 @@ class Batch:
         index = place - (self._ends[number - 1] if number else 0)
         self._refused.setdefault(number, []).append(Refusal(index, code, detail))
 
-    def frames(self, routes: Routes, now: float) -> Iterator[tuple[str, list[Part], Append]]:
+    def frames(
+        self, routes: Routes, now: float, is_trickle: bool = False
+    ) -> Iterator[tuple[str, list[Part], Append]]:
         """Route the unsent rows. Each reducer gets one frame, with its parts in turn."""
         places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
         self.unsent, self.tries = [], self.tries + 1
@@ -141,7 +143,11 @@ class Batch:
             parts, row_runs, key_runs, name_runs = zip(*some, strict=True)
             names = [name for run in name_runs for name in run] if is_thin else self._names
             head = routes.version, self._stamp, self._metrics, self._assigned
-            yield reducer, list(parts), Append(*head, b"".join(row_runs), b"".join(key_runs), names)
+            yield (
+                reducer,
+                list(parts),
+                Append(*head, b"".join(row_runs), b"".join(key_runs), names, is_trickle),
+            )
 
     def on_answer(self, reducer: str, parts: list[Part], answer: object, health: Health) -> bool:
         """Count one reducer's answer to its frame. True if some rows are now stuck."""

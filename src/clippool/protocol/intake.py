@@ -15,7 +15,7 @@ from clippool.protocol.job import headline_column
 from clippool.protocol.messages import Ack, Append, Late, Nothing, Vote
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of, ranges_of
-from clippool.protocol.values import Closed, Reports, Unreadable, row_dtype
+from clippool.protocol.values import Closed, Reports, Unreadable
 
 Verdict = tuple[Vote, str]
 Row = tuple[float, ...]  # as `model.report.packed` unpacks it
@@ -33,18 +33,19 @@ def merge_frames(state: State, frames: Sequence[Append], now: float, *, replayin
     it.
     """
     first, metrics = frames[0], len(frames[0].metrics) or 1
-    rows = np.frombuffer(bytearray().join(frame.rows for frame in frames), row_dtype(metrics))
+    packed_rows = b"".join([frame.rows for frame in frames])
+    rows = np.frombuffer(packed_rows, report_dtype(metrics))
     if not (tables := state.tables.get(metrics)):
         return np.arange(len(rows))
-    keys, shards, generations = rows["worker"], rows["shard"], rows["generation"]  # the job's key, so far
+    keys, shards, generations = rows["job"], rows["shard"], rows["generation"]
     gates = tables.gates_of(keys)
-    cells = gates["base"] + shards
+    places = gates["base"] + shards
     fits = (gates["key"] == keys) & (shards < gates["shards"]) & (generations <= gates["generation"])
     fits &= (gates["kind"] | 1 if first.assigned else gates["kind"]) == kind_of(first.metrics, first.assigned)
     if not replaying:
         fits &= gates["open_from"] <= first.version
     if tables.redone_jobs:
-        fits &= generations >= tables.floors_of(cells)
+        fits &= generations >= tables.floors_of(places)
     values, ranges = rows["values"], gates["range"]
     within = (values[:, :, 0] >= ranges[:, :, 0]) & (values[:, :, 0] <= ranges[:, :, 1])
     if first.metrics:
@@ -53,16 +54,18 @@ def merge_frames(state: State, frames: Sequence[Append], now: float, *, replayin
     else:
         fits &= within[:, 0]
 
-    keys[:] = np.frombuffer(b"".join(frame.workers for frame in frames), np.uint64)
+    workers = np.frombuffer(b"".join([frame.workers for frame in frames]), np.uint64)
     sizes = [len(frame.workers) // 8 for frame in frames]
-    stamps = np.array([frame.stamp for frame in frames], np.uint64).repeat(sizes)
+    cells = tables.cells_of(
+        packed_rows, np.array([frame.stamp for frame in frames], np.uint64).repeat(sizes), workers
+    )
     for frame in frames:
         state.learn_names(frame.names)
     if fits.all():
-        tables.merge(gates["handle"], cells, rows, stamps, now)
+        tables.merge(gates["handle"], places, cells, now)
         return _NONE_LEFT
-    if fits.any():
-        tables.merge(gates["handle"][fits], cells[fits], rows.compress(fits), stamps[fits], now)
+    if len(taken := fits.nonzero()[0]):
+        tables.merge(gates["handle"].take(taken), places.take(taken), cells.take(taken), now)
     return np.flatnonzero(~fits)
 
 

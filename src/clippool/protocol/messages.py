@@ -32,6 +32,7 @@ class Append(Message, tag=1):
     rows: bytes
     workers: bytes  # the key of each row's worker, as uint64
     names: list[str]  # of at least those workers
+    is_trickle: bool = False  # other reducers' frames are on their way, so it may wait a moment for them
 
 
 class Vote(IntEnum):

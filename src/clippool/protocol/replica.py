@@ -52,6 +52,7 @@ class Replica:
         self.run_id = 0
         self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes
         self.earliest_epoch, self.held_partitions = NEVER, 0
+        self.abstains = 0  # a bit mask of the partitions that it holds, and cannot vote in
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self._disk_works = True
@@ -105,7 +106,9 @@ class Replica:
             if behind:
                 self.behind.append((placement, behind))
         self.earliest_epoch = min(self.epochs)
-        self.held_partitions = sum(len(partitions) for _, partitions in self.held())
+        held = [partition for _, partitions in self.held() for partition in partitions]
+        self.held_partitions = len(held)
+        self.abstains = sum(1 << partition for partition in held if self.epochs[partition] == NEVER)
         if self.epochs != before:
             for job in self.state.jobs.values():
                 if self.epochs[job.partition] != before[job.partition]:

@@ -8,6 +8,7 @@ have seen the same reports hold the same bytes.
 import bisect
 import mmap
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -18,8 +19,10 @@ from clippool.protocol.values import CONFLICTING, Reports, row_dtype
 
 Ints = NDArray[np.int64]
 Words = NDArray[np.uint64]
+Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
 NEVER = 2**62
+MAX_RIVALS = 5_000
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 RETURN_PAGES_FROM_BYTES = 2**20  # smaller tables are reused, since a first touch of a page is costly
 
@@ -44,8 +47,11 @@ def _gate_dtype(metrics: int) -> np.dtype[np.void]:
 class _Column:
     """An array in pages that take no memory until they are written."""
 
-    def __init__(self, dtype: np.dtype[Any], cells: int) -> None:
+    def __init__(self, dtype: np.dtype[Any], cells: int, huge_pages: bool = False) -> None:
         self._pages = mmap.mmap(-1, cells * dtype.itemsize, flags=mmap.MAP_PRIVATE)
+        if huge_pages:  # a frame's rows land all over it, and each would miss the TLB
+            with suppress(OSError):
+                self._pages.madvise(mmap.MADV_HUGEPAGE)
         self.array: NDArray[Any] = np.frombuffer(self._pages, dtype)
 
     def grow(self, cells: int) -> None:
@@ -74,9 +80,11 @@ class Tables:
 
     def __init__(self, metrics: int) -> None:
         self.metrics, self.dtype = metrics, row_dtype(metrics)
-        self._opaque = np.dtype((np.void, self.dtype.itemsize))  # numpy copies these far faster
-        self._rows = _Column(self._opaque, FIRST_CELLS)
-        self._stamps = _Column(np.dtype("<u8"), FIRST_CELLS)  # 0 in an empty cell
+        self.cell_dtype = np.dtype([("row", self.dtype), ("stamp", "<u8")])  # one cache line, for one metric
+        self._cells = _Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
+        self._seen = _Column(np.dtype(bool), FIRST_CELLS)
+        self._rivals: list[tuple[Ints, Cells]] = []
+        self._rival_count = 0
         self._floors = _Column(np.dtype("<u4"), FIRST_CELLS)  # the least generation that is not void
         self._free = [(0, FIRST_CELLS)]
         self._edit = 0
@@ -109,8 +117,9 @@ class Tables:
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
         self._spare_handles.append(handle)
-        self._rows.clear(start, start + table.shards, needs_zeros=False)
-        self._stamps.clear(start, start + table.shards)
+        self.settle()
+        self._cells.clear(start, start + table.shards, needs_zeros=False)
+        self._seen.clear(start, start + table.shards)
         if table.generation:
             self._floors.clear(start, start + table.shards)
             self.redone_jobs -= 1
@@ -136,8 +145,8 @@ class Tables:
                 if end - start >= shards:
                     self._free[at : at + 1] = [(start + shards, end)] if end - start > shards else []
                     return start
-            cells = len(self._stamps.array)
-            for column in self._rows, self._stamps, self._floors:
+            cells = len(self._seen.array)
+            for column in self._cells, self._seen, self._floors:
                 column.grow(2 * cells)
             self._release(cells, 2 * cells)
 
@@ -163,40 +172,60 @@ class Tables:
             return np.zeros(len(keys), self._gates.dtype)
         return self._gates[:jobs].take(self._keys[:jobs].searchsorted(keys), mode="clip")
 
-    def floors_of(self, cells: Ints) -> NDArray[np.uint32]:
-        return self._floors.array.take(cells, mode="clip")
+    def floors_of(self, places: Ints) -> NDArray[np.uint32]:
+        return self._floors.array.take(places, mode="clip")
 
-    def merge(self, handles: Ints, cells: Ints, rows: Rows, stamps: Words, now: float) -> None:
-        held, order = self._stamps.array, np.arange(1, len(cells) + 1, dtype=np.uint64)
-        before = held.take(cells)
-        held[cells] = order  # of several rows for one cell, just one finds its own number there
-        contested = (held.take(cells) != order) | (before != 0)
+    def cells_of(self, rows: bytes, stamps: Words | int, workers: Words | None = None) -> Cells:
+        """`workers` takes the place of the rows' first field."""
+        words = np.empty((len(rows) // self.dtype.itemsize, self.cell_dtype.itemsize // 8), np.uint64)
+        words[:, :-1], words[:, -1] = np.frombuffer(rows, np.uint64).reshape(len(words), -1), stamps
+        if workers is not None:
+            words[:, 0] = workers
+        return words.view(self._cells.array.dtype)[:, 0]
+
+    def merge(self, handles: Ints, places: Ints, cells: Cells, now: float) -> None:
+        """A row for a cell that is taken waits for `settle`, which deals with many at once."""
         self._edit += 1
         self.edits[handles], self.changed_at[handles] = self._edit, now
-        if not contested.any():
-            held[cells], self._rows.array[cells] = stamps, rows.view(self._opaque)
-            self.count += np.bincount(handles, minlength=len(self.count))
-            return
-        held[cells] = before
-        new = ~contested
-        held[cells[new]], self._rows.array[cells[new]] = stamps[new], rows.view(self._opaque)[new]
-        self.count += np.bincount(handles[new], minlength=len(self.count))
-        self._contest(cells[contested], rows.compress(contested), stamps[contested])
+        contested, ordered = self._seen.array.take(places), np.sort(places)
+        if (ordered[1:] == ordered[:-1]).any():
+            is_repeat = np.ones(len(places), bool)
+            is_repeat[np.unique(places, return_index=True)[1]] = False
+            contested |= is_repeat
+        if contested.any():
+            self._rivals.append((places[contested], cells[contested]))
+            self._rival_count += len(self._rivals[-1][0])
+            new = (~contested).nonzero()[0]
+            handles, places, cells = handles.take(new), places.take(new), cells.take(new)
+        self._seen.array[places], self._cells.array[places] = True, cells
+        self.count += np.bincount(handles, minlength=len(self.count))
+        if self._rival_count > MAX_RIVALS:
+            self.settle()
 
-    def _contest(self, cells: Ints, rows: Rows, stamps: Words) -> None:
-        """For cells that already have a report."""
-        held = np.unique(cells)
-        rows = np.concatenate([self._rows.array.take(held), rows.view(self._opaque)]).view(self.dtype)
-        cells, stamps = np.concatenate([held, cells]), np.concatenate([self._stamps.array[held], stamps])
-        order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), cells))
-        rows, cells, stamps = rows.take(order), cells[order], stamps[order]
-        starts = cells.searchsorted(held)
-        winners = rows.take(starts)
-        rivals = winners.take(held.searchsorted(cells))
-        differs = (rows["values"] != rivals["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
-        differs |= rows["unscored"] != rivals["unscored"]
-        winners["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
-        self._rows.array[held], self._stamps.array[held] = winners.view(self._opaque), stamps[starts]
+    def settle(self) -> None:
+        """Call before reading or emptying any cell."""
+        if not self._rivals:
+            return
+        places, cells = map(np.concatenate, zip(*self._rivals, strict=True))
+        self._rivals, self._rival_count = [], 0
+        taken = np.unique(places)
+        places, cells = (
+            np.concatenate([taken, places]),
+            np.concatenate([self._cells.array.take(taken), cells]),
+        )
+        fields = cells.view(self.cell_dtype)
+        order = np.lexsort((fields["stamp"], fields["row"]["attempt"] & (CONFLICTING - 1), places))
+        cells, places = cells.take(order), places.take(order)
+        starts = places.searchsorted(taken)
+        winners = cells.take(starts)
+        rows = cells.view(self.cell_dtype)["row"]
+        beaten_by = winners.take(taken.searchsorted(places)).view(self.cell_dtype)["row"]
+        differs = (rows["values"] != beaten_by["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
+        differs |= rows["unscored"] != beaten_by["unscored"]
+        winners.view(self.cell_dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= (
+            CONFLICTING
+        )
+        self._cells.array[taken] = winners
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have reached their `wake_at_count`, which is then spent."""
@@ -247,64 +276,73 @@ class Table:
         return column.array[self.base : self.base + self.shards]
 
     def seen(self) -> NDArray[np.bool_]:
-        seen: NDArray[np.bool_] = self._own(self.tables._stamps) != 0
-        return seen
+        return self._own(self.tables._seen).copy()
 
     def short(self) -> NDArray[np.bool_]:
         """By shard: whether its report has unscored rollouts."""
-        short = np.zeros(self.shards, bool)
-        short[self.seen()] = self.column("unscored") != 0
+        short = self.seen()
+        short[short] = self.column("unscored") != 0
         return short
 
     def has(self, shard: int) -> bool:
-        return bool(self.tables._stamps.array.item(self.base + shard))
+        return bool(self.tables._seen.array.item(self.base + shard))
 
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
 
+    def _cells(self, wanted: NDArray[np.bool_] | None = None) -> Cells:
+        self.tables.settle()
+        cells, seen = self._own(self.tables._cells), self._own(self.tables._seen)
+        if wanted is None and self.count == self.shards:
+            return cells
+        return cells.compress(seen if wanted is None else seen & wanted)
+
     def column(self, name: str) -> NDArray[Any]:
         """Of the reports that it has, in shard order."""
-        column: NDArray[Any] = self._own(self.tables._rows).view(self.tables.dtype)[name]
-        return column.copy() if self.count == self.shards else column[self.seen()]
+        self.tables.settle()
+        column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
+        return column.compress(self._own(self.tables._seen), axis=0)
 
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if not reports.rows:
             return
-        rows = reports.array
-        stamps = np.frombuffer(reports.stamps, np.uint64) if reports.stamps else np.ones(len(rows), np.uint64)
-        cells = rows["shard"].astype(np.int64) + self.base
+        cells = self.tables.cells_of(
+            reports.rows, np.frombuffer(reports.stamps, np.uint64) if reports.stamps else 0
+        )
+        places = reports.array["shard"].astype(np.int64) + self.base
         if self.generation:
-            valid = rows["generation"] >= self.tables.floors_of(cells)
-            rows, stamps, cells = rows.compress(valid), stamps[valid], cells[valid]
-        if len(rows):
-            self.tables.merge(np.full(len(rows), self.handle), cells, rows, stamps, now)
+            valid = reports.array["generation"] >= self.tables.floors_of(places)
+            cells, places = cells[valid], places[valid]
+        if len(cells):
+            self.tables.merge(np.full(len(cells), self.handle), places, cells, now)
 
     def redo(self, ranges: list[tuple[int, int]], now: float) -> None:
         tables = self.tables
+        tables.settle()
         tables.redone_jobs += not self.generation
         self.generation += 1
         for first, last in ranges:
             self._own(tables._floors)[first : last + 1] = self.generation
-            self._own(tables._stamps)[first : last + 1] = 0
+            self._own(tables._seen)[first : last + 1] = False
         tables._edit += 1
         tables.gate(self.key)["generation"] = self.generation
         tables.count[self.handle], tables.edits[self.handle] = self.seen().sum(), tables._edit
         tables.changed_at[self.handle] = now
 
+    def _rows_in(self, cells: Cells) -> Rows:
+        words = cells.view(np.uint64).reshape(-1, cells.itemsize // 8)
+        return np.frombuffer(words[:, :-1].tobytes(), self.tables.dtype)
+
     def copy(self, names: Mapping[int, str], wanted: NDArray[np.bool_] | None = None) -> Reports:
         """With stamps, for another replica to merge."""
-        chosen = self.seen() if wanted is None else self.seen() & wanted
-        rows, stamps = self._own(self.tables._rows).compress(chosen), self._own(self.tables._stamps)[chosen]
-        return reports_of(rows.view(self.tables.dtype), names, stamps.tobytes())
+        cells = self._cells(wanted)
+        return reports_of(self._rows_in(cells), names, cells.view(self.tables.cell_dtype)["stamp"].tobytes())
 
     def chosen(self, names: Mapping[int, str]) -> tuple[Reports, bytes]:
         """The set that a result would count now, and its digest."""
         if not self._digested or self._digested[0] != self.edit:
-            rows = self._own(self.tables._rows)
-            if self.count < self.shards:
-                rows = rows.compress(self.seen())
-            reports = reports_of(rows.view(self.tables.dtype), names)
+            reports = reports_of(self._rows_in(self._cells()), names)
             self._digested = self.edit, reports, reports.digest()
         return self._digested[1:]
 
@@ -313,7 +351,8 @@ def reports_of(rows: Rows, names: Mapping[int, str], stamps: bytes = b"") -> Rep
     workers = np.sort(rows["worker"])
     distinct = workers[:1].tolist() + workers[1:][workers[1:] != workers[:-1]].tolist()
     present = dict(zip(distinct, map(names.__getitem__, distinct), strict=True))
-    return Reports(rows.tobytes(), present, rows.dtype["values"].shape[0], stamps)
+    packed = rows.base if isinstance(rows.base, bytes) and len(rows.base) == rows.nbytes else rows.tobytes()
+    return Reports(packed, present, rows.dtype["values"].shape[0], stamps)
 
 
 def merged(sets: Sequence[Reports]) -> Reports | None:

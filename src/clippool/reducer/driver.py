@@ -42,6 +42,7 @@ from clippool.reducer.tasks import Tasks, resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20  # past this, a replica takes no reports, and the others carry on
 MIN_TIMER_S = 0.001
+TRICKLE_WAIT_S = 0.002  # for other reducers' frames of the same round
 
 
 class Driver:
@@ -109,7 +110,10 @@ class Driver:
             reply(Nothing())
         else:
             self._frames[frame.version, frame.metrics, frame.assigned].append((frame, reply))
-            self.flush_soon()
+            if not frame.is_trickle:
+                self.flush_soon()
+            elif self._timer_at > (at := (now := self._now()) + TRICKLE_WAIT_S):
+                self._set_timer(at, now)
 
     def _take_frames(self) -> None:
         while self._frames:

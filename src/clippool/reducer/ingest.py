@@ -1,6 +1,7 @@
 """Gathers clients' reports into batches, and answers each request once its replicas have voted."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,8 +17,12 @@ from clippool.reducer.tasks import resolve
 
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**20  # a batch this large goes without waiting for more
-GATHER_S, GATHER_S_PER_FRAME = 0.004, 0.0004  # between batches, so that frames stay thick in any cluster
-MIN_TIMER_S = 0.001
+# A batch costs each replica a frame and a sync. So a trickle, which goes on with no lull, is gathered for
+# longer than a burst, and the longer the more reducers there are.
+MIN_GATHER_S, MIN_TIMER_S = 0.002, 0.001
+GATHER_S, GATHER_S_PER_REDUCER = 0.0145, 0.0005
+LULL_SHARE, TRICKLE_AFTER_S = 0.5, 0.1
+TRICKLE_REQUESTS = 16  # in one batch, for `on_trickle`
 
 Done = Callable[[list[Refusal]], None]
 
@@ -38,12 +43,15 @@ class Ingest:
         self._gathered: dict[tuple[tuple[str, ...], bool], _Gathered] = {}
         self._batches: dict[Batch, list[Done]] = {}
         self._retrying: set[Batch] = set()
-        self._is_send_due = False
-        self._next_send_at = 0.0
+        self._is_send_due = self._is_trickle = False
+        self._gather_s = GATHER_S
+        self._sent_at = self._busy_since = -math.inf
+        self.on_trickle: Callable[[float], None] = lambda lasts_s: None
         self._stamp = 1
 
     def set_map(self, partition_map: PartitionMap) -> None:
         self._routes = Routes(partition_map)
+        self._gather_s = GATHER_S + GATHER_S_PER_REDUCER * len(partition_map.planned_for)
 
     def submit(
         self, worker: str, rows: bytes, metrics: tuple[str, ...], done: Done, assigned: bool = False
@@ -72,34 +80,47 @@ class Ingest:
             raise Overloaded("too many reports wait for their replicas", 1)
         if not self._is_send_due:
             self._is_send_due = True
-            if (wait_s := self._next_send_at - self._now()) > MIN_TIMER_S:
+            if (wait_s := self._wait_s()) > MIN_TIMER_S:
                 self._loop.call_later(wait_s, self._send_gathered)
             else:
                 self._loop.call_soon(self._send_gathered)
         return self._gathered.setdefault((metrics, assigned), _Gathered())
 
-    def _send_gathered(self) -> None:
-        self._is_send_due = False
-        frames = sum(self._start(*kind) for kind in list(self._gathered))
-        self._next_send_at = self._now() + GATHER_S + GATHER_S_PER_FRAME * frames
+    def _wait_s(self) -> float:
+        now = self._now()
+        if now - self._sent_at > self._gather_s * (1 if self._is_trickle else LULL_SHARE):
+            self._busy_since = now
+        self._is_trickle = now - self._busy_since > TRICKLE_AFTER_S
+        if not self._is_trickle:
+            return self._sent_at + MIN_GATHER_S - now
+        # All reducers send at the same times of day, so that a replica takes their frames together.
+        wait_s = -self._clock.wall_ns() / 1e9 % self._gather_s
+        return wait_s if now + wait_s > self._sent_at + MIN_GATHER_S else wait_s + self._gather_s
 
-    def _start(self, metrics: tuple[str, ...], assigned: bool) -> int:
+    def _send_gathered(self) -> None:
+        self._is_send_due, self._sent_at = False, self._now()
+        if self._is_trickle and sum(len(one.chunks) for one in self._gathered.values()) >= TRICKLE_REQUESTS:
+            self.on_trickle(2 * self._gather_s)
+        for kind in list(self._gathered):
+            self._start(*kind, self._is_trickle)
+
+    def _start(self, metrics: tuple[str, ...], assigned: bool, is_trickle: bool = False) -> None:
         gathered = self._gathered.pop((metrics, assigned))
         self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
         batch = Batch(metrics, assigned, gathered.chunks, gathered.names, self._stamp, self._now())
         self._batches[batch] = gathered.callbacks
         self.backlog_bytes += batch.rows.nbytes
         self.reports_received += len(batch.rows)
-        return self._send(batch)
+        self._send(batch, is_trickle)
 
-    def _send(self, batch: Batch) -> int:
-        """Gives the number of frames."""
-        frames = list(batch.frames(self._routes, self._now())) if self._routes and batch.unsent else []
+    def _send(self, batch: Batch, is_trickle: bool = False) -> None:
+        frames = (
+            list(batch.frames(self._routes, self._now(), is_trickle)) if self._routes and batch.unsent else []
+        )
         for reducer, parts, frame in frames:
             self._peers.ask(reducer, frame, partial(self._on_answer, batch, reducer, parts))
         if batch.tries > 1 or not frames:
             self._answer(batch)
-        return len(frames)
 
     def _on_answer(self, batch: Batch, reducer: str, parts: list[Part], answer: object) -> None:
         if batch in self._batches:

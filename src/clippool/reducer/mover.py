@@ -8,7 +8,6 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.layout import next_step, plan, reducers_of, replicas_for, settle
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, node_of
 from clippool.protocol.recovery import History
-from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import Driver
@@ -68,7 +67,7 @@ class Mover:
         wanted, self._repaired_at = self._repairs_wanted, self._clock.now()
         held = self._replica.held()
         self._may_have.update(partition for _, some in held for partition in some)
-        if any(self._replica.epochs[partition] == NEVER for _, some in held for partition in some):
+        if self._replica.abstains:
             return  # recovery is copying them
         shared: dict[str, list[int]] = {}
         for placement, partitions in held:

@@ -16,7 +16,6 @@ from clippool.protocol.partitions import PARTITIONS, PartitionMap, node_of
 from clippool.protocol.replay import replay
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
-from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.protocol.values import Entry, Reports
 from clippool.reducer.answers import Answers
@@ -87,7 +86,6 @@ class Reducer:
         self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
         self.delay_s = 0.0  # how long work has lately waited for this process
         self._ticks, self._ticked_at = 0, self._now()
-        self._abstains, self._abstains_for = b"", self.replica.epochs
         self._heartbeat, self._disk_is_low = Heartbeat(waiting_for="its own start"), False
         self._lost: set[str] = set()
         self._has_peer_changed = False
@@ -125,7 +123,7 @@ class Reducer:
                 await self.maps.latest()
                 break
             await asyncio.sleep(10 * RETRY_S)
-        tasks.every(SLOW_TICK_S, self.maps.hear_ledger)
+        tasks.every(2 * SLOW_TICK_S, self.maps.hear_ledger)
         if self._prepare:
             await self._prepare(self)
         await self._rejoin.claim()
@@ -247,12 +245,6 @@ class Reducer:
 
     def _beat(self, lag_s: float, *, to_everyone: bool) -> None:
         replica, last = self.replica, self._heartbeat
-        if replica.epochs is not self._abstains_for:
-            mask = sum(1 << p for _, some in replica.held() for p in some if replica.epochs[p] == NEVER)
-            self._abstains, self._abstains_for = (
-                mask.to_bytes(PARTITIONS // 8, "little").rstrip(b"\0"),
-                replica.epochs,
-            )
         is_fresh = to_everyone or bool(last.waiting_for)
         waiting_for = self.waiting_for() if is_fresh else None
         if to_everyone and waiting_for != self._said_waiting:
@@ -260,7 +252,7 @@ class Reducer:
             self._said_waiting = waiting_for
         self._heartbeat = Heartbeat(
             run_id=replica.run_id if replica.has_claimed else 0,
-            abstains=self._abstains,
+            abstains=replica.abstains.to_bytes((replica.abstains.bit_length() + 7) // 8, "little"),
             delay_s=self.delay_s,
             waiting_for=waiting_for,
             short_of=self._short_of() if to_everyone else last.short_of,

@@ -50,6 +50,10 @@ class Auth:
             if credential and not self._has_named:  # a 401 would make a worker with a good token give up
                 raise Unavailable("this node has not read the named tokens from the ledger yet")
             raise Unauthorized("send a valid token, as `Authorization: Bearer TOKEN`")
-        if "admin" not in caller.roles and caller.roles.isdisjoint(any_of(needed)):
+        if (
+            needed not in caller.roles
+            and "admin" not in caller.roles
+            and caller.roles.isdisjoint(any_of(needed))
+        ):
             raise Forbidden(f"this call needs a token with the role {' or '.join(any_of(needed))}")
         return caller

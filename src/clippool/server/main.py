@@ -27,6 +27,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
 from clippool.server.auth import Auth
+from clippool.server.coalescing import Coalescer
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
 from clippool.server.routing import Router
@@ -96,6 +97,7 @@ async def _serve(settings: ReducerSettings) -> None:
     prepare = partial(migrate, Path(settings.data_dir), settings.ledger_tls)
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports, prepare)
     reducer.maps.on_membership = store.set_nodes
+    reducer.ingest.on_trickle = Coalescer().keep_on
     router = _router(reducer, settings)
     http = Http(router)
 

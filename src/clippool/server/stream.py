@@ -121,14 +121,19 @@ class Stream(Framed):
 
     def data_received(self, data: bytes) -> None:
         had_part = self.partial_bytes
+        if not had_part and int.from_bytes(data[:4], "little") == len(data) - 4:  # nearly always
+            self.frame_received(data[4:])
+            return
         super().data_received(data)
         if had_part or self.partial_bytes:
             self._note_progress()
 
     def send_frame(self, frame: bytes) -> None:
+        if self.transport.is_closing():
+            return
         if len(frame) <= SLICE_BYTES and self._writable.is_set():
-            super().send_frame(frame)
-        elif not self.transport.is_closing():
+            self.transport.write(LENGTH.pack(len(frame)) + frame)
+        else:
             self._unsent += memoryview(LENGTH.pack(len(frame))), memoryview(frame)
             self._unsent_bytes += LENGTH.size + len(frame)
             self._write_unsent()
@@ -169,15 +174,20 @@ class Stream(Framed):
                 raise Unavailable("the caller has gone")
             yield
 
-    def frame_received(self, frame: memoryview) -> None:
+    def frame_received(self, frame: bytes | memoryview) -> None:
         try:
             request = decode_request(frame)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             self.transport.abort()
             return
         try:
-            if isinstance(request, Records | Reports):
-                self._save(request)
+            if isinstance(request, Records):
+                self._router.auth.require(self._credential, "report")
+                check_records(request)
+                done = partial(self._saved, request.id)
+                self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done)
+            elif isinstance(request, Reports):
+                self._save_version_1(request)
             elif isinstance(request, Call):
                 if len(self._calls) >= MAX_CALLS_PER_STREAM:
                     raise Overloaded(f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
@@ -190,24 +200,19 @@ class Stream(Framed):
         except ClippoolError as error:
             self._answer(request.id, problem(error))
 
-    def _save(self, batch: Records | Reports) -> None:
+    def _saved(self, request_id: int, refused: list[Refusal]) -> None:
+        self.send_frame(encode(Saved(request_id, refused)))
+
+    def _save_version_1(self, batch: Reports) -> None:
+        def done(refused: list[Refusal]) -> None:
+            if isinstance(outcome := all_or_nothing(refused), list):
+                self._saved(batch.id, outcome)
+            else:
+                self._answer(batch.id, problem(outcome))
+
         self._router.auth.require(self._credential, "report")
-        if isinstance(batch, Records):
-            check_records(batch)
-            rows, metrics, done = batch.rows, batch.metrics, partial(self._saved, batch.id)
-        else:
-            check_packed(batch.worker, batch.rows, PACKED.size)
-            rows, metrics, done = from_version_1(batch.rows).tobytes(), (), partial(self._all_saved, batch.id)
-        self._reducer.ingest.submit(batch.worker, rows, metrics, done)
-
-    def _all_saved(self, request_id: int, outcome: list[Refusal] | Unavailable) -> None:
-        self._saved(request_id, all_or_nothing(outcome))
-
-    def _saved(self, request_id: int, outcome: list[Refusal] | Unavailable) -> None:
-        if isinstance(outcome, list):
-            self.send_frame(encode(Saved(request_id, outcome)))
-        else:
-            self._answer(request_id, problem(outcome))
+        check_packed(batch.worker, batch.rows, PACKED.size)
+        self._reducer.ingest.submit(batch.worker, from_version_1(batch.rows).tobytes(), (), done)
 
     async def _serve(self, call: Call) -> None:
         self._answer(
