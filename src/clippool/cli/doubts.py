@@ -60,7 +60,7 @@ def explain_doubts(
     if result.missing_range_basis == "seen":
         yield (
             f"{subject} assumes that the missing scores lie within those seen, {within}: "
-            "run them again, or declare --value-range."
+            "run them again, or declare their range."
         )
     elif any(doubt.cause == "missing" for doubt in doubts):
         yield f"{subject} is wide because the missing scores may be anything from {within}: run them again."

@@ -223,6 +223,10 @@ def report(
     for note in sending.check_fit(reports, spec, first_shard or 0) if spec else ():
         _note(note)
     columns = sending.metrics_to_send(reports, spec, asked=len(names) > 1)
+    if len(reports.metrics) > 1 and not columns:
+        _note(
+            f"only {reports.metrics[0]!r} is sent: for more, the job must declare them, or --metric name them"
+        )
     saved, unsaved = asyncio.run(sending.send(reports, columns, worker, first_shard, generation))
     refused = [
         {"place": reports.place(one.job, one.shard - (first_shard or 0))}

@@ -37,8 +37,6 @@ def check_fit(reports: Reports, spec: Spec, first_shard: int) -> Iterator[str]:
     sizes = rows["values"][:, 0, 2] + rows["unscored"]
     if reports.weighting == "shards" != spec.weighting and sizes.min() < sizes.max():
         yield f"the job weighs shards by their rollouts, which differ here; {advice}"
-    if len(reports.metrics) > 1 and not spec.metrics:
-        yield f"the job has no named metrics, so it takes only {reports.metrics[0]!r}; {advice}"
     if reports.groups and not spec.groups:
         yield f"the job has no groups, so those of the file are not used; {advice}"
     elif reports.groups and spec.groups:

@@ -91,7 +91,7 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
     found = {
         name: _unpaired(_figures(first, own[0]), _figures(second, own[1])) for name, own in wanted.items()
     }
-    by, why, left_out = None, "the jobs' reports were not read", ShardSet()
+    by, why, left_out = None, "as asked, or because the counted reports have expired", ShardSet()
     if a.spec.shards != b.spec.shards:
         why = "the jobs differ in size"
     elif a_reports is not None and b_reports is not None:

@@ -62,7 +62,7 @@ def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
 
 
 def _fill_blank_groups(check: Checker, column: str) -> None:
-    """A row that names no group is in that of its shard's other rows, as under a spreadsheet's merged cell."""
+    """A row that names no group is in that of its shard's other rows, as under a merged cell."""
     group, groups = check.labels("group")
     if "" not in groups:
         return
@@ -116,6 +116,10 @@ def read_groups(check: Checker, shard: Ints, wanted: Mask, total: int) -> Groups
         )
         return None
     _note_lookalikes(names, notes, "groups")
+    if NO_GROUP in names:
+        notes.append(
+            f"shards of no known group are in {NO_GROUP}, and the other groups' figures leave them out"
+        )
     place = {name: at for at, name in enumerate(names)}
     return Groups(np.array([place.get(label, -1) for label in labels])[by_shard], names)
 
