@@ -34,6 +34,7 @@ MUTED = {
     "Map": 0.2,
 }
 HELD = {"Append": 0.1, "Accept": 0.2, "Prepare": 0.1, "Promise": 0.1, "Look": 0.1, "Recover": 0.1}
+AIMS = (*["_draw_weather"] * 6, *["_aim_at_votes", "_aim_at_moves", "_aim_at_disks"] * 2)
 VOTES = "Ack", "Accepted", "Promise"
 
 
@@ -44,7 +45,7 @@ class Faults:
         self._kinds += self._random.choices(AMNESIA, k=self._random.randint(0, 3))
         self._durations_s = 0.01, 0.3, 1, 4
         self._tasks = []
-        self._backups = []
+        self._backups = [{}]
         self._is_recovering = False
         self._added = 0
         self.lost_two_disks = False
@@ -53,14 +54,17 @@ class Faults:
     async def run(self, length_s):
         """Returns once the faults have ended. What an operator has begun may still be going on."""
         world, random = self._world, self._random
-        random.choices((self._draw_weather, self._aim_at_votes, self._aim_at_moves), (6, 2, 2))[0]()
+        getattr(self, random.choice(AIMS))()
         world.trace(f"{self._kinds} {world.weather} {world.tuning}")
         gap_s = random.choice((0.3, 1, 3))
         while world.now < length_s:
-            self._backups.append(
-                {n: d.snapshot() for m in world.machines.values() for n, d in m.disks.items()}
-            )
-            await asyncio.sleep(min(random.expovariate(1 / gap_s), length_s))
+            wait_s = min(random.expovariate(1 / gap_s), length_s)
+            await asyncio.sleep(wait_s / 2)
+            disks = {
+                name: disk for machine in world.machines.values() for name, disk in machine.disks.items()
+            }
+            self._backups.append({name: disk.snapshot() for name, disk in disks.items()})
+            await asyncio.sleep(wait_s / 2)
             self._strike(random.choice(list(world.machines.values())))
         world.on_activity = lambda process, kind: None
         world.weather = Weather()
@@ -96,6 +100,12 @@ class Faults:
             kind in VOTES and random.random() < chance and self._strike(process.machine)
         )
 
+    def _aim_at_disks(self):
+        """A disk that has one of only two copies is lost, and its peers may have lost power."""
+        kind = self._random.choice(("old_disk", "old_disk", "corrupt_disk", "empty_disk", "two_empty_disks"))
+        self._kinds, self._durations_s = [kind, kind, self._random.choice((kind, "power_loss"))], (0.01, 0.3)
+        self._keep_gaps(held=())
+
     def _aim_at_moves(self):
         """Disks fail while slots change hands."""
         world, random = self._world, self._random
@@ -112,7 +122,9 @@ class Faults:
 
     def _keep_gaps(self, held):
         """What is saved or decided stays on a bare quorum."""
-        muted = self._random.choice((("Holding",), ("Holding", "Decide"), ("Holding", "Decide", "Copy")))
+        muted = self._random.choice(
+            (("Holding",), ("Holding", "Decide", "Copy"), ("Holding", "Decide", "Copy"))
+        )
         laggard = self._random.choice(list(self._world.machines))
         self._world.weather = Weather(spares_heartbeats=True, muted=muted, held=held, laggard=laggard)
 
@@ -242,7 +254,7 @@ class Faults:
     async def old_disk(self, machine):
         """The whole disk goes back in time, or only its log, or only its archive."""
         backup, part = (
-            self._random.choice(self._backups),
+            self._random.choice(self._backups + self._backups[-1:] * 5),
             self._random.choice(("all", "all", "log", "archive")),
         )
 

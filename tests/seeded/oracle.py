@@ -1,5 +1,6 @@
 """Holds every decision that any replica learns, and what the replicas hold, against the promises."""
 
+import math
 from collections import Counter
 from functools import partial
 
@@ -80,6 +81,8 @@ class Oracle:
         require(
             redo.request not in [one.request for one in story.redone], "wrong redo", story, "was repeated"
         )
+        if story.spec.task:  # its scheduler may ask too
+            story.redo_requests.setdefault(redo.request, ([], redo.workers, -math.inf))
         asked, workers, _ = story.redo_requests[redo.request]
         reports = story.candidates()
         theirs = {report.shard for report in reports if report.worker in workers}
@@ -108,7 +111,12 @@ class Oracle:
         require(is_justified[cause], "wrong status", story, f"closed by {cause}")
         is_early = cause == "deadline" and now < story.accepted_at + spec.deadline_s
         require(not is_early, "early deadline", story, f"after {now - story.accepted_at:.3f} s")
-        if cause == "map_ended" and story.expect is not None and now < story.asked["close"] + EXPECT_S:
+        if (
+            cause == "map_ended"
+            and not spec.task
+            and story.expect is not None
+            and now < story.asked["close"] + EXPECT_S
+        ):
             has_all = (
                 len(counted) >= story.expect
                 if isinstance(story.expect, int)

@@ -50,6 +50,7 @@ class Schedule:
         world.spawn(self._watch())
         await asyncio.gather(self._teams.run(length_s), self._faults.run(length_s))
         world.trace("CALM")
+        self._teams.fleet.mishaps = 0
         await self._recover()
         await self._finish_jobs()
         await self._teams.run_one_more()
@@ -124,9 +125,13 @@ class Schedule:
         due = []
         for story in self._oracle.open_stories():
             spec, owed = story.spec, story.owed()
+            if inferred and spec.task:
+                owed = {shard for shard in range(spec.shards) if story.mishaps[shard] < spec.max_attempts}
             short = {report.shard for report in story.candidates() if report.unscored}
             is_covered = len(owed - short) >= spec.min_shards
-            infers = inferred and spec.close == "auto" and not (spec.task or spec.from_job or story.redone)
+            infers = inferred and (
+                spec.task or (spec.close == "auto" and not (spec.from_job or story.redone))
+            )
             has_ended = story.close_confirmed_in == len(story.redone) or infers or len(owed) == spec.shards
             is_late = story.accepted_at + spec.deadline_s < self._world.now
             if not story.is_forfeit and (is_late or (has_ended and is_covered)):

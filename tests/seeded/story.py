@@ -1,7 +1,7 @@
 """The truth about one job: what its clients did and were told, and what its registers decided."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -66,6 +66,7 @@ class Story:
     redo_requests: dict = field(default_factory=dict)  # (shards, workers, when it was first tried)
     close_confirmed_in: int | None = None  # a generation that began before the call
     generation: int = 0  # the latest that its team was told
+    mishaps: Counter = field(default_factory=Counter)  # by shard: attempts of our workers that failed or died
     submits: int = 0  # those not refused with 429
     creators: int = 0
 

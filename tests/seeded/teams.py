@@ -12,6 +12,7 @@ from clippool.model.report import packed
 from clippool.model.submission import Submission
 from clippool.protocol.values import Search
 from tests.seeded import answers
+from tests.seeded.fleet import TASK, Fleet
 from tests.seeded.loop import Violation
 from tests.seeded.story import Report, require
 
@@ -29,6 +30,8 @@ class Teams:
         self._world, self._oracle, self._random = world, oracle, world.random
         self._outboxes = {}
         self._tasks = []
+        self.fleet = Fleet(world, oracle)
+        self._task_share = self._random.choice((0, 0, 0, 0.5))
 
     async def run(self, length_s):
         for index in range(self._random.randint(2, 8)):
@@ -72,8 +75,11 @@ class Teams:
             if (old.spec.metrics if old else random.random() < 0.25)
             else {"value_range": [0, 1]}
         )
-        if old.spec.task if old else random.random() < 0.1:
-            spec["task"] = "evaluation:run_shard"
+        if old.spec.task if old else random.random() < self._task_share:
+            spec |= {
+                "task": TASK,
+                "redundancy": random.choice(("none", "hedge", "replicate:2", "parity:2+1")),
+            }
         if old:
             spec["from_job"] = old.id
             spec |= random.choice(({}, {}, {"without_shards": [0]}, {"without_workers": [WORKERS[0]]}))
@@ -85,6 +91,8 @@ class Teams:
         random = self._random
         await asyncio.sleep(length_s * 0.9 * random.random() ** 1.5)
         story = self._draw_job(job_id, length_s)
+        if story.spec.task:
+            self.fleet.start()
         if random.random() < 0.4:
             self._spawn(self.submit(story))
         if random.random() < 0.2:
@@ -94,7 +102,7 @@ class Teams:
         await self.submit(story)
         map_s, share = random.choice((0.01, 0.5, length_s / 2)), random.choice((0.5, 0.9, 1))
         shards = [shard for shard in range(story.spec.shards) if random.random() < share]
-        for shard in shards:
+        for shard in shards[:1] if story.spec.task else shards:
             for _ in range(random.choice((1, 1, 1, 2, 3))):
                 self._spawn(self._work(story, shard, map_s * random.random()))
         self._spawn(self._work(story, random.randrange(story.spec.shards), map_s + random.random()))
@@ -230,7 +238,7 @@ class Teams:
         spec = {"shards": 2, "deadline_s": NEVER_S, "value_range": [0, 1], "labels": {}}
         story = self._oracle.add(f"last-{self._world.seed}", Submission.parse(to_json(spec)))
         await self.submit(story)
-        await self._send([self._report(story, shard, 0, 0.5) for shard in (0, 1)], False)
+        await self._send([self._report(story, shard, 0, 0.5) for shard in (0, 1)])
         await self.insist(lambda reducer: reducer.jobs.wait(story.id, 2))
         if not story.closed:
             raise Violation("stuck: a new job did not finish after the faults")
@@ -259,18 +267,17 @@ class Teams:
         shard += story.spec.shards * (random.random() < 0.01)
         estimate = 7.0 if random.random() < 0.03 else random.random()
         report = self._report(story, shard, generation, estimate, 10 * (random.random() < 0.03))
-        assigned = bool(story.spec.task) and random.random() < 0.9
-        if story.spec.task and not assigned:
+        if story.spec.task:
             story.sent[shard].pop()
-        outbox = self._outboxes.setdefault((report.worker, assigned, *report.scores), [])
+        outbox = self._outboxes.setdefault((report.worker, *report.scores), [])
         outbox.append(report)
         if len(outbox) == 1:
             await asyncio.sleep(random.choice((0, 0.01, 0.2)))
             batch, outbox[:] = list(outbox), []
             for _ in range(random.choice((1, 1, 1, 2))):
-                self._spawn(self._send(batch, assigned, insists=random.random() < 0.8))
+                self._spawn(self._send(batch, insists=random.random() < 0.8))
 
-    async def _send(self, batch, assigned, insists=True):
+    async def _send(self, batch, insists=True):
         names = sorted(batch[0].scores)
         layout = packed(len(names))
         for worker in sorted({report.worker for report in batch}):
@@ -282,9 +289,9 @@ class Teams:
 
             async def save(reducer, worker=worker, reports=reports, rows=rows):
                 asked_at = self._world.now
-                refused = await reducer.ingest.save(worker, rows, tuple(filter(None, names)), assigned)
+                refused = await reducer.ingest.save(worker, rows, tuple(filter(None, names)))
                 self._world.trace(f"{reducer.name} confirms {reports}, but for {refused}")
-                answers.check_receipt(reports, refused, asked_at, self._world.now, assigned)
+                answers.check_receipt(reports, refused, asked_at, self._world.now)
                 self._world.counts["reports saved"] += len(reports) - len(refused)
                 self._world.counts.update(f"reports refused: {refusal.code}" for refusal in refused)
                 if any(refusal.code == "unavailable" for refusal in refused):

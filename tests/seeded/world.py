@@ -16,6 +16,8 @@ from clippool.protocol.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
+from clippool.server.scheduled_jobs import ScheduledJobs
+from clippool.server.scheduling import Scheduling
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
 from tests.seeded.loop import Loop, Scheduler
@@ -40,7 +42,7 @@ class Process:
         self.world, self.machine, self.name = world, machine, name
         self.loop = Loop(world.scheduler, name, origin_s=world.random.uniform(0, 1e5))
         self.network = fakes.Network(self)
-        self.reducer = None
+        self.reducer = self.routes = None
         self.loop.spawn(self._run())
 
     async def _run(self):
@@ -56,6 +58,8 @@ class Process:
         )
         self.reducer = Reducer(self.name, world.membership.nodes, world.tuning, self.machine.voucher, ports)
         world.on_start(self)
+        scheduling = Scheduling(ScheduledJobs(self.reducer), "secret", ports.random)
+        self.routes = {route.pattern: route.handler for route in scheduling.routes()}
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))
         await self.reducer.run()
