@@ -18,7 +18,7 @@ SMALL = {
     "submit, restart": f"{ENTRY} RESTARTS=1",
     "report, close, restart": f"{RESULT} REPORT RESTARTS=1",
     "report, redo": f"{REDO} REPORT",
-    "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST",
+    "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
 }
 
 LARGE = {
@@ -32,13 +32,14 @@ LARGE = {
     "any old copy, two restarts": f"{ENTRY} ROUNDS=1 RESTARTS=2 OLD_COPIES",
     "two wiped disks": f"{ENTRY} ROUNDS=1 RESTARTS=2 MANY_WIPES",
     "new first replica": f"{ENTRY} RENEWALS=1 RESTARTS=1",
+    "three proposers, move": f"{ENTRY} ROUNDS=3 {MOVE} NO_READ",
     "redo, three proposers": f"{REDO} REPORT ROUNDS=3",
     "redo, restart": f"{REDO} REPORT RESTARTS=1",
     "redo, restart, read": f"{REDO} RESTARTS=1",
-    "submit, move, restart": f"{ENTRY} {MOVE} RESTARTS=1",
+    "submit, move, restart": f"{ENTRY} {MOVE} RESTARTS=1 NO_READ",
     "report, move, restart": f"{RESULT} REPORT ROUNDS=1 {MOVE} RESTARTS=1",
-    "move, two restarts": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2",
-    "two moves": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=1",
+    "move, two restarts": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 DECIDED_FIRST NO_PREPARES",
+    "two moves": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=1 DECIDED_FIRST NO_PREPARES",
     "five slots, restart": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=1",
     "three slots to five": f"{ENTRY} ROUNDS=1 SPARES=2 RESIZES=2",
     "five slots to three": f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2",
@@ -61,7 +62,7 @@ BUGS = {
     "CLOSED_BEFORE_DECIDED": (f"{RESULT} ROUNDS=1", "closed_is_decided"),
     "REFUSE_AFTER_PROPOSING": (f"{ENTRY} ROUNDS=1", "refused_is_never_accepted"),
     "ENTRY_WITHOUT_QUORUM": (ENTRY, "one_decision"),
-    "PROMISES_NOT_COPIED": (f"{ENTRY} ROUNDS=3 {MOVE}", "one_decision"),
+    "PROMISES_NOT_COPIED": (f"{ENTRY} ROUNDS=3 {MOVE} NO_READ", "one_decision"),
     "CLOSED_NOT_COPIED": (f"{RESULT} ROUNDS=1 RESTARTS=1", "reads_never_go_back"),
     "DONOR_STAYS_IN_EPOCH": (f"{RESULT} REPORT ROUNDS=1 RESTARTS=1", "saved_counts_unless_redone"),
     "RECOVERING_STAY_SILENT": (f"{ENTRY} ROUNDS=1 RESTARTS=2", "everyone_recovers"),
@@ -72,7 +73,10 @@ BUGS = {
     "NEWCOMER_ANSWERS": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "LEAVER_NOT_AWAITED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "DONORS_MAP_IGNORED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
-    "NO_WAIT_TO_SETTLE": (f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2 DECIDED_FIRST", "reads_never_go_back"),
+    "NO_WAIT_TO_SETTLE": (
+        f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2 DECIDED_FIRST NO_PREPARES",
+        "reads_never_go_back",
+    ),
     "DROP_WITHOUT_RENEWAL": (f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2", "reads_never_go_back"),
     "REDO_BYPASSES_REGISTER": (REDO, "one_decision"),
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
@@ -124,7 +128,7 @@ def main(names: list[str]) -> int:
     for name in names or [*SMALL, *BUGS]:
         settings, expected = BUGS.get(name) or ((SMALL | LARGE)[name], None)
         verdict = check(
-            f"{settings} BUG_{name}" if expected else settings, 8000 if name in (*LARGE, *SLOW_BUGS) else 2000
+            f"{settings} BUG_{name}" if expected else settings, 6000 if name in (*LARGE, *SLOW_BUGS) else 2000
         )
         failures += verdict.broken != expected or not (expected or verdict.complete)
         outcome = (

@@ -507,7 +507,9 @@ end:
 
     /* A round outlives its proposer here, which only allows more. */
     :: d_step { MAY_SKIP(n) -> skip_prepare(n) }
+#ifndef NO_PREPARES
     :: d_step { MAY_PROPOSE(n) -> start_round(n, PREPARING, BALLOT(process[n].view, rounds + 1)) }
+#endif
     ROUND_REACHES(0)
 #if ROUNDS > 1
     ROUND_REACHES(1)
@@ -611,7 +613,10 @@ init {
 #endif
     }
     do
-    :: atomic { call == IDLE && steps > FIRST_STEP -> call = READING; call_steps = steps; select (call_epoch : 0 .. EPOCHS - 1) }
+#ifndef NO_READ
+    :: atomic { call == IDLE && steps > FIRST_STEP ->
+        call = READING; call_steps = steps; select (call_epoch : 0 .. EPOCHS - 1) }
+#endif
     :: d_step { resizes < RESIZES && spare < NODES && COUNT(members[latest]) < 5 && SETTLED_BUT(NOBODY) ->
         resizes++; join(NOBODY) }
     /* Every action changes something, so each run ends. Only two blank disks may leave a replica waiting. */

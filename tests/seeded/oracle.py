@@ -169,6 +169,8 @@ class Oracle:
     def lacks_a_copy(self, story, name):
         """Whether this reducer is without the closed job's result or its counted reports."""
         reducer = self._world.processes[name].reducer
+        if job := reducer.state.jobs.get(story.key):
+            return not job.register.accepted
         if waiting := reducer.state.unarchived.get(story.key):
             return waiting.reports is None and bool(story.closed.counted)
         archive = reducer.ports.archive

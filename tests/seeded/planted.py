@@ -21,6 +21,7 @@ from clippool.reducer import driver, rejoin
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.reading import Reading
 from clippool.reducer.rejoin import Rejoin
+from clippool.scheduler import job as dealing
 from clippool.storage.repair import Repair
 from tests.seeded.fakes import Log
 
@@ -184,3 +185,6 @@ def repeats_a_redo(real, job, note, now):
 @planted(State, "keep_late", "lost late report|lost saved report")
 def drops_late_reports(real, state, late):
     pass
+
+
+BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, dealing, "LEASE_S", math.inf), "stuck")

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from clippool.ledger.store import PAST_ALL, Txn
@@ -14,9 +15,11 @@ from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
+from clippool.protocol.job import from_bitmap
+from clippool.protocol.messages import Doubt
 from clippool.protocol.notes import Note, keep_end
 from clippool.protocol.outcome import redone
-from clippool.protocol.timing import FAILURE_TIMEOUT_S
+from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
 from clippool.reducer.jobs import spec_of
 from clippool.reducer.process import Reducer
@@ -25,6 +28,7 @@ from clippool.server.scheduling_port import Facts, Listener, OpenJob, SoFar
 
 STORE_PREFIX = "scheduling/"
 MAX_ANNOUNCED_JOBS = 200  # in one call
+MAX_LOOKS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
 
@@ -170,12 +174,20 @@ class ScheduledJobs:
         return _open_job(found, len(redone(answer[0].redos)))
 
     async def so_far(self, job: str) -> SoFar:
-        await self._jobs.find(job)
-        if isinstance(answer := await self._jobs.look(key_of(job), "reports"), Closed):
-            raise Conflict(f"job {job} is closed")
-        reports = reports_in(answer)
-        workers = list(map(reports.names.__getitem__, reports.array["worker"].tolist()))
-        return SoFar(len(redone(answer[0].redos)), reports.array["shard"].tolist(), workers)
+        """Only shards that a whole quorum holds. One on a single disk is not saved, and may yet be lost."""
+        key, shards = key_of(job), spec_of(await self._jobs.find(job)).shards
+        for tries_left in reversed(range(MAX_LOOKS)):
+            if isinstance(answer := await self._jobs.look(key, "reports"), Closed):
+                raise Conflict(f"job {job} is closed")
+            if not tries_left or len({one.seen for one in answer}) == 1:
+                break
+            for name in self._reducer.maps.current.placement_of(key).reducers:
+                self._peers.tell(name, Doubt([key]))
+            await asyncio.sleep(TICK_S)
+        reports, seen = reports_in(answer), [from_bitmap(one.seen, shards) for one in answer]
+        rows = reports.array[np.logical_and.reduce(seen)[reports.array["shard"]]]
+        workers = list(map(reports.names.__getitem__, rows["worker"].tolist()))
+        return SoFar(len(redone(answer[0].redos)), rows["shard"].tolist(), workers)
 
     async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
         metrics = spec_of(await self._jobs.find(job)).metric_names
