@@ -36,3 +36,5 @@ took 1.5 to 2.6 µs before and 2.2 to 4.1 µs after.
 
 With real sockets a message went from 31 to 43 µs to 40 to 53. I guessed that the faster timer was the cause, and
 made idle channels skip their ticks. I could not measure a gain from that.
+On the partitioned core, in three alternating runs, a one-report message cost the client 38 to 42 µs with the old SDK,
+and 43 to 47 µs through `report_records`.

@@ -33,3 +33,9 @@ and double the load. A node that is cut off from its peers must say so itself, w
 The timer runs every 10 ms in place of 25 while a request is out. A held call pings every 0.15 s in place of 0.2, so
 a client that has waited long for a result notices a pause in up to 0.2 s. Just after a busy spell, a client takes
 up to 1 s to leave a node that really has stopped.
+
+## Again, on the partitioned core
+
+The same experiment, with the machine's load over its 32 cores. One paused: 0.09 s in all three runs. All stutter: 1.01
+sends a batch, against 1.36 to 1.43 without learning. All paused: 1.0, 1.0 and 1.33; most likely one node woke later
+than the others in the third, so that its clients moved.
