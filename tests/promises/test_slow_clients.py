@@ -15,7 +15,7 @@ from tests.plain_http import Api
 
 MIB = 2**20
 SHARDS = 300_000
-MAX_GROWTH_MIB = 550  # the budget, one answer in the making, and what the allocator keeps
+MAX_GROWTH_MIB = 300  # the budget, one answer in the making, and what the allocator keeps
 
 
 class Crowd(ExitStack):
@@ -85,3 +85,19 @@ def test_answers_that_are_never_read(own, transport):
         assert crowd.grown_mib(10) < MAX_GROWTH_MIB
         with clippool.Client(api.urls, own.token, timeout=200) as client:
             assert len(client.job(huge).reports()) == SHARDS
+
+
+def test_a_large_answer_is_the_same_json_over_either_transport(cluster, api, client):
+    job = api.submit(shards=30_000, params={"counted": [], "missing": []})
+    api.save(job, range(1, 30_000, 2))
+    path = f"/v1/jobs/{job}"
+    progress = api.read(job)["progress"]
+    assert progress["counted"] == [[shard, shard] for shard in range(1, 30_000, 2)]
+    assert progress["missing"] == [[shard, shard] for shard in range(0, 30_000, 2)]
+    assert client.call("GET", path).body == api("GET", path).body
+    api("POST", f"{path}/cancel")
+    counted = api("GET", f"{path}/reports")
+    assert [one["shard"] for one in counted.json["reports"]] == list(range(1, 30_000, 2))
+    assert client.call("GET", f"{path}/reports").body == counted.body
+    head = api("HEAD", f"{path}/reports")
+    assert (head.body, int(head.headers["Content-Length"])) == (b"", len(counted.body))

@@ -203,7 +203,7 @@ class Teams:
         async def counted(reducer):
             asked_at = self._world.now
             try:
-                return (await reducer.reading.counted(story.id))[1]
+                return await reducer.jobs.counted(await reducer.reading.with_reports(story.id))
             except Conflict:
                 answers.check_running(story, asked_at)
                 raise

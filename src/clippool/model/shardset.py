@@ -16,10 +16,33 @@ class ShardSet(Set[int]):
     [[1, 3], [7, 7]]
     """
 
-    __slots__ = ("ranges",)
+    __slots__ = ("_edges", "_ranges")
 
     def __init__(self, ranges: Iterable[Sequence[int]] = ()) -> None:
-        self.ranges: list[Sequence[int]] = list(ranges)
+        self._ranges: list[Sequence[int]] | None = list(ranges)
+        self._edges: Any = None  # the same as an array of (first, last), which a large set may have instead
+
+    @classmethod
+    def _of_edges(cls, firsts: "NDArray[Any]", lasts: "NDArray[Any]") -> "ShardSet":
+        import numpy as np
+
+        made = cls()
+        made._ranges, made._edges = None, np.column_stack((firsts, lasts)).astype(np.int64)
+        return made
+
+    @property
+    def ranges(self) -> list[Sequence[int]]:
+        if self._ranges is None:
+            self._ranges = self._edges.tolist()
+        return self._ranges
+
+    @property
+    def range_count(self) -> int:
+        return len(self._edges if self._ranges is None else self._ranges)
+
+    def some_ranges(self, start: int, end: int) -> list[Sequence[int]]:
+        """`ranges[start:end]`, without making the rest."""
+        return self._edges[start:end].tolist() if self._ranges is None else self._ranges[start:end]
 
     @classmethod
     def of(cls, shards: Iterable[int]) -> "ShardSet":
@@ -39,28 +62,37 @@ class ShardSet(Set[int]):
         first, last = int(shards[0]), int(shards[-1])
         if last - first + 1 == len(shards):
             return cls([[first, last]])
+        import numpy as np
+
         gaps = (shards[1:] - shards[:-1] != 1).nonzero()[0]
-        starts, ends = [first, *shards[gaps + 1].tolist()], [*shards[gaps].tolist(), last]
-        return cls(map(list, zip(starts, ends, strict=True)))
+        return cls._of_edges(np.append(first, shards[gaps + 1]), np.append(shards[gaps], last))
 
     def complement(self, shards: int) -> "ShardSet":
         """The ids from 0 to `shards` - 1 that are not in this set."""
+        if self._edges is not None:
+            import numpy as np
+
+            firsts, lasts = np.append(0, self._edges[:, 1] + 1), np.append(self._edges[:, 0] - 1, shards - 1)
+            return self._of_edges(firsts[firsts <= lasts], lasts[firsts <= lasts])
         starts = [0, *(last + 1 for _, last in self.ranges)]
         ends = [*(first - 1 for first, _ in self.ranges), shards - 1]
         return ShardSet([first, last] for first, last in zip(starts, ends, strict=True) if first <= last)
 
     def __contains__(self, shard: Any) -> bool:
-        at = bisect_right(self.ranges, shard, key=lambda pair: pair[0])
-        return at > 0 and bool(shard <= self.ranges[at - 1][1])
+        ranges = self._edges if self._ranges is None else self._ranges
+        at = bisect_right(ranges, shard, key=lambda pair: pair[0])
+        return at > 0 and bool(shard <= ranges[at - 1][1])
 
     def __iter__(self) -> Iterator[int]:
         return chain.from_iterable(range(first, last + 1) for first, last in self.ranges)
 
     def __len__(self) -> int:
+        if self._edges is not None:
+            return int((self._edges[:, 1] - self._edges[:, 0] + 1).sum())
         return sum(last - first + 1 for first, last in self.ranges)
 
     def __bool__(self) -> bool:
-        return bool(self.ranges)
+        return self.range_count > 0
 
     def __eq__(self, other: object) -> bool:
         if isinstance(other, ShardSet):

@@ -255,12 +255,19 @@ class Jobs:
 
     # A closed job's reports
 
+    def check_kept(self, closed: Closed) -> None:
+        job_id = closed.summary.id
+        if (
+            closed.digest != NO_REPORTS
+            and self._clock.wall_ns() / 1e9 - closed.closed_ms / 1000 > self._tuning.keep_reports_s
+        ):
+            raise Expired(f"the counted reports of job {job_id} are past the cluster's keep_reports_s")
+
     async def counted(self, closed: Closed) -> Reports:
         job_id, key = closed.summary.id, key_of(closed.summary.id)
         if closed.digest == NO_REPORTS:
             return Reports()
-        if self._clock.wall_ns() / 1e9 - closed.closed_ms / 1000 > self._tuning.keep_reports_s:
-            raise Expired(f"the counted reports of job {job_id} are past the cluster's keep_reports_s")
+        self.check_kept(closed)
         placement = self._quorum.placement(key)
         holders = [*placement.reducers, *(slot.leaver for slot in placement.slots if slot.leaver)]
         holders.sort(key=lambda name: (not self._peers.is_live(name), name != self._peers.name))

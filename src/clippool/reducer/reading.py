@@ -54,12 +54,14 @@ class Reading:
         answer = await self._jobs.look(key_of(job_id), "progress")
         return answer if isinstance(answer, Closed) else with_progress(found, answer, fleet)
 
-    async def counted(self, job_id: str) -> tuple[Spec, Reports]:
+    async def with_reports(self, job_id: str) -> Closed:
+        """A job whose counted reports can be had."""
         found = await self._jobs.find(job_id)
         closed = found if isinstance(found, Closed) else await self._jobs.look(key_of(job_id), "count")
         if not isinstance(closed, Closed):
             raise Conflict(f"job {job_id} is still running; its counted reports are fixed when it closes")
-        return closed.job.spec, await self._jobs.counted(closed)
+        self._jobs.check_kept(closed)
+        return closed
 
     async def peek(self, job_id: str) -> Peek:
         spec, answer = (

@@ -10,7 +10,7 @@ from aiohttp.http import HttpProcessingError
 from clippool.model import limits
 from clippool.model.errors import Malformed, TooLarge
 from clippool.server.auth import credential_in
-from clippool.server.buffers import SLICE_BYTES
+from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.routing import Router
 
 BODY_TIMEOUT_S = 30
@@ -33,22 +33,23 @@ class Http:
         if response.status == 401:
             headers["WWW-Authenticate"] = "Bearer"
         headers.update(response.headers or {})
-        if len(response.body) <= SLICE_BYTES or request.method == "HEAD":
+        if isinstance(response.body, bytes) and len(response.body) <= SLICE_BYTES:
             return web.Response(body=response.body, status=response.status, headers=headers)
         return await self._write(
             request, web.StreamResponse(status=response.status, headers=headers), response.body
         )
 
     async def _write(
-        self, request: web.BaseRequest, answer: web.StreamResponse, body: bytes
+        self, request: web.BaseRequest, answer: web.StreamResponse, body: Body
     ) -> web.StreamResponse:
         """At the pace of the reader."""
         answer.content_length, abort = len(body), partial(_abort, request)
         try:
             await answer.prepare(request)
-            for at in range(0, len(body), SLICE_BYTES):
-                self._buffers.hold(abort, len(body))
-                await answer.write(body[at : at + SLICE_BYTES])
+            for part, held_bytes in slices(b"" if request.method == "HEAD" else body):
+                self._buffers.hold(abort, held_bytes)
+                await answer.write(part)
+                await asyncio.sleep(0)
         except ConnectionError:
             pass
         finally:

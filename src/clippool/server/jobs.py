@@ -2,7 +2,7 @@
 
 import math
 import re
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, nullcontext
 from datetime import UTC, datetime
 from typing import get_args
 
@@ -13,29 +13,26 @@ from clippool.model.job import Failure, Job, Status
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.model.views import Close, Redo
-from clippool.protocol.stories import counted_reports
-from clippool.protocol.values import Closed, Entry, Reports, Search
+from clippool.protocol.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of, spec_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.reading import with_progress
-from clippool.server.buffers import Buffers
+from clippool.server import rendering
+from clippool.server.bodies import LargeBody, Turns
 from clippool.server.routing import Request, Response, Route
 
 DEFAULT_PAGE_JOBS = 50
-RENDER_AT_ONCE = 2_000  # reports; the encoder holds the interpreter's lock until it is done
-BYTES_PER_VALUE = 100  # roughly, to render or pool one metric of one report
+LARGE_VALUES = 20_000  # shards times metrics. Work on all of a larger job waits for its turn
 _FILTERS = "limit", "cursor", "label", "status", "since", "until", "search", "owner"
 _CURSOR = re.compile(r"([0-9a-f]{28})?")
 
 
-def _job(job: Job | Closed, status: int = 200) -> Response:
-    return Response(job.body if isinstance(job, Closed) else to_json(job), status)
+async def _job(job: Job | Closed, status: int = 200) -> Response:
+    return Response(job.body if isinstance(job, Closed) else await rendering.running_job(job), status)
 
 
-def _render(spec: Spec, reports: Reports) -> bytes:
-    starts = range(0, len(reports.array), RENDER_AT_ONCE)
-    parts = [to_json(list(counted_reports(spec, reports, at, at + RENDER_AT_ONCE)))[1:-1] for at in starts]
-    return b'{"reports":[%b]}' % b",".join(parts)
+def _is_large(spec: Spec) -> bool:
+    return spec.shards * (len(spec.metric_names) or 1) > LARGE_VALUES
 
 
 def _time_ms(request: Request, name: str) -> int | None:
@@ -69,8 +66,8 @@ def _search(request: Request) -> Search:
     )
 
 
-def routes(reducer: Reducer, buffers: Buffers) -> list[Route]:
-    jobs, reading = reducer.jobs, reducer.reading
+def routes(reducer: Reducer) -> list[Route]:
+    jobs, reading, turns = reducer.jobs, reducer.reading, Turns()
 
     async def owned(request: Request) -> str:
         """The id of a job that the caller may change."""
@@ -79,9 +76,8 @@ def routes(reducer: Reducer, buffers: Buffers) -> list[Route]:
             request.caller.check_owns(job_id, owner_of(await jobs.find(job_id)))
         return job_id
 
-    async def room_for(request: Request) -> AbstractAsyncContextManager[None]:
-        spec = spec_of(await jobs.find(request.params["id"]))
-        return buffers.room(spec.shards * (1 + len(spec.metric_names)) * BYTES_PER_VALUE)
+    async def turn_for(request: Request) -> AbstractAsyncContextManager[None]:
+        return turns if _is_large(spec_of(await jobs.find(request.params["id"]))) else nullcontext()
 
     async def submit(request: Request) -> Response:
         job_id, caller = request.params["id"], request.caller
@@ -89,19 +85,21 @@ def routes(reducer: Reducer, buffers: Buffers) -> list[Route]:
         if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
             raise Conflict(f"job {job_id} exists, and belongs to another token; choose another id")
         if created and isinstance(job, Entry) and not job.spec.from_job:
-            return _job(with_progress(job, []), 201)
-        return _job(job if isinstance(job, Closed) else await reading.read(job_id), 201 if created else 200)
+            return await _job(with_progress(job, []), 201)
+        return await _job(
+            job if isinstance(job, Closed) else await reading.read(job_id), 201 if created else 200
+        )
 
     async def read(request: Request) -> Response:
         wait_s = min(request.number("wait", 0, 0, math.inf), limits.MAX_WAIT_S)
-        return _job(await reading.read(request.params["id"], wait_s))
+        return await _job(await reading.read(request.params["id"], wait_s))
 
     async def close(request: Request) -> Response:
         await jobs.end_map(await owned(request), from_json(request.body or b"{}", Close).expect)
         return Response(b"{}", 202)
 
     async def cancel(request: Request) -> Response:
-        return _job(await jobs.cancel(await owned(request)))
+        return await _job(await jobs.cancel(await owned(request)))
 
     async def redo(request: Request) -> Response:
         asked = from_json(request.body, Redo)
@@ -114,18 +112,22 @@ def routes(reducer: Reducer, buffers: Buffers) -> list[Route]:
         return Response(b"{}", 202)
 
     async def counted(request: Request) -> Response:
-        async with await room_for(request):
-            spec, reports = await reading.counted(request.params["id"])
-            return Response(await reducer.ports.offload(lambda: _render(spec, reports)))
+        closed = await reading.with_reports(job_id := request.params["id"])
+
+        async def render() -> LargeBody:
+            return await LargeBody.of(rendering.reports(closed.job.spec, await jobs.counted(closed)))
+
+        return Response(await (turns.once(job_id, render) if _is_large(closed.job.spec) else render()))
 
     async def peek(request: Request) -> Response:
-        async with await room_for(request):
+        async with await turn_for(request):
             return Response(to_json(await reading.peek(request.params["id"])))
 
     async def explain(request: Request) -> Response:
         if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):
             raise Invalid(f"shard must be a shard's id, not {shard[:40]!r}")
-        return Response(to_json(await reading.explain(request.params["id"], int(shard))))
+        async with await turn_for(request):
+            return Response(to_json(await reading.explain(request.params["id"], int(shard))))
 
     async def page(request: Request) -> Response:
         return Response(to_json(await reading.page(_search(request))))

@@ -76,7 +76,7 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router = Router(Auth(settings.tokens))
     router.add(reports.routes(reducer.ingest, settings.secret))
-    router.add(jobs.routes(reducer, router.buffers))
+    router.add(jobs.routes(reducer))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
     router.add(Scheduling(ScheduledJobs(reducer), settings.secret).routes())
     router.add([*metrics.routes(reducer, router.buffers), *openapi.routes(router), *dashboard.routes()])

@@ -14,6 +14,7 @@ from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, NotFound, Unavailable
 from clippool.model.tokens import Caller
 from clippool.server.auth import NOBODY, Auth, Needed
+from clippool.server.bodies import Body
 from clippool.server.buffers import Buffers
 
 logger = logging.getLogger(__name__)
@@ -37,7 +38,7 @@ class Request(NamedTuple):
 
 
 class Response(NamedTuple):
-    body: bytes
+    body: Body
     status: int = 200
     content_type: str = "application/json"
     retry_after_s: float | None = None

@@ -17,7 +17,7 @@ from clippool.model.report import PACKED, Refusal, all_or_nothing
 from clippool.model.rows import from_version_1
 from clippool.reducer.process import Reducer
 from clippool.server.auth import credential_in
-from clippool.server.buffers import SLICE_BYTES
+from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.reports import check_packed, check_records
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
@@ -29,6 +29,7 @@ from clippool.wire.stream import (
     Records,
     Reports,
     Saved,
+    around_body,
     decode_request,
     encode,
 )
@@ -84,7 +85,7 @@ class Opening(asyncio.Protocol):
             f"HTTP/1.1 {response.status} {HTTPStatus(response.status).phrase}\r\nConnection: close\r\n"
             f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n\r\n"
         )
-        self._transport.write(head.encode() + response.body)
+        self._transport.write(head.encode() + cast(bytes, response.body))
         self._transport.close()
 
 
@@ -94,8 +95,9 @@ class Stream(Framed):
     def __init__(self, reducer: Reducer, router: Router, credential: bytes) -> None:
         super().__init__()
         self._reducer, self._router, self._credential = reducer, router, credential
-        self._unsent: deque[memoryview] = deque()  # what the client has not made room for
-        self._unsent_bytes = 0
+        self._unsent: deque[Body] = deque()  # what the client has not made room for
+        self._unsent_bytes = self._writing_bytes = 0
+        self._writer: asyncio.Task[None] | None = None
         self._calls: set[asyncio.Task[None]] = set()
         self._bulky_call = asyncio.Lock()
         self._writable = asyncio.Event()
@@ -109,6 +111,8 @@ class Stream(Framed):
         self._router.buffers.release(self._abort)
         self._unsent.clear()
         self._parts.clear()
+        if self._writer:
+            self._writer.cancel()
         self._writable.set()
 
     def _abort(self) -> None:
@@ -117,7 +121,9 @@ class Stream(Framed):
 
     def _note_progress(self) -> None:
         if not self.transport.is_closing():
-            self._router.buffers.hold(self._abort, self.partial_bytes + self._unsent_bytes)
+            self._router.buffers.hold(
+                self._abort, self.partial_bytes + self._unsent_bytes + self._writing_bytes
+            )
 
     def data_received(self, data: bytes) -> None:
         had_part = self.partial_bytes
@@ -131,22 +137,31 @@ class Stream(Framed):
     def send_frame(self, frame: bytes) -> None:
         if self.transport.is_closing():
             return
-        if len(frame) <= SLICE_BYTES and self._writable.is_set():
+        if len(frame) <= SLICE_BYTES and not self._writer and self._writable.is_set():
             self.transport.write(LENGTH.pack(len(frame)) + frame)
         else:
-            self._unsent += memoryview(LENGTH.pack(len(frame))), memoryview(frame)
-            self._unsent_bytes += LENGTH.size + len(frame)
-            self._write_unsent()
+            self._send_later(LENGTH.pack(len(frame)) + frame)
 
-    def _write_unsent(self) -> None:
+    def _send_later(self, *parts: Body) -> None:
+        self._unsent += parts
+        self._unsent_bytes += sum(len(part) for part in parts if isinstance(part, bytes))
+        self._writer = self._writer or asyncio.create_task(self._write_unsent())
+        self._note_progress()
+
+    async def _write_unsent(self) -> None:
         """In slices, since TLS would take any amount and hide it from the budget."""
-        while self._unsent and self._writable.is_set() and not self.transport.is_closing():
-            part = self._unsent.popleft()
-            if len(part) > SLICE_BYTES:
-                self._unsent.appendleft(part[SLICE_BYTES:])
-            else:
-                self._unsent_bytes -= len(cast(bytes, part.obj))
-            self.transport.write(bytes(part[:SLICE_BYTES]))
+        while self._unsent:
+            body = self._unsent.popleft()
+            self._unsent_bytes -= len(body) if isinstance(body, bytes) else 0
+            for part, held_bytes in slices(body):
+                self._writing_bytes = held_bytes
+                self._note_progress()
+                await self._writable.wait()
+                if self.transport.is_closing():
+                    return
+                self.transport.write(part)
+                await asyncio.sleep(0)
+        self._writer, self._writing_bytes = None, 0
         self._note_progress()
 
     def pause_writing(self) -> None:
@@ -155,21 +170,14 @@ class Stream(Framed):
         self.transport.pause_reading()
 
     def resume_writing(self) -> None:
-        asyncio.get_running_loop().call_soon(self._resume)  # not from inside the transport's own write
-
-    def _resume(self) -> None:
-        if self.transport.is_closing() or self.transport.get_write_buffer_size() > SLICE_BYTES:
-            return
         self._writable.set()
-        self._write_unsent()
-        if self._writable.is_set():
-            self.transport.resume_reading()
+        self.transport.resume_reading()
 
     @asynccontextmanager
     async def _turn(self) -> AsyncIterator[None]:
         async with self._bulky_call:
-            while not self._writable.is_set():
-                await self._writable.wait()
+            if self._writer:
+                await asyncio.wait([self._writer])
             if self.transport.is_closing():
                 raise Unavailable("the caller has gone")
             yield
@@ -221,4 +229,9 @@ class Stream(Framed):
         )
 
     def _answer(self, request_id: int, response: Response) -> None:
-        self.send_frame(encode(Answer(request_id, response.status, response.body, response.retry_after_s)))
+        body = response.body
+        if isinstance(body, bytes):
+            self.send_frame(encode(Answer(request_id, response.status, body, response.retry_after_s)))
+        elif not self.transport.is_closing():
+            head, tail = around_body(request_id, response.status, len(body))
+            self._send_later(LENGTH.pack(len(head) + len(body) + len(tail)) + head, body, tail)

@@ -74,3 +74,9 @@ class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
 encode = msgspec.msgpack.Encoder().encode
 decode_request = msgspec.msgpack.Decoder(Reports | Records | Call | Ping).decode
 decode_answer = msgspec.msgpack.Decoder(Saved | Answer).decode
+
+
+def around_body(request_id: int, status: int, size: int) -> tuple[bytes, bytes]:
+    """What comes before and after the body of an `Answer`, for one that is too large to encode whole."""
+    head, _, tail = encode(Answer(request_id, status, b"")).rpartition(b"\xc4\0")  # msgpack's empty bytes
+    return head + b"\xc6" + size.to_bytes(4, "big"), tail

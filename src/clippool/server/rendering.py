@@ -1,0 +1,47 @@
+"""The JSON of answers that can be very large, in parts that each take under a millisecond."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from clippool.model.codec import to_json
+from clippool.model.job import Job
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
+from clippool.protocol.stories import counted_reports
+from clippool.protocol.values import Reports
+from clippool.server.bodies import Body, LargeBody
+
+VALUES_AT_ONCE = 400  # reports times metrics
+RANGES_AT_ONCE = 3_000
+
+
+def reports(spec: Spec, counted: Reports) -> Iterator[bytes]:
+    step = VALUES_AT_ONCE // (len(spec.metric_names) or 1)
+    yield b'{"reports":['
+    for at in range(0, len(counted.array), step):
+        yield b"," * bool(at) + to_json(list(counted_reports(spec, counted, at, at + step)))[1:-1]
+    yield b"]}"
+
+
+async def running_job(job: Job) -> Body:
+    if not (progress := job.progress) or progress.counted.range_count <= RANGES_AT_ONCE:
+        return to_json(job)
+    bare = to_json(replace(job, progress=replace(progress, counted=ShardSet(), missing=ShardSet())))
+    head, _, tail = bare.rpartition(
+        b'"counted":[],"missing":[]'
+    )  # only the spec, before it, can have another
+
+    def parts() -> Iterator[bytes]:
+        yield head + b'"counted":['
+        yield from _ranges(progress.counted)
+        yield b'],"missing":['
+        yield from _ranges(progress.missing)
+        yield b"]" + tail
+
+    return await LargeBody.of(parts())
+
+
+def _ranges(shards: ShardSet) -> Iterator[bytes]:
+    for at in range(0, shards.range_count, RANGES_AT_ONCE):
+        yield b"," * bool(at) + to_json(shards.some_ranges(at, at + RANGES_AT_ONCE))[1:-1]
