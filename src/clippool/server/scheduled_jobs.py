@@ -177,8 +177,9 @@ class ScheduledJobs:
         """Only shards that a whole quorum holds. One on a single disk is not saved, and may yet be lost."""
         key, shards = key_of(job), spec_of(await self._jobs.find(job)).shards
         for tries_left in reversed(range(MAX_LOOKS)):
-            if isinstance(answer := await self._jobs.look(key, "reports"), Closed):
+            if isinstance(found := await self._jobs.look(key, "reports"), Closed):
                 raise Conflict(f"job {job} is closed")
+            answer = found
             if not tries_left or len({one.seen for one in answer}) == 1:
                 break
             for name in self._reducer.maps.current.placement_of(key).reducers:
