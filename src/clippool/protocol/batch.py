@@ -95,6 +95,7 @@ class Batch:
     ) -> None:
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
         self.started_at, self.tries = now, 0
+        self.awaited: set[str] = set()  # kept by the sender, for its flow control
         dtype = report_dtype(len(metrics) or 1)
         self._bytes = b"".join(chunks)
         self.rows = np.frombuffer(self._bytes, dtype)
@@ -105,6 +106,7 @@ class Batch:
         self._refused: dict[int, list[Refusal]] = {}
         self._unanswered: Sequence[int] = range(len(chunks))
         self._parts: dict[Part, None] = {}  # those that wait for votes
+        self._settled_parts = self._answered_parts = 0
         valid = _are_well_formed(self.rows, metrics)
         self.unsent: list[Places] = [valid.nonzero()[0]]
         if len(self.unsent[0]) < len(valid):
@@ -164,6 +166,7 @@ class Batch:
                     part.exceptions.setdefault(answer.rows[one] - offset, []).append(vote)
             offset = end
             if part.clean_acks >= part.quorum:
+                self._settled_parts += part in self._parts
                 self._parts.pop(part, None)
             elif part in self._parts:
                 if part.acks >= part.quorum and all(map(part.verdict, part.exceptions)):
@@ -175,6 +178,7 @@ class Batch:
     def _conclude(self, part: Part) -> Places:
         """Gives the rows that have no verdict."""
         del self._parts[part]
+        self._settled_parts += 1
         if part.acks < part.quorum:
             return part.places
         unsettled = []
@@ -210,7 +214,9 @@ class Batch:
 
     def answers(self) -> list[tuple[int, list[Refusal]]]:
         """The requests whose rows are all settled, once each, with their refusals."""
-        ready, self._unanswered = self._unanswered, []
+        if self._settled_parts == self._answered_parts and not self.is_settled:
+            return []
+        ready, self._unanswered, self._answered_parts = self._unanswered, [], self._settled_parts
         if not self.is_settled:
             places = np.concatenate([*self.unsent, *(part.places for part in self._parts)])
             waiting = set(self._numbers.take(places).tolist())

@@ -12,9 +12,7 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import Unreadable
 
-QUIET_S = (
-    FAILURE_TIMEOUT_S / 2
-)  # replicas of a busy job always differ a little, so they compare only in a lull
+PULL_AGAIN_S = FAILURE_TIMEOUT_S
 MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
 
 
@@ -27,12 +25,15 @@ class Gaps:
     def forget(self, key: int) -> None:
         self._told.pop(key, None)
 
-    def tell(self, keys: Iterable[int], now: float, *, again: bool) -> None:
-        """Send the fingerprints of those jobs that have gone quiet: unless `again`, only the new ones."""
+    def tell(self, keys: Iterable[int], now: float, quiet_s: float, *, again: bool) -> None:
+        """Send the fingerprints of those jobs that were quiet so long: unless `again`, only the new ones.
+
+        Replicas of a busy job always differ a little, by the frames that are on their way.
+        """
         told: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
         for key in keys:
             job = self._state.jobs.get(key)
-            if not job or not job.entry or now - job.table.changed_at < QUIET_S:
+            if not job or not job.entry or now - job.table.changed_at < quiet_s:
                 continue
             edit, fingerprint = self._told.get(key, (-1, 0))
             if edit != job.table.edit:
@@ -83,7 +84,7 @@ class Gaps:
             job = self._state.jobs.get(key)
             have, size = (to_bitmap(job.table.seen()), job.spec.shards) if job and job.entry else (b"", 0)
             shards += size and size - self._state.jobs[key].table.count
-            self._pulled_until[key] = now + QUIET_S + size * TRANSFER_S_PER_SHARD / 10
+            self._pulled_until[key] = now + PULL_AGAIN_S + size * TRANSFER_S_PER_SHARD / 10
             for name in names:
                 pulls[name].append((key, job.step if job else 0, have))
         self._out.messages += [(name, Pull(jobs)) for name, jobs in pulls.items()]

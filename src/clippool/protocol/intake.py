@@ -60,7 +60,7 @@ def merge_frames(state: State, frames: Sequence[Append], now: float, *, replayin
         packed_rows, np.array([frame.stamp for frame in frames], np.uint64).repeat(sizes), workers
     )
     for frame in frames:
-        state.learn_names(frame.names)
+        state.names.learn(frame.names)
     if fits.all():
         tables.merge(gates["handle"], places, cells, now)
         return _NONE_LEFT
@@ -181,13 +181,13 @@ class _Exceptions:
         frame, state, late = self._frame, self._state, []
         rows = np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1))
         workers = np.frombuffer(frame.workers, np.uint64)
-        state.learn_names(frame.names)
+        state.names.learn(frame.names)
         for (key, vote), places in kept.items():
             closed = state.closed(key)
             names = (closed.job.spec if closed else state.jobs[key].spec).metric_names
             some = _widened(rows.take(places), frame.metrics, names)
             if vote == Vote.LATE:
-                late.append((key, _late_reports(some, workers.take(places), state.names)))
+                late.append((key, _late_reports(some, workers.take(places), state.names.by_key)))
             else:  # it named only some of the job's metrics
                 wide = replace(frame, metrics=names, rows=some.tobytes(), workers=workers[places].tobytes())
                 if len(merge_frames(state, [wide], self._now, replaying=False)):

@@ -2,7 +2,6 @@
 
 import math
 import zlib
-from collections.abc import Mapping
 from typing import Literal
 
 import numpy as np
@@ -14,6 +13,7 @@ from clippool.model.spec import Spec
 from clippool.pooling import rollout_coverage
 from clippool.protocol.closing import Arrivals, Ending
 from clippool.protocol.messages import Copy, encode
+from clippool.protocol.names import Names
 from clippool.protocol.notes import Note, Notes, RedoRequest
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.register import Register
@@ -29,6 +29,12 @@ def to_bitmap(seen: NDArray[np.bool_]) -> bytes:
 
 def from_bitmap(bitmap: bytes, shards: int) -> NDArray[np.bool_]:
     return np.unpackbits(np.frombuffer(bitmap, np.uint8), count=shards).view(bool)
+
+
+class Disturbance:
+    """When the service itself last stalled or lost touch, so that reports may be stuck on their way."""
+
+    at = -math.inf
 
 
 class JobReplica:
@@ -51,7 +57,8 @@ class JobReplica:
     def is_sealed(self) -> bool:
         return not self.register.is_empty
 
-    def open(self, entry: Entry, table: Table, now: float) -> None:
+    def open(self, entry: Entry, table: Table, disturbance: Disturbance, now: float) -> None:
+        self._disturbance, self._disturbed_at = disturbance, now
         self.entry, self.spec, self.table = entry, entry.spec, table
         self.min_shards = self.spec.min_shards
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
@@ -91,9 +98,13 @@ class JobReplica:
 
     def arrivals(self) -> Arrivals:
         """The shards that came since the last call are noted as if they had come together."""
-        count = self.table.count
-        self._arrivals.add(self.table.changed_at, count - self._noticed)
-        self._noticed = count
+        count, changed_at, disturbed_at = self.table.count, self.table.changed_at, self._disturbance.at
+        if self._disturbed_at < disturbed_at < changed_at:
+            self._arrivals.disturb(disturbed_at)
+        self._arrivals.add(changed_at, count - self._noticed)
+        if self._disturbed_at < disturbed_at >= changed_at:
+            self._arrivals.disturb(disturbed_at)
+        self._noticed, self._disturbed_at = count, max(self._disturbed_at, disturbed_at)
         return self._arrivals
 
     def take_note(self, note: Note, now: float) -> None:
@@ -118,7 +129,7 @@ class JobReplica:
             return total
         return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
 
-    def copy(self, names: Mapping[int, str], now: float, *, but: bytes = b"", whole: bool = False) -> Copy:
+    def copy(self, names: Names, now: float, *, but: bytes = b"", whole: bool = False) -> Copy:
         """Without the shards in the bitmap `but`. Only a `whole` one has the register."""
         register = replace(self.register) if whole else None
         if not self.entry:

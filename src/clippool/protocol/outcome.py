@@ -3,7 +3,6 @@
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
@@ -13,6 +12,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import pool_counted, rollout_coverage
 from clippool.protocol.job import headline_column
+from clippool.protocol.names import distinct
 from clippool.protocol.notes import Note
 from clippool.protocol.values import CONFLICTING, Closed, Entry, Redo, Reports
 
@@ -100,7 +100,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         unvouched_workers=note.unvouched_workers,
     )
     job = replace(running(entry), status=status, result=result)
-    workers = np.fromiter(reports.names, np.uint64, len(reports.names)) if entry.spec.task else np.zeros(0)
+    workers = distinct(reports.array["worker"]).tobytes() if entry.spec.task else b""
     return Closed(
         to_json(job),
         to_json(summary_of(job)),
@@ -108,7 +108,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         entry.accepted_ms,
         closed_ms,
         entry.nonce,
-        np.sort(workers).tobytes(),
+        workers,
         entry.stored.format,
         [redo.request for redo in sealed.redos if redo.request],
     )

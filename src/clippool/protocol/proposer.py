@@ -75,19 +75,22 @@ class Proposer:
         self._turns: dict[int, Turn] = {}
         self._timers: list[tuple[float, int]] = []
         self.to_pool: list[tuple[int, Round, Sealed]] = []
-        self.closing: set[int] = set()  # the jobs that have their coverage, or whose map phase has ended
+        self._due: set[int] = set()  # the jobs that are due, or sealed
 
     @property
     def next_wake_at(self) -> float:
         return self._timers[0][0] if self._timers else math.inf
 
-    def unproposed(self) -> list[int]:
-        """The jobs near their end that no round has sealed. One replica may lack what another has."""
-        jobs = self._state.jobs
+    def overdue(self, since: float) -> list[int]:
+        """The jobs due here by then that nobody has sealed. The first replica may lack their reports."""
+        jobs, turns = self._state.jobs, self._turns
         return [
             key
-            for key in self.closing
-            if key in jobs and not jobs[key].is_sealed and not self._turns[key].round
+            for key in self._due
+            if turns[key].due_since <= since
+            and key in jobs
+            and not jobs[key].is_sealed
+            and not turns[key].round
         ]
 
     def is_current(self, key: int, attempt: Round) -> bool:
@@ -119,12 +122,12 @@ class Proposer:
 
     def forget(self, key: int) -> None:
         self._turns.pop(key, None)
-        self.closing.discard(key)
+        self._due.discard(key)
 
     def review_all(self) -> None:
         """Another replica may now be the first that is able."""
-        for key, turn in self._turns.items():
-            if (turn.due_since < math.inf or key in self.closing) and (job := self._state.jobs.get(key)):
+        for key in self._due:
+            if job := self._state.jobs.get(key):
                 self._out.changed[key] = job
 
     def review(self, now: float) -> None:
@@ -140,8 +143,6 @@ class Proposer:
                 continue
             if job.entry:
                 job.table.wake_at(job.next_telling_count())
-                if job.table.count >= job.min_shards or job.ending.ended_at is not None:
-                    self.closing.add(key)
             at, reason = (
                 (self._give_up_at(job, turn.round), None) if turn.round else self._start_at(job, turn, now)
             )
@@ -171,8 +172,10 @@ class Proposer:
         due_at, reason = job.due() if job.entry else (-math.inf if turn.wish else math.inf, None)
         if due_at > now and not job.is_sealed:
             turn.due_since = math.inf
+            self._due.discard(job.key)
             return due_at, reason
         turn.due_since = min(turn.due_since, now)
+        self._due.add(job.key)
         name, reducers = self._replica.name, self._replica.map.placement_of(job.key).reducers
         ahead = [] if turn.wish else list(reducers[: reducers.index(name)])
         since = turn.due_since
@@ -208,16 +211,12 @@ class Proposer:
 
     def _start(self, job: JobReplica, turn: Turn, reason: Reason | None, now: float) -> None:
         replica, placement = self._replica, self._replica.map.placement_of(job.key)
+        self._due.add(job.key)
         epoch, place = replica.epochs[job.partition], placement.reducers.index(replica.name)
-        # A table with every shard needs no seal. A task's scheduler has notes that a seal would gather.
-        needs_no_seal = not job.entry or (reason == "all_shards" and not job.spec.task)
-        if not place and needs_no_seal and job.register.is_empty and turn.highest == NO_BALLOT:
+        if turn.wish and not place and job.register.is_empty and turn.highest == NO_BALLOT:
             turn.highest = replica.tenure(placement), 0, 0
-            turn.round = attempt = Round(job.step, epoch, turn.highest, now)
-            if turn.wish:
-                self._propose(job, attempt, turn.wish, now)
-            else:
-                self._pool(job, attempt, "all_shards")
+            turn.round = Round(job.step, epoch, turn.highest, now)
+            self._propose(job, turn.round, turn.wish, now)
             return
         highest = max(turn.highest, job.register.promised)
         turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place

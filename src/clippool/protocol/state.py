@@ -2,21 +2,19 @@
 
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import lru_cache
-
-import numpy as np
 
 from clippool.model import limits
 from clippool.model.spec import Spec, key_of
-from clippool.protocol.job import JobReplica, headline_column
+from clippool.protocol.job import Disturbance, JobReplica, headline_column
 from clippool.protocol.messages import Accept, Copy, Decide, Late, Prepare
+from clippool.protocol.names import Names
 from clippool.protocol.register import Proposal
 from clippool.protocol.tables import Tables
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Redo, Reports
 
 MAX_CACHED_BYTES = 16 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
-MIN_NAMES_TO_PRUNE = 100_000
 MAX_WEIGHT, JOB_WEIGHT = 20_000, 200
 
 
@@ -53,8 +51,7 @@ class State:
     def __init__(self, lookup: Callable[[int], Closed | None]) -> None:
         self.jobs: dict[int, JobReplica] = {}
         self.tables: dict[int, Tables] = {}  # by their number of metrics
-        self.names: dict[int, str] = {0: ""}  # of workers, by key
-        self.known_names: set[str] = set()
+        self.names, self.disturbance = Names(), Disturbance()
         self.unarchived: dict[int, Unarchived] = {}
         self.late: list[tuple[int, Reports]] = []  # also not archived yet
         self.late_segment: float = math.inf
@@ -65,7 +62,6 @@ class State:
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
         self._cached_bytes = 0
-        self._names_to_prune = MIN_NAMES_TO_PRUNE
 
     def closed(self, key: int) -> Closed | None:
         if key in self.jobs:
@@ -92,17 +88,9 @@ class State:
         job.segment = min(job.segment, self.segment)
         return job
 
-    def learn_names(self, names: Iterable[str]) -> None:
-        if not self.known_names.issuperset(names):
-            self.known_names.update(names)
-            self.names.update(zip(map(key_of, names), names, strict=True))
-
     def prune_names(self) -> None:
-        if len(self.names) > self._names_to_prune:
-            used = [job.table.column("worker") for job in self.jobs.values() if job.entry]
-            keys = np.unique(np.concatenate([np.zeros(1, np.uint64), *used])).tolist()
-            self.names, self.known_names = {key: self.names[key] for key in keys}, set()
-            self._names_to_prune = MIN_NAMES_TO_PRUNE + 2 * len(keys)
+        if self.names.is_crowded:
+            self.names.keep_only([job.table.column("worker") for job in self.jobs.values() if job.entry])
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
         if granted := job.register.promise(prepare.ballot):
@@ -159,9 +147,9 @@ class State:
         ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in ranges_of(spec)]
         kind = kind_of(spec.metric_names, bool(spec.task))
         table = tables.open(job.key, spec.shards, kind, ranges, headline_column(spec), now)
-        self.names.update(reports.names)
+        self.names.by_key.update(reports.names)
         table.merge(reports, now)
-        job.open(entry, table, now)
+        job.open(entry, table, self.disturbance, now)
         self._weigh(entry, 1)
 
     def drop(self, job: JobReplica) -> None:
@@ -184,7 +172,7 @@ class State:
                 self._open(job, copy.entry, Reports(), now)
             for redo in copy.redos[len(job.redos) :]:
                 job.redo(redo, now)
-            self.names.update(copy.reports.names)
+            self.names.by_key.update(copy.reports.names)
             job.table.merge(copy.reports, now)
             job.take_age(copy.age_s, now)
             if is_new:

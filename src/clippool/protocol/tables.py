@@ -7,7 +7,7 @@ have seen the same reports hold the same bytes.
 
 import bisect
 import mmap
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
+from clippool.protocol.names import Names
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
 
 Ints = NDArray[np.int64]
@@ -23,6 +24,7 @@ Cells = NDArray[np.void]  # with no fields, since numpy copies such items far fa
 
 NEVER = 2**62
 MAX_RIVALS = 5_000
+BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 RETURN_PAGES_FROM_BYTES = 2**20  # smaller tables are reused, since a first touch of a page is costly
 
@@ -96,6 +98,7 @@ class Tables:
         self.count, self.edits = np.zeros(FIRST_JOBS, np.int64), np.zeros(FIRST_JOBS, np.int64)
         self.wake_at_count = np.full(FIRST_JOBS, NEVER)
         self.changed_at = np.zeros(FIRST_JOBS)
+        self._swept = np.zeros(FIRST_JOBS, np.int64)  # the edit that `paused` last gave
         self.redone_jobs = 0
 
     def open(
@@ -133,7 +136,7 @@ class Tables:
     def _add_handle(self) -> None:
         handle = len(self.key_of_handle)
         if handle == len(self.count):
-            self._keys, self._gates = _doubled(self._keys), _doubled(self._gates)
+            self._keys, self._gates, self._swept = map(_doubled, (self._keys, self._gates, self._swept))
             self.count, self.edits, self.changed_at = map(_doubled, (self.count, self.edits, self.changed_at))
             self.wake_at_count = np.concatenate([self.wake_at_count, np.full(handle, NEVER)])
         self.key_of_handle.append(0)
@@ -235,9 +238,12 @@ class Tables:
         self.wake_at_count[handles] = NEVER
         return [self.key_of_handle[handle] for handle in handles.tolist()]
 
-    def edited_since(self, edit: int) -> tuple[int, list[int]]:
-        """The number of the latest edit, and the keys of the jobs that were edited after the given one."""
-        return self._edit, [self.key_of_handle[at] for at in (self.edits > edit).nonzero()[0].tolist()]
+    def paused(self, since: float, sweep: int) -> list[int]:
+        """The keys of the jobs with new reports, and none since then. A busy one comes every few sweeps."""
+        is_turn = (np.arange(len(self.count)) + sweep) % BUSY_SWEEPS == 0
+        handles = ((self.edits > self._swept) & ((self.changed_at < since) | is_turn)).nonzero()[0]
+        self._swept[handles] = self.edits[handles]
+        return [self.key_of_handle[handle] for handle in handles.tolist()]
 
 
 def _doubled(array: NDArray[Any]) -> NDArray[Any]:
@@ -334,12 +340,12 @@ class Table:
         words = cells.view(np.uint64).reshape(-1, cells.itemsize // 8)
         return np.frombuffer(words[:, :-1].tobytes(), self.tables.dtype)
 
-    def copy(self, names: Mapping[int, str], wanted: NDArray[np.bool_] | None = None) -> Reports:
+    def copy(self, names: Names, wanted: NDArray[np.bool_] | None = None) -> Reports:
         """With stamps, for another replica to merge."""
         cells = self._cells(wanted)
         return reports_of(self._rows_in(cells), names, cells.view(self.tables.cell_dtype)["stamp"].tobytes())
 
-    def chosen(self, names: Mapping[int, str]) -> tuple[Reports, bytes]:
+    def chosen(self, names: Names) -> tuple[Reports, bytes]:
         """The set that a result would count now, and its digest."""
         if not self._digested or self._digested[0] != self.edit:
             reports = reports_of(self._rows_in(self._cells()), names)
@@ -347,12 +353,9 @@ class Table:
         return self._digested[1:]
 
 
-def reports_of(rows: Rows, names: Mapping[int, str], stamps: bytes = b"") -> Reports:
-    workers = np.sort(rows["worker"])
-    distinct = workers[:1].tolist() + workers[1:][workers[1:] != workers[:-1]].tolist()
-    present = dict(zip(distinct, map(names.__getitem__, distinct), strict=True))
+def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
     packed = rows.base if isinstance(rows.base, bytes) and len(rows.base) == rows.nbytes else rows.tobytes()
-    return Reports(packed, present, rows.dtype["values"].shape[0], stamps)
+    return Reports(packed, names.of(rows["worker"]), rows.dtype["values"].shape[0], stamps)
 
 
 def merged(sets: Sequence[Reports]) -> Reports | None:
@@ -362,8 +365,8 @@ def merged(sets: Sequence[Reports]) -> Reports | None:
         return sets[0] if sets else None
     shards = max(int(reports.array["shard"][-1]) for reports in sets) + 1
     table = Tables(sets[0].metrics).open(0, shards, 0, [(0, 0)] * sets[0].metrics, 0, 0)
-    names: dict[int, str] = {}
+    names = Names()
     for reports in sets:
         table.merge(reports, 0)
-        names |= reports.names
+        names.by_key |= reports.names
     return table.copy(names)

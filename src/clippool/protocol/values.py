@@ -29,7 +29,7 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
     """At most one report for each shard, in shard order."""
 
     rows: bytes = b""  # as `row_dtype(metrics)`
-    names: dict[int, str] = {}  # of the workers, by key
+    names: dict[int, str] = {}  # of its workers by key, and perhaps of a few others
     metrics: int = 1
     stamps: bytes = b""  # uint64, to choose between reports of one attempt; absent once the set is chosen
 

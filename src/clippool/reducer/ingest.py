@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,7 +17,8 @@ from clippool.reducer.ports import Clock
 from clippool.reducer.tasks import resolve
 
 MAX_BACKLOG_BYTES = 64 * 2**20
-MAX_BATCH_BYTES = 2**20  # a batch this large goes without waiting for more
+MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
+WINDOW_BYTES = 2**21  # on their way at once, so that a replica's turn of the loop stays short
 # A batch costs each replica a frame and a sync. So a trickle, which goes on with no lull, is gathered for
 # longer than a burst, and the longer the more reducers there are.
 MIN_GATHER_S, MIN_TIMER_S = 0.002, 0.001
@@ -42,6 +44,9 @@ class Ingest:
         self._routes: Routes | None = None
         self._gathered: dict[tuple[tuple[str, ...], bool], _Gathered] = {}
         self._batches: dict[Batch, list[Done]] = {}
+        self._queued: deque[tuple[Batch, list[Done], bool]] = deque()
+        self._window: dict[Batch, float] = {}  # those that a live replica has yet to answer, and since when
+        self._window_bytes = 0
         self._retrying: set[Batch] = set()
         self._is_send_due = self._is_trickle = False
         self._gather_s = GATHER_S
@@ -108,19 +113,38 @@ class Ingest:
         gathered = self._gathered.pop((metrics, assigned))
         self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
         batch = Batch(metrics, assigned, gathered.chunks, gathered.names, self._stamp, self._now())
-        self._batches[batch] = gathered.callbacks
         self.backlog_bytes += batch.rows.nbytes
         self.reports_received += len(batch.rows)
-        self._send(batch, is_trickle)
+        self._queued.append((batch, gathered.callbacks, is_trickle))
+        self._fill_window()
+
+    def _fill_window(self) -> None:
+        while self._queued and self._window_bytes < WINDOW_BYTES:
+            batch, self._batches[batch], is_trickle = self._queued.popleft()
+            self._window[batch] = batch.started_at = self._now()
+            self._window_bytes += batch.rows.nbytes
+            self._send(batch, is_trickle)
+
+    def _leave_window(self, batch: Batch) -> None:
+        if self._window.pop(batch, None) is not None:
+            self._window_bytes -= batch.rows.nbytes
+            self._fill_window()
+
+    @property
+    def delay_s(self) -> float:
+        return self._now() - self._queued[0][0].started_at if self._queued else 0
 
     def _send(self, batch: Batch, is_trickle: bool = False) -> None:
         frames = (
             list(batch.frames(self._routes, self._now(), is_trickle)) if self._routes and batch.unsent else []
         )
+        batch.awaited.update(reducer for reducer, _, _ in frames)
         for reducer, parts, frame in frames:
             self._peers.ask(reducer, frame, partial(self._on_answer, batch, reducer, parts))
         if batch.tries > 1 or not frames:
             self._answer(batch)
+        if not batch.awaited:
+            self._leave_window(batch)
 
     def _on_answer(self, batch: Batch, reducer: str, parts: list[Part], answer: object) -> None:
         if batch in self._batches:
@@ -131,6 +155,9 @@ class Ingest:
                 self._retrying.add(batch)
                 wait_s = min(RETRY_S * 2 ** min(batch.tries - 1, 10), FAILURE_TIMEOUT_S)
                 self._loop.call_later(wait_s, self._review, batch)
+        batch.awaited.discard(reducer)
+        if not any(map(self._peers.is_live, batch.awaited)):
+            self._leave_window(batch)
 
     def _review(self, batch: Batch) -> None:
         self._retrying.discard(batch)
@@ -141,6 +168,11 @@ class Ingest:
 
     def tick(self) -> None:
         """Requests whose replicas have voted must not wait for those of a slow or dead set."""
+        for batch, sent_at in list(self._window.items()):  # one sick replica must not set the pace
+            if self._now() - sent_at > FAILURE_TIMEOUT_S + 4 * max(
+                map(self._peers.delay_s, batch.awaited), default=0
+            ):
+                self._leave_window(batch)
         old = self._now() - TICK_S
         for batch in [one for one in self._batches if one.started_at < old and one not in self._retrying]:
             self._review(batch)

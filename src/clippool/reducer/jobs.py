@@ -19,6 +19,7 @@ from clippool.model.submission import Submission
 from clippool.model.takeover import are_taken_over, spec_taking_over
 from clippool.protocol.closing import check_expected
 from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fetched, Look, Standing, Submit
+from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Note, RedoRequest, keep_end
 from clippool.protocol.outcome import redone
 from clippool.protocol.partitions import partition_of
@@ -148,7 +149,8 @@ class Jobs:
             raise Invalid(f"from_job: job {old_id} {why}")
         counted, late = await self.counted(old), await self.late(old)
         names = counted.names | late.names
-        spec = spec_taking_over(asked, old.job.spec, names.values())
+        workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
+        spec = spec_taking_over(asked, old.job.spec, [names[key] for key in workers])
         taken = [
             rows.compress(are_taken_over(spec, rows["shard"], rows["worker"]))
             for rows in (counted.array, late.array)
@@ -163,7 +165,7 @@ class Jobs:
             estimate, _, n = rows["values"][:, column].T
             if value_range:
                 rows = rows.compress(((estimate >= value_range[0]) & (estimate <= value_range[1])) | (n == 0))
-        return spec, reports_of(rows, names)
+        return spec, reports_of(rows, Names(names))
 
     async def _decide_first(self, key: int, proposal: Proposal) -> Entry | Closed:
         """Ask the first replica that is able, and the next as well whenever one is silent for long."""

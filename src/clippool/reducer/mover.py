@@ -37,7 +37,7 @@ class Mover:
         self._archiver, self._repair, self._maps, self._peers = archiver, repair, maps, peers
         self._archive, self._clock, self._tuning = ports.archive, ports.clock, tuning
         self._may_have = set(ports.archive.partitions())  # the partitions of which the archive may have jobs
-        self._repaired_at = -math.inf
+        self._repaired_at, self._dropped_for = -math.inf, 0
         self._repairs_wanted, self._repairs_done = 1, 0
 
     # Closed jobs
@@ -97,7 +97,9 @@ class Mover:
                 lambda latest: latest.take_back(self._name) if self._name in latest.given_up else None
             )
         await self._replan()
-        await self._drop_moved()
+        if self._dropped_for != (version := self._replica.map.version):
+            await self._drop_moved()
+            self._dropped_for = version
         if self._settled(self._replica.map):
             await self._maps.change(self._settled)
         copied: set[int] = set()

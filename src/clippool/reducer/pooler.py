@@ -11,7 +11,8 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
 MAX_INLINE_BYTES = 2**19  # of reports; a larger job is pooled beside the event loop, one at a time
-MAX_TURN_S = 0.01  # closing comes before new work, but peers must hear from this process
+# Closing comes before new work, so it gets as long as all else has had since. But peers must hear from us.
+MIN_TURN_S, MAX_TURN_S = 0.005, 0.1
 
 
 class Pooler:
@@ -25,6 +26,7 @@ class Pooler:
         self._is_wanted, self._on_pooled, self._ports, self._tasks = is_wanted, on_pooled, ports, tasks
         self._loop, self._now = asyncio.get_running_loop(), ports.clock.now
         self._waiting: deque[tuple[float, int, Round, Sealed]] = deque()
+        self._turn_ended_at = 0.0
         self._large = asyncio.Lock()
 
     @property
@@ -43,11 +45,13 @@ class Pooler:
         return conclude(sealed, self._ports.clock.wall_ns() // 10**6)
 
     def _take_turn(self) -> None:
-        until = self._now() + MAX_TURN_S
+        now = self._now()
+        until = now + min(max(now - max(self._waiting[0][0], self._turn_ended_at), MIN_TURN_S), MAX_TURN_S)
         while self._waiting and self._now() < until:
             _, key, attempt, sealed = self._waiting.popleft()
             if self._is_wanted(key, attempt):
                 self._on_pooled(key, attempt, sealed, self._conclude(sealed))
+        self._turn_ended_at = self._now()
         if self._waiting:
             self._loop.call_soon(self._take_turn)
 

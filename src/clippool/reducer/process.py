@@ -88,6 +88,8 @@ class Reducer:
         self._ticks, self._ticked_at = 0, self._now()
         self._heartbeat, self._disk_is_low = Heartbeat(waiting_for="its own start"), False
         self._lost: set[str] = set()
+        self._sweeps = 0
+        self._cut_off_from: str | None = "its own start"
         self._has_peer_changed = False
         self._said_waiting: str | None = None
         self.preparing: str | None = None  # what `prepare` waits for
@@ -137,6 +139,7 @@ class Reducer:
         tasks.every(SLOW_TICK_S, archiver.reclaim)
         tasks.every(SLOW_TICK_S / 2, self._mover.repair)
         tasks.every(SLOW_TICK_S / 2, self._mover.move)
+        tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
         tasks.every(WATCH_AGAIN_S, self._compare)
         tasks.every(UPKEEP_S, self._upkeep)
 
@@ -199,7 +202,8 @@ class Reducer:
         now = self._now()
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         lag_s, self._ticks = max(elapsed_s - TICK_S, 0), self._ticks + 1
-        waited_s = min(lag_s, SLOW_TICK_S) + self.driver.pooler.delay_s  # one long pause is no queue
+        waited_s = min(lag_s, 2 * SLOW_TICK_S + 2 * self.delay_s)  # one long pause is no queue
+        waited_s += max(self.driver.pooler.delay_s, self.ingest.delay_s)
         self.delay_s += (waited_s - self.delay_s) * min(elapsed_s / DELAY_FADES_IN_S, 0.3)
         self.admission.observe(self.delay_s, min(elapsed_s, SLOW_TICK_S))
         self.replica.set_disk_works(not self.ports.log.problem)
@@ -209,33 +213,40 @@ class Reducer:
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
         if self._lost - lost and self.replica.has_claimed:  # it may have missed whole jobs meanwhile
             self._mover.want_repair()
-        is_disturbed = (
-            lag_s > SLOW_TICK_S / 2 or bool(lost - self._lost) or bool(lost and self.cut_off_from())
-        )
+        self._cut_off_from = self._find_cut_off()
+        if lag_s > SLOW_TICK_S / 2 or lost - self._lost or (lost and self._cut_off_from):
+            self.state.disturbance.at = now
         self._lost = lost
-        if is_disturbed or self._ticks % (TICKS_PER_SLOW_TICK // 2) == 0:
-            self._time_arrivals(now, is_disturbed)
         if self._has_peer_changed and self.maps.current.version:
             self._has_peer_changed = False
             self._quorum.watch_again()
-        self.driver.gaps.tell(self.driver.proposer.unproposed(), now, again=is_slow)
+        wait_s = 2 * TICK_S + 4 * self._worst_delay_s()
+        self.driver.gaps.tell(self.driver.proposer.overdue(now - wait_s), now, 0, again=is_slow)
         self.driver.flush()
 
-    def _time_arrivals(self, now: float, is_disturbed: bool) -> None:
-        """If the service was at fault, reports may be stuck on their way."""
-        for job in self.state.jobs.values():
-            if job.entry and (job.infers_end or is_disturbed):
-                arrivals = job.arrivals()
-                if is_disturbed:
-                    arrivals.disturb(now)
+    def _worst_delay_s(self) -> float:
+        return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
+
+    async def _time_arrivals(self) -> None:
+        """A job whose end is inferred learns its pauses. One that has had none lately can wait its turn."""
+        self._sweeps += 1
+        for tables in self.state.tables.values():
+            for key in tables.paused(self._now() - SLOW_TICK_S / 4, self._sweeps):
+                if (job := self.state.jobs[key]).infers_end:
+                    job.arrivals()
 
     async def _compare(self) -> None:
         self._quorum.watch_again()
-        self.driver.gaps.tell(self.state.jobs, self._now(), again=False)
+        self._tell_quiet(again=False)
+
+    def _tell_quiet(self, *, again: bool) -> None:
+        self.driver.gaps.tell(
+            self.state.jobs, self._now(), 2 * SLOW_TICK_S + 4 * self._worst_delay_s(), again=again
+        )
 
     async def _upkeep(self) -> None:
         self._answers.forget_old_callers()
-        self.driver.gaps.tell(self.state.jobs, self._now(), again=True)
+        self._tell_quiet(again=True)
         await self.archiver.log_ages()
         self._disk_is_low = self.ports.log.free_bytes() < self.tuning.min_free_disk_bytes
         with suppress(OSError):
@@ -268,7 +279,10 @@ class Reducer:
         return None
 
     def cut_off_from(self) -> str | None:
-        """Why this process cannot even pass requests on."""
+        """Why this process cannot even pass requests on. Every client of a busy node asks."""
+        return self._cut_off_from and self._find_cut_off()
+
+    def _find_cut_off(self) -> str | None:
         partition_map = self.maps.current
         if not partition_map.version:
             return "a quorum of the ledger"

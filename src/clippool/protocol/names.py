@@ -1,0 +1,52 @@
+"""Workers' names by key. Rows carry only keys, and a set of reports travels with the names that it needs."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.spec import key_of
+
+MIN_NAMES_TO_PRUNE = 100_000
+MAX_SPARE_SHARE = 0.25
+
+
+def distinct(workers: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    ordered = np.sort(workers)
+    return np.concatenate([ordered[:1], ordered[1:].compress(ordered[1:] != ordered[:-1])])
+
+
+class Names:
+    def __init__(self, known: Mapping[int, str] | None = None) -> None:
+        self.by_key = {0: "", **(known or {})}
+        self._hashed: set[str] = set()
+        self._prune_at = MIN_NAMES_TO_PRUNE
+        self._recent: tuple[NDArray[np.uint64], dict[int, str]] = np.zeros(1, np.uint64), {0: ""}
+
+    def learn(self, names: Iterable[str]) -> None:
+        if not self._hashed.issuperset(names):
+            self._hashed.update(names)
+            self.by_key.update(zip(map(key_of, names), names, strict=True))
+
+    def of(self, workers: NDArray[np.uint64]) -> dict[int, str]:
+        """Those of these workers, and perhaps a few more: the jobs of one fleet share a dict."""
+        keys, (recent, names) = distinct(workers), self._recent
+        most = len(keys) * (1 + MAX_SPARE_SHARE)
+        if len(recent) <= most:
+            if (recent.take(recent.searchsorted(keys), mode="clip") == keys).all():
+                return names
+            if len(both := distinct(np.concatenate([recent, keys]))) <= most:
+                keys = both
+        names = {key: self.by_key[key] for key in keys.tolist()}
+        if 2 * len(keys) >= len(recent) or len(keys) > 100:
+            self._recent = keys, names
+        return names
+
+    @property
+    def is_crowded(self) -> bool:
+        return len(self.by_key) > self._prune_at
+
+    def keep_only(self, workers: list[NDArray[np.uint64]]) -> None:
+        keys = distinct(np.concatenate([self._recent[0], *workers])).tolist()
+        self.by_key, self._hashed = {0: "", **{key: self.by_key[key] for key in keys}}, set()
+        self._prune_at = MIN_NAMES_TO_PRUNE + 2 * len(keys)
