@@ -1,24 +1,24 @@
 import asyncio
+from types import SimpleNamespace
 
-from clippool.reducer.pooler import MAX_JOBS_PER_TURN, Pooler
+from clippool.protocol.values import Reports
+from clippool.reducer import pooler
 
 
-def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_those_that_it_leads_go_first():
-    events = []
-
-    def work(rank):
-        events.append(rank)
-        return f"result {rank}"
+def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_pooled(monkeypatch):
+    events, pooled = [], []
+    monkeypatch.setattr(pooler, "conclude", lambda *_: pooled.append(True))
+    clock = SimpleNamespace(now=lambda: len(pooled) * pooler.MAX_TURN_S / 3.5, wall_ns=lambda: 0)
 
     async def main():
-        pooler, ranks = Pooler(asyncio.to_thread), [2, 0, 1] * 200
-        results = asyncio.gather(*(pooler.run(lambda rank=rank: work(rank), 2000, rank) for rank in ranks))
-        while not results.done():
-            events.append("|")
+        one = pooler.Pooler(
+            lambda key, _: key % 2, lambda *_: events.append("x"), SimpleNamespace(clock=clock), None
+        )
+        for key in range(40):
+            one.add(key, None, SimpleNamespace(reports=Reports()))
+        for _ in range(10):
             await asyncio.sleep(0)
-        assert results.result() == [f"result {rank}" for rank in ranks]
+            events.append("|")
 
     asyncio.run(main())
-    turns = "".join(map(str, events)).split("|")
-    assert max(map(len, turns)) == MAX_JOBS_PER_TURN
-    assert "".join(turns) == "0" * 200 + "1" * 200 + "2" * 200
+    assert "".join(events).strip("|").split("|") == ["xxxx"] * 5

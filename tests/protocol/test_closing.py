@@ -1,9 +1,10 @@
 import math
 
 import pytest
-from clippool.reducer.closing import EXTENSION_S, MAX_DRAIN_S, MIN_PATIENCE_S, RETRY_S, Arrivals
 from hypothesis import given, settings
 from hypothesis import strategies as st
+
+from clippool.protocol.closing import EXTENSION_S, MAX_DRAIN_S, MIN_PATIENCE_S, RETRY_S, Arrivals
 
 
 def replay(shards, min_shards, events):

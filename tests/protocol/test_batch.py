@@ -1,0 +1,102 @@
+import itertools
+import random
+from collections import Counter
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from clippool.model.cluster import Node
+from clippool.model.report import packed
+from clippool.model.rows import report_dtype
+from clippool.protocol.batch import REFUSALS, Batch, Routes
+from clippool.protocol.layout import plan
+from clippool.protocol.messages import Ack, Nothing, Vote
+from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.timing import CALL_TIMEOUT_S
+from tests.protocol.cluster import first_map
+
+HEALTHY = SimpleNamespace(is_live=lambda name: True, is_lost=lambda name: False, delay_s=lambda name: 0)
+ROUTES = Routes(first_map())
+
+
+def batch_of(*requests):
+    """Each request is the job keys of its rows. A row's shard is its place in the batch."""
+    shards = itertools.count()
+    chunks = [
+        b"".join(packed().pack(key, next(shards), 0, 0, 0, 0, 0.5, 1, 1) for key in keys) for keys in requests
+    ]
+    return Batch((), False, chunks, [f"w{at}" for at in range(len(chunks))], 2, 0)
+
+
+def answer(batch, votes_of, now=0, routes=ROUTES):
+    """`votes_of(reducer, shard)` is each replica's vote."""
+    for name, parts, frame in list(batch.frames(routes, now)):
+        votes = [
+            votes_of(name, shard) for shard in np.frombuffer(frame.rows, report_dtype(1))["shard"].tolist()
+        ]
+        rows = [row for row, vote in enumerate(votes) if vote != Vote.SAVED]
+        batch.on_answer(name, parts, Ack(rows, [votes[row] for row in rows], [""] * len(rows)), HEALTHY)
+
+
+def codes(batch):
+    return [[(refusal.index, refusal.code) for refusal in refused] for _, refused in batch.answers()]
+
+
+def test_a_verdict_needs_a_quorum_unless_one_replica_knows_for_sure():
+    for votes in itertools.product([vote for vote in Vote if vote <= Vote.VOID], repeat=3):
+        if {Vote.COUNTED, Vote.VOID} <= set(votes):
+            continue  # either is right
+        batch, by_name = batch_of([1]), dict(zip(ROUTES.sets[0], votes, strict=True))
+        answer(batch, lambda name, _, by_name=by_name: by_name[name])
+        verdicts = {
+            v for v, count in Counter(votes).items() if v > Vote.RETRY or (count > 1 and v != Vote.RETRY)
+        }
+        allowed = [[[(0, REFUSALS[vote])] if vote in REFUSALS else []] for vote in verdicts]
+        assert codes(batch) in (allowed or [[]]), votes
+
+
+def test_votes_of_two_tries_are_not_added_up():
+    batch = batch_of([1])
+    for voter in ROUTES.sets[0]:
+        answer(batch, lambda name, _, voter=voter: Vote.SAVED if name == voter else Vote.RETRY)
+        batch.review(HEALTHY, 0)
+        assert not batch.answers()
+
+
+def test_each_retried_row_gets_its_own_verdict():
+    batch = batch_of([1, 2, 3])
+    first = {"a/0": [Vote.SAVED, Vote.SAVED, Vote.RETRY], "b/0": [Vote.RETRY] * 3, "c/0": [Vote.RETRY] * 3}
+    answer(batch, lambda name, shard: first[name][shard])
+    batch.review(HEALTHY, 0)
+    answer(batch, lambda _, shard: Vote.VOID if shard == 0 else Vote.SAVED)
+    assert codes(batch) == [[(0, "void")]]
+
+
+def test_rows_that_no_quorum_takes_in_time_are_unavailable():
+    batch = batch_of([1])
+    for name, parts, _ in list(batch.frames(ROUTES, 0)):
+        batch.on_answer(name, parts, Nothing(), HEALTHY)
+    batch.review(HEALTHY, 2 * CALL_TIMEOUT_S)
+    assert codes(batch) == [[(0, "unavailable")]]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_each_row_goes_to_its_jobs_replicas_and_each_refusal_to_its_request(seed):
+    rng = random.Random(seed)
+    nodes = [
+        Node(name=f"n{at}", host="h", port=1, reducers=rng.randint(1, 2), ledger=False) for at in range(7)
+    ]
+    partition_map = PartitionMap.first(plan(nodes, 3))
+    requests = [[rng.getrandbits(64) for _ in range(rng.randint(1, 40))] for _ in range(5)]
+    keys, batch, asked = list(itertools.chain(*requests)), batch_of(*requests), set()
+
+    def vote(name, shard):
+        asked.add((name, shard))
+        return Vote.LATE if keys[shard] % 2 else Vote.SAVED
+
+    answer(batch, vote, routes=Routes(partition_map))
+    assert asked == {
+        (name, at) for at, key in enumerate(keys) for name in partition_map.placement_of(key).reducers
+    }
+    assert codes(batch) == [[(at, "closed") for at, key in enumerate(some) if key % 2] for some in requests]

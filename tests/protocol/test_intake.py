@@ -1,0 +1,105 @@
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from clippool.model.report import packed, why_invalid
+from clippool.model.spec import Metric
+from clippool.protocol.batch import Batch, Routes
+from clippool.protocol.intake import take_frames
+from clippool.protocol.messages import Append, Decide, Vote, decode_record, encode
+from clippool.protocol.notes import Note, RedoRequest
+from clippool.protocol.replay import replay
+from clippool.protocol.state import State
+from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of
+
+
+def closed_with_shard_0(**spec):
+    cluster = Cluster.with_job(**spec)
+    cluster.report(NAMES, 0)
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.run()
+    return cluster
+
+
+def test_saved_needs_the_decided_spec():
+    cluster = Cluster()
+    cluster.submit(A, entry_of())
+    cluster.run([A, B], lose=[Decide])
+    assert cluster.report(NAMES, 0) == [Vote.SAVED, Vote.RETRY, Vote.UNKNOWN]
+
+
+def test_a_replica_votes_only_in_the_senders_epoch():
+    cluster = Cluster.with_job()
+    old = cluster.map.version
+    cluster.restart(C)
+    assert cluster.report([A], 0, version=old) == cluster.report([A], 0, version=old + 2) == [None]
+    assert cluster.report([A], 0) == [Vote.SAVED]
+
+
+def test_a_replica_does_not_vote_in_a_tenure_for_which_it_has_not_recovered():
+    cluster = Cluster.with_job()
+    cluster.map = cluster.map.claim(A, 1)
+    cluster.replicas[A].adopt(cluster.map)
+    assert cluster.report([A], 0) == [None]
+
+
+def test_a_process_stops_voting_once_another_has_claimed_its_name():
+    cluster = Cluster.with_job()
+    cluster.map = cluster.map.claim(A, 2)
+    cluster.replicas[A].adopt(cluster.map)
+    cluster.recover(A)
+    assert cluster.report([A], 0) == [None]
+
+
+def test_a_closed_job_confirms_a_counted_shard_and_keeps_a_late_one():
+    cluster = closed_with_shard_0()
+    assert cluster.report([B], 0) + cluster.report([B], 1) == [Vote.COUNTED, Vote.LATE]
+    assert [reports.array["shard"].tolist() for _, reports in cluster.replicas[B].state.late] == [[1]]
+
+
+def test_a_job_with_a_task_wants_a_ticket_open_or_closed():
+    for cluster in Cluster.with_job(task="a:b"), closed_with_shard_0(task="a:b"):
+        assert cluster.report([B], 1) == [Vote.NOT_ASSIGNED]
+
+
+@pytest.mark.parametrize("value_range", [None, (0, 1)])
+def test_exactly_the_reports_that_have_no_reason_to_be_refused_are_saved(value_range):
+    odd = [math.nan, math.inf, -math.inf, -1, 0, 0.5, 1, 2.5, 1e50, -1e50, 1e308]
+    reports = [(shard, x, p, n) for shard in (3, 4) for x in odd for p in odd for n in odd]
+    rows = b"".join(packed().pack(KEY, shard, 0, 0, 0, 0, *values) for shard, *values in reports)
+    cluster, batch = Cluster.with_job(value_range=value_range), Batch((), False, [rows], ["w"], 2, 0)
+    for name, parts, frame in list(batch.frames(Routes(cluster.map), 0)):
+        batch.on_answer(name, parts, take_frames(cluster.replicas[name], [frame], 0)[0], cluster)
+    [(_, refused)] = batch.answers()
+    wanted = [
+        at for at, (shard, *values) in enumerate(reports) if shard > 3 or why_invalid(*values, value_range)
+    ]
+    assert [refusal.index for refusal in refused] == wanted and len(wanted) < len(reports)
+
+
+def test_a_report_may_leave_out_any_metric_but_the_first():
+    cluster = Cluster.with_job(metrics={"pass": Metric(), "cost": Metric()})
+    row, worker = packed().pack(KEY, 0, 0, 0, 0, 0, 0.5, 1, 1), np.uint64(0).tobytes()
+    frame = Append(cluster.map.version, 2, ("pass",), False, row, worker, [""])
+    frames = frame, replace(frame, metrics=("cost",))
+    assert [take_frames(cluster.replicas[A], [one], 0)[0].votes for one in frames] == [[], [Vote.INVALID]]
+    assert cluster.job(A).table.column("values")[0, :, 2].tolist() == [0, 1]
+
+
+def test_replaying_the_log_rebuilds_the_table_the_redos_and_the_seal():
+    cluster = Cluster.with_job()
+    for shard in 0, 1:
+        cluster.report(NAMES, shard)
+    cluster.note(NAMES, Note(redos=[RedoRequest("request", [(0, 0)])]))
+    cluster.run()
+    cluster.report(NAMES, 0, estimate=0.9)  # void
+    cluster.report(NAMES, 2, generation=1)
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.run(lose=[Decide])
+    replica, state = cluster.replicas[B], State(lambda key: None)
+    assert replay(state, [decode_record(encode(record)) for record in replica.out.records], 0)[1]
+    rebuilt = state.jobs[KEY].copy(state.names, 0, whole=True)
+    assert rebuilt == cluster.job(B).copy(replica.state.names, 0, whole=True)
+    assert rebuilt.register.accepted and rebuilt.reports.array["shard"].tolist() == [1, 2]

@@ -1,0 +1,90 @@
+import pytest
+
+from clippool.protocol.partitions import PARTITIONS, Placement, Run, Slot
+from clippool.protocol.recovery import Disk, History, Verdict, judge
+from tests.protocol.cluster import NAMES, A, B, C, first_map
+
+BLANK, UNSURE, SURE = Disk
+WAIT, ASK_OPERATOR, VOTE = Verdict
+NEW = "new/0"
+
+
+def verdict(own, copied, partition_map=None, name=A):
+    partition_map = partition_map or first_map()
+    return judge(partition_map, partition_map.placement(0), name, own, copied)
+
+
+def moved(leaver_settled=True):
+    """A's slot has just gone to a newcomer."""
+    before = first_map().claim(NEW, 1)
+    slot = Slot(NEW, before.version + 1, settled=False, leaver=A, leaver_settled=leaver_settled)
+    return before.place(dict.fromkeys(range(PARTITIONS), Placement((slot, Slot(B), Slot(C)), (NEW, B, C))))
+
+
+def test_a_majority_of_sure_disks_is_enough():
+    assert verdict(SURE, {B: SURE}) == verdict(BLANK, {B: SURE, C: SURE}) == VOTE
+
+
+@pytest.mark.parametrize(("own", "other"), [(UNSURE, SURE), (SURE, UNSURE), (BLANK, SURE)])
+def test_a_disk_that_may_be_old_needs_the_third_one(own, other):
+    assert verdict(own, {B: other}) == WAIT
+
+
+def test_a_total_power_loss_does_not_deadlock():
+    assert verdict(UNSURE, {B: UNSURE, C: UNSURE}) == verdict(BLANK, {B: UNSURE, C: UNSURE}) == VOTE
+
+
+def test_two_lost_disks_wait_for_an_operator():
+    assert verdict(BLANK, {B: BLANK, C: SURE}) == ASK_OPERATOR
+    assert verdict(BLANK, {B: BLANK, C: SURE}, first_map().accept_loss()) == VOTE
+
+
+def test_accepting_loss_covers_no_later_epoch_and_no_disk_that_has_not_answered():
+    assert verdict(BLANK, {B: BLANK, C: SURE}, first_map().accept_loss().claim(B, 2)) == ASK_OPERATOR
+    assert verdict(BLANK, {B: BLANK}, first_map().accept_loss()) == WAIT
+
+
+def test_a_reducer_that_is_given_up_counts_as_a_lost_disk_until_it_claims_again():
+    given_up = first_map().give_up([C])
+    assert verdict(UNSURE, {B: UNSURE}, given_up) == VOTE
+    assert verdict(BLANK, {B: SURE}, given_up) == ASK_OPERATOR
+    assert verdict(UNSURE, {B: UNSURE}, given_up.claim(C, 2)) == WAIT
+
+
+def test_five_replicas_outlive_two_lost_disks():
+    five = first_map([*NAMES, "d/0", "e/0"])
+    assert verdict(BLANK, {B: BLANK, C: SURE, "d/0": SURE}, five) == WAIT
+    assert verdict(BLANK, {B: BLANK, C: SURE, "d/0": SURE, "e/0": SURE}, five) == VOTE
+
+
+def test_the_leaver_stands_for_its_slot_only_until_the_newcomer_restarts():
+    assert verdict(BLANK, {A: SURE, C: SURE}, moved(), NEW) == VOTE
+    assert verdict(BLANK, {A: SURE, C: SURE}, moved().claim(NEW, 2), NEW) == WAIT
+
+
+def test_a_newcomer_that_has_not_recovered_has_not_answered():
+    assert verdict(UNSURE, {NEW: BLANK, C: SURE}, moved(), B) == WAIT
+
+
+def test_a_newcomer_with_an_unsure_donor_waits_for_its_leaver():
+    restarted = moved().claim(NEW, 2)
+    assert verdict(BLANK, {B: UNSURE, C: SURE}, restarted, NEW) == WAIT
+    assert verdict(BLANK, {A: SURE, B: UNSURE, C: SURE}, restarted, NEW) == VOTE
+
+
+def test_a_leaver_that_never_recovered_is_no_proof_that_nothing_is_missing():
+    assert verdict(BLANK, {A: BLANK, B: UNSURE, C: SURE}, moved(leaver_settled=False), NEW) == ASK_OPERATOR
+
+
+def test_a_disk_is_sure_only_under_its_voucher_and_whole_only_for_the_slot_that_it_recovered():
+    history = History(whole={7: (3, "voucher")})
+    assert [history.disk(7, 3, "voucher"), history.disk(7, 3, "another")] == [SURE, UNSURE]
+    assert history.disk(7, 9, "voucher") == history.disk(8, 3, "voucher") == BLANK
+
+
+def test_a_disk_that_has_not_heard_of_the_last_run_is_blank():
+    history = History([11], {7: (3, "voucher")})
+    history.check(Run(5, 11))
+    assert history.disk(7, 3, "voucher") == SURE
+    history.check(Run(6, 12))
+    assert history.disk(7, 3, "voucher") == BLANK

@@ -1,0 +1,140 @@
+from clippool.protocol.messages import Accept, Accepted, Decide, Nothing, Prepare, Promise, Standing, Vote
+from clippool.protocol.notes import Note
+from clippool.protocol.register import Proposal, Register
+from clippool.protocol.timing import TAKEOVER_S
+from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of
+
+
+def test_a_promise_refuses_every_lower_ballot():
+    register = Register()
+    assert register.promise((2, 1, 1))
+    assert not register.promise((2, 1, 0)) and not register.accept((1, 9, 2), Proposal(entry_of()))
+    assert register.accepted is None
+
+
+def test_a_recovering_register_takes_the_highest_promise_and_the_latest_value():
+    mine, promised, accepted = Register(), Register(), Register()
+    mine.accept((1, 0, 0), Proposal(entry_of(1)))
+    accepted.accept((1, 1, 1), Proposal(entry_of(2)))
+    promised.promise((3, 1, 2))
+    mine.merge(promised)
+    mine.merge(accepted)
+    assert (mine.promised, mine.accepted.value.nonce) == ((3, 1, 2), 2)
+
+
+def test_only_the_first_replica_skips_prepare():
+    for name in NAMES:
+        cluster = Cluster()
+        cluster.submit(name, entry_of())
+        cluster.run()
+        assert any(isinstance(message, Prepare) for message in cluster.sent) == (name != A)
+        assert all(cluster.job(one).entry == entry_of() for one in NAMES)
+
+
+def test_a_ballot_with_no_prepare_has_its_proposers_tenure_and_not_the_present_epoch():
+    cluster = Cluster()
+    tenure = cluster.map.run_of(A).incarnation
+    cluster.restart(C)
+    cluster.submit(A, entry_of())
+    cluster.run()
+    assert {message.ballot for message in cluster.sent if isinstance(message, Accept)} == {(tenure, 0, 0)}
+
+
+def test_a_first_replica_that_was_cut_off_does_not_overwrite_a_value_in_the_next_epoch():
+    cluster = Cluster()
+    cluster.submit(B, entry_of(nonce=1))
+    cluster.run([B, C], lose=[Decide])
+    cluster.restart(C)
+    cluster.dead = {B}
+    cluster.submit(A, entry_of(nonce=2))
+    for _ in range(3):
+        cluster.run([A, C], after_s=TAKEOVER_S)
+    assert cluster.job(A).entry.nonce == cluster.job(B).entry.nonce == 1
+
+
+def test_one_vote_decides_nothing():
+    cluster = Cluster()
+    cluster.submit(A, entry_of())
+    cluster.run(lose=[Accepted])
+    assert not any(cluster.job(name).entry for name in NAMES)
+
+
+def test_a_round_ends_with_its_epoch():
+    cluster = Cluster()
+    cluster.submit(A, entry_of())
+    cluster.run([A])
+    ballot = cluster.job(A).register.accepted_in
+    cluster.restart(B)
+    cluster.proposers[A].on_accepted(B, Accepted(KEY, 0, ballot), cluster.now)
+    assert not cluster.job(A).entry
+
+
+def test_any_replica_finishes_a_register_that_was_left_half_decided():
+    cluster = Cluster()
+    cluster.submit(A, entry_of())
+    cluster.run([A, B], lose=[Accepted])
+    cluster.dead = {A}
+    cluster.run([B, C], after_s=3 * TAKEOVER_S)
+    assert cluster.job(B).entry == cluster.job(C).entry == entry_of()
+
+
+def test_a_replica_says_neither_not_found_nor_running_past_a_value_that_it_accepted():
+    cluster = Cluster()
+    assert cluster.look(B) == Standing(0)
+    cluster.submit(A, entry_of(shards=1))
+    cluster.run(lose=[Decide])
+    assert cluster.look(B) == Nothing()
+    cluster = Cluster.with_job(shards=1)
+    cluster.report(NAMES, 0)
+    cluster.run(lose=[Decide])
+    assert cluster.result(A) and cluster.look(B) == Nothing()
+
+
+def test_a_table_with_every_shard_closes_with_no_seal():
+    cluster = Cluster.with_job(shards=1)
+    cluster.report(NAMES, 0)
+    cluster.run()
+    assert cluster.result(C).closed_by == "all_shards"
+    assert not any(isinstance(message, Prepare) for message in cluster.sent)
+
+
+def test_a_seal_stops_reports_and_notes():
+    cluster = Cluster.with_job()
+    cluster.note([A], Note(cancelled=True))
+    cluster.run([A, B], lose=[Promise])
+    assert cluster.report(NAMES, 0) == [Vote.RETRY, Vote.RETRY, Vote.SAVED]
+    assert cluster.note([B], Note(map_ended=True)) == [Nothing()]
+
+
+def test_a_result_counts_what_was_saved_without_its_proposer():
+    cluster = Cluster.with_job()
+    cluster.report([B, C], 2)
+    cluster.note([A, B], Note(cancelled=True))
+    cluster.run([A, C])
+    assert list(cluster.result(A).counted) == [2]
+
+
+def test_a_replica_that_accepts_a_result_keeps_its_reports():
+    cluster = Cluster.with_job()
+    cluster.report([A, B], 2)
+    cluster.note([A, B], Note(cancelled=True))
+    cluster.run([A, C], lose=[Decide])
+    assert cluster.job(C).register.accepted.reports.array["shard"].tolist() == [2]
+
+
+def test_a_seal_with_no_cause_to_close_is_lifted():
+    cluster = Cluster.with_job()
+    cluster.replicas[B].on_prepare(Prepare(cluster.map.version, KEY, 1, (cluster.map.version, 1, 2)), 0)
+    cluster.dead = {C}
+    for _ in range(3):
+        cluster.run([A, B], after_s=2 * TAKEOVER_S)
+    assert cluster.report([A, B], 0) == [Vote.SAVED] * 2
+    assert cluster.job(B).step == 2 and cluster.job(B).table.generation == 0
+
+
+def test_a_deadline_is_not_early():
+    cluster = Cluster.with_job(deadline_s=10)
+    cluster.run(after_s=9.9)
+    assert not cluster.result(A)
+    cluster.run(after_s=0.1)
+    assert cluster.result(A).closed_by == "deadline"

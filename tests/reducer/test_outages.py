@@ -1,0 +1,47 @@
+"""What goes on while something is down, and what a caller is told of the rest."""
+
+import asyncio
+
+from clippool.model.errors import Unavailable
+from clippool.model.spec import key_of
+from clippool.protocol.values import Search
+from tests.reducer.staging import finish, report, run, submit
+
+
+def test_jobs_go_on_without_the_ledger():
+    async def scenario(world):
+        for machine in world.machines.values():
+            machine.troubles["no ledger"] += 1
+        await asyncio.sleep(10)
+        assert (await finish(world, "job")).job.status == "final"
+        assert await report(world, "absent", 0) == ["unknown_job"]
+        assert not any(process.reducer.cut_off_from() for process in world.processes.values())
+
+    run(scenario)
+
+
+def test_a_report_sent_after_acceptance_is_saved_though_an_earlier_one_met_no_job():
+    async def scenario(world):
+        assert await report(world, "new", 0, "n0/0") == ["unknown_job"]
+        world.weather.muted = ("Decide",)
+        while isinstance(await submit(world, "new"), Unavailable):
+            pass
+        assert await report(world, "new", 0, "n0/0") == []
+
+    run(scenario)
+
+
+def test_a_partition_with_no_quorum_fails_only_its_own_calls_and_a_listing_says_so():
+    async def scenario(world):
+        dead = {"n3/0", "n4/0"}
+        ids = [f"job-{number}" for number in range(20)]
+        stranded = [one for one in ids if dead <= set(world.map.placement_of(key_of(one)).reducers)]
+        for node in "n3", "n4":
+            world.shut_down(world.machines[node])
+        await asyncio.sleep(2)
+        assert [one for one in ids if isinstance(await submit(world, one), Unavailable)] == stranded
+        assert await report(world, stranded[0], 0) == ["unavailable"]
+        page = await world.call(lambda reducer: reducer.reading.page(Search(100)), "n1/0")
+        assert page.partial and {job.id for job in page.jobs} == set(ids) - set(stranded)
+
+    run(scenario, nodes=5)

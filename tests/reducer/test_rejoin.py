@@ -1,0 +1,156 @@
+"""Coming back: what a reducer must have before it is well, and when it waits for an operator."""
+
+import asyncio
+
+import pytest
+
+from clippool.model.errors import Unavailable
+from clippool.model.spec import key_of
+from clippool.protocol.partitions import PartitionMap, node_of
+from clippool.storage.archive import Archive
+from tests.reducer.staging import finish, links_of, report, restart, run, submit, until
+
+JOBS = [f"job-{number}" for number in range(40)]
+
+
+def needing_an_operator(world):
+    return sorted(name for name, reason in world.waiting().items() if reason.startswith("an operator"))
+
+
+def lacking(world, name="n0/0"):
+    archive = world.processes[name].reducer.ports.archive
+    return [
+        job for job in JOBS if key_of(job) not in archive or not archive.index("counted").get(key_of(job))
+    ]
+
+
+async def with_closed_jobs(world):
+    for job_id in JOBS:
+        await finish(world, job_id)
+    await until(lambda: not any(lacking(world, name) for name in world.processes))
+
+
+@pytest.mark.parametrize("again_after_s", [None, 0.02, 0.05, 0.1])
+@pytest.mark.parametrize("empty_again", [False, True])
+def test_an_emptied_reducer_is_well_only_once_it_is_filled_however_that_is_interrupted(
+    again_after_s, empty_again
+):
+    async def scenario(world):
+        await with_closed_jobs(world)
+        restart(world, "n0", empty=True)
+        if again_after_s:
+            await asyncio.sleep(again_after_s)
+            restart(world, "n0", empty=empty_again)
+        await until(lambda: "n0/0" not in world.waiting())
+        assert not lacking(world)
+
+    run(scenario)
+
+
+def test_peers_that_cannot_read_their_archives_are_not_taken_to_have_no_copy(monkeypatch):
+    async def fail_for_reports(archive, kind, *args):
+        if kind == "counted":
+            raise OSError("the disk does not answer")
+        return await export(archive, kind, *args)
+
+    async def scenario(world):
+        await with_closed_jobs(world)
+        monkeypatch.setattr(Archive, "export", fail_for_reports)
+        restart(world, "n0", empty=True)
+        await asyncio.sleep(5)
+        assert "n0/0" in world.waiting()
+        monkeypatch.undo()
+        await until(lambda: not world.waiting())
+        assert not lacking(world)
+
+    export = Archive.export
+    run(scenario)
+
+
+def test_a_reducer_that_was_cut_off_gets_the_jobs_that_it_never_heard_of():
+    async def scenario(world):
+        world.cuts.update(links_of(world, "n0"))
+        await asyncio.sleep(1)
+        for job_id in JOBS:
+            await finish(world, job_id)
+        await submit(world, "open")
+        world.cuts.clear()
+        await asyncio.sleep(0.1)
+        await until(lambda: not world.waiting())
+        assert not lacking(world)
+        await asyncio.sleep(6)
+        assert world.processes["n0/0"].reducer.state.jobs[key_of("open")].entry
+
+    run(scenario)
+
+
+def test_a_late_report_outlives_each_of_its_disks():
+    async def scenario(world):
+        await submit(world, "job")
+        closed = await world.call(lambda reducer: reducer.jobs.cancel("job"))
+        assert await report(world, "job", 1) == ["closed"]
+        for node in world.machines:
+            restart(world, node, empty=True)
+            await until(lambda: not world.waiting())
+        assert (await world.call(lambda reducer: reducer.jobs.late(closed))).array["shard"].tolist() == [1]
+
+    run(scenario)
+
+
+def test_accepting_loss_does_not_cover_disks_that_are_lost_later():
+    async def scenario(world):
+        world.change_map(PartitionMap.accept_loss)
+        for node in "n0", "n1":
+            restart(world, node, empty=True)
+        await asyncio.sleep(5)
+        assert needing_an_operator(world) == ["n0/0", "n1/0"]
+        world.change_map(PartitionMap.accept_loss)
+        await until(lambda: not world.waiting())
+
+    run(scenario)
+
+
+def test_a_replica_that_already_waits_does_not_take_a_later_loss_for_accepted():
+    async def scenario(world):
+        world.shut_down(world.machines["n2"])
+        restart(world, "n1", empty=True)
+        await asyncio.sleep(5)
+        world.change_map(PartitionMap.accept_loss)
+        restart(world, "n2", empty=True)
+        await asyncio.sleep(5)
+        assert needing_an_operator(world) == ["n1/0", "n2/0"]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("drains", [False, True])
+def test_a_jobs_last_disk_is_kept_and_no_spare_votes_for_the_two_that_are_given_up(drains):
+    async def scenario(world):
+        world.change_map(PartitionMap.accept_loss)
+        await submit(world, "open")
+        last, *gone = world.map.placement_of(key_of("open")).reducers
+        for name in gone:
+            world.shut_down(world.machines.pop(node_of(name)))
+        world.change_map(lambda latest: latest.give_up(gone))
+        world.change_node(node_of(last), draining=drains)
+        await asyncio.sleep(10)
+        assert needing_an_operator(world) and key_of("open") in world.processes[last].reducer.state.jobs
+        assert isinstance(await world.call(lambda reducer: reducer.reading.read("open"), last), Unavailable)
+        while world.waiting().keys() - {last}:
+            world.change_map(PartitionMap.accept_loss)
+            await asyncio.sleep(2)
+        assert (await world.call(lambda reducer: reducer.reading.read("open"), last)).status == "running"
+
+    run(scenario, nodes=5, replace_after_s=1)
+
+
+def test_a_dead_node_is_replaced_with_no_operator():
+    async def scenario(world):
+        for job_id in JOBS:
+            await finish(world, job_id)
+        world.shut_down(world.machines.pop("n3"))
+        await until(lambda: not world.map.holds("n3") and not world.waiting())
+        await asyncio.sleep(1)
+        assert not any(lacking(world, name) for name in world.processes)
+
+    run(scenario, nodes=4, replace_after_s=1)
