@@ -49,7 +49,7 @@ def read(fit: Fit, weights: Floats) -> Reading:
     squares, alone = terms * terms, shards < 1.01
     seen = groups.sum(squares) * shards / np.maximum(shards - 1, 0.5)
     seen += alone * (means - mean[-1]) ** 2  # a group of one shard can only be compared with the others
-    error = np.minimum(survey.error, groups.each(fence.limit[MID] + groups.max(survey.pull))) / survey.heft
+    error = np.minimum(survey.error, groups.each(fence.limit[MID])) / survey.heft
     claimed = with_job(groups.sum(np.square(part * error)))
     freedom = np.maximum(shards - 1, 1)
     scatter = with_job(seen)

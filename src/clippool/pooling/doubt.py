@@ -144,7 +144,7 @@ def _shift(workers: Segments, terms: Floats, squares: Floats, parts: Floats, squ
     """The margin that allows for differences between workers, or 0 where they differ only by chance."""
     by_worker, own = workers.sum(terms * terms), workers.sum(square_parts)
     excess, unit = by_worker - workers.sum(squares), workers.max(squares) + 1e-300
-    chance = unit * np.sqrt(2 * workers.sum(np.square(squares / workers.each(unit))))
+    chance = unit * np.sqrt(workers.sum(np.square(squares / workers.each(unit))))
     if not (differ := excess > CLEAR_DEVIATIONS * chance).any():
         return np.zeros(len(workers))
     variance = np.maximum(excess, 0) / np.maximum(np.maximum(workers.sum(parts * parts) - own, own), 1e-12)

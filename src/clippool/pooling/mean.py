@@ -31,10 +31,11 @@ class Kept:
 
     def slack(self, terms: Floats) -> float:
         """The most that changes in what is kept can move the sum of these terms, each times its share."""
-        touched = np.maximum(np.maximum(self.losing, self.gaining), self.regained) * terms
-        return float(
-            total((self.high - self.low) * terms) + 2 * np.bincount(self.reports.worker, touched).max()
+        loser, gainer = (
+            np.bincount(self.reports.worker, np.maximum(lost, self.regained) * terms).max()
+            for lost in (self.losing, self.gaining)
         )
+        return float(total((self.high - self.low) * terms) + loser + gainer)
 
 
 class Shares(Struct, frozen=True):

@@ -20,7 +20,8 @@ from clippool.pooling.spans import (
 )
 
 PAIR_TYPICALS, LONE_TYPICALS, ALL_FAR_END = 1.8, 2.5, 1.3
-LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_CLIPS, LEAN_END = 4.0, 5.0, 1.2, 1.35
+LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_CLIPS, LEAN_END = 4.0, 5.0, 2.4, 1.35
+PRIOR_REPORTS = 10
 LEAST_TRUST = 1e-30  # so that a group whose workers are all cut still has a mean
 
 
@@ -91,7 +92,7 @@ def _leaning(fence: Fence) -> Trust:
     deviations = np.maximum(LEAN_DEVIATIONS, LEAN_MEDIANS * usual)
 
     def allowed(load: Span) -> Span:
-        return deviations * load + LEAN_CLIPS * clip + 1e-9
+        return deviations * load + LEAN_CLIPS * np.maximum(clip - 1.5, 1.0)
 
     usual_allowance = allowed(load)
     level = np.maximum(fade(excess, usual_allowance, LEAN_END), reports.sent < WITNESSES)
@@ -125,9 +126,18 @@ def _excess(fence: Fence) -> tuple[Span, Span, float, Span]:
     def usual_sum(values: Floats) -> Floats:
         return reference.sum(values[reports.in_reference])
 
-    size = loosened(np.sqrt(usual_sum(pull * pull)), np.sqrt(usual_sum(slack * slack)))
-    squares = loosened(size * size, changes * clip[HI] ** 2)
-    deviation = np.sqrt(squares / np.maximum(reference.counts - SIDES * changes, 1))
+    def squares(here: Floats, each: Floats) -> Span:
+        length = loosened(np.sqrt(np.maximum(here, 0.0)), blur + 1e-7 * np.sqrt(overall))
+        return loosened(length * length, changes * each**2)
+
+    # The deviation within workers, which liars do not inflate. With few repeats, it is the deviation overall.
+    overall, blur = usual_sum(pull * pull), np.sqrt(usual_sum(slack * slack))
+    counted = np.zeros(reports.count)
+    counted[reports.in_reference] = 1.0
+    between = cells.sum(reports.cell_sum(pull * counted) ** 2 / reports.cell_sum(counted))
+    prior = PRIOR_REPORTS * squares(overall, clip[HI]) / np.maximum(reference.counts - SIDES * changes, 1)
+    freedom = np.maximum(reference.counts - cells.counts - SIDES * changes, 0) + PRIOR_REPORTS
+    deviation = np.sqrt((squares(overall - between, 2 * clip[HI]) + prior) / freedom)
     deviation = np.maximum(np.maximum(deviation, survey.typical / 2), fence.unit / 4 * fence.tied)
     scale = (cells.counts + SIDES >= MIN_WORKERS) / deviation[::-1]
 
@@ -155,4 +165,9 @@ def _excess(fence: Fence) -> tuple[Span, Span, float, Span]:
     taken = np.maximum([[taken_down], [0], [taken_up]], 0)
     touched = np.maximum(up + SIDES * (step.max() + taken), down + SIDES * (step.max() + taken[::-1]))
     excess = np.maximum(np.maximum(up, down), 0.0)
-    return excess, (clip * scale).max(axis=1, keepdims=True), step.max(), np.maximum(touched, 0.0)
+    return (
+        excess,
+        (np.minimum(clip, fence.vouched) * scale).max(axis=1, keepdims=True),
+        step.max(),
+        np.maximum(touched, 0.0),
+    )

@@ -12,7 +12,7 @@ from clippool.pooling.survey import EXPLAINED_ERRORS
 
 # One or two cut reports may still be honest within so many fences, or so many of their own errors.
 UNDECIDED_FENCES, UNDECIDED_ERRORS = 10.0, 100.0
-GARBAGE_FENCES = 1e6
+GARBAGE_FENCES = 1e4
 MAX_HONEST_CAPS = 64.0  # times the cap on n
 OUTLYING_TYPICALS = 4.5  # for a report that its own error does not explain
 MAX_LUCKY_N = 5  # so few rollouts can agree closely enough by luck to make an absurd claim
