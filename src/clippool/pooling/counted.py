@@ -139,15 +139,20 @@ def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
         doubts.append(
             Doubt("missing", float(interval.low[-1] - low[-1]), float(high[-1] - interval.high[-1]))
         )
-    if ends := reports.value_range:
+    ends = reports.value_range
+    if not ends and (low.min() < 0 or high.max() > 1) and reports.are_pass_rates().all():
+        ends = 0.0, 1.0
+    if ends:
         low, high = np.maximum(low, ends[0]), np.minimum(high, ends[1])
 
     def shards_of(flagged: Mask) -> ShardSet:
         return ShardSet.of_sorted(np.sort(reports.shard[flagged])) if flagged.any() else ShardSet()
 
     flagged = flags(fit, judged) | {"undecided": interval.undecided}
-    claim, n = float(fit.high_claim.max()), np.minimum(reports.n, 1e200)
-    n_cap = MAX_N if fit.fence.settings.weighting == "shards" else survey.size_cap
+    claim, n = float(fit.high_claim.max()), np.minimum(reports.n + reports.unscored, 1e200)
+    n_cap = survey.size_cap
+    if fit.fence.settings.weighting == "shards":
+        n, n_cap = survey.size, MAX_N
     figures = MetricResult(
         estimate=float(fit.estimate[MID]),
         stderr=float(interval.chance.stderr[-1]),

@@ -171,7 +171,7 @@ def _counted_apart(fit: Fit, judged: Verdicts) -> Iterator[Mask]:
     A heavy tail has no gap: more of it lies from L/2 to L than beyond L.
     """
     fence, survey, reports = fit.fence, fit.fence.survey, fit.fence.survey.reports
-    if reports.judged[MID].all() or fence.settings.n_counted:
+    if reports.judged[MID].all() or fence.settings.shards_are_tasks:
         return
     each = reports.groups.each
     distance = survey.pull / each(np.where(fence.tied[MID], fence.unit[MID] / 2 + TINY, survey.typical[MID]))

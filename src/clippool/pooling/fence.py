@@ -12,6 +12,7 @@ from clippool.pooling.survey import EXPLAINED_ERRORS, Survey
 
 NEAR_TYPICALS = 1.55
 FENCE_TYPICALS, FENCE_VOTES, FENCE_UNITS, FENCE_END = 7.0, 2.5, 4.0, 2.0
+MAX_FENCE_VOTES = 25.0
 ABSURD_TYPICALS = 3.0  # the fence for a report with an absurd claim
 GARBAGE_TYPICALS = 1e4  # no witness can bear out a pull past this, unless its own error explains it
 CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
@@ -54,17 +55,19 @@ class Fence:
             self.vouched = np.maximum(self.vouched, self._loosened(by_workers))
         if not reports.judged[LO].all():
             # With nobody to judge, every report votes. Liars can too, so votes are held to a common pull.
-            reach = garbage if settings.n_counted else np.minimum(garbage, 3 * self.common)
+            reach = garbage if settings.shards_are_tasks else np.minimum(garbage, 3 * self.common)
             third = np.minimum(self._loosened(groups.at(pulls, WITNESSES)), reach)
             third = np.maximum(third, self._loosened(groups.nth(explained, WITNESSES)))
             unjudged = ~reports.judged[::-1]
             self.vouched = np.maximum(self.vouched, third * unjudged)
             seventh = np.maximum(seventh, self._loosened(groups.at(pulls, 2 * WITNESSES + 1)) * unjudged)
 
+        factor = np.array(FENCE_VOTES)
+        if settings.shards_are_tasks:  # the heavier the tail up to the third vote, the farther it may run on
+            tail = (self.vouched / survey.typical[::-1]).clip(FENCE_VOTES, MAX_FENCE_VOTES)
+            factor = np.where(self.tied[::-1], FENCE_VOTES, tail)
         floor = FENCE_UNITS * self.unit * (self.tied & survey.is_nil(seventh))
-        self.limit = np.maximum(
-            np.maximum(FENCE_TYPICALS * survey.typical, FENCE_VOTES * self.vouched), floor
-        )
+        self.limit = np.maximum(np.maximum(FENCE_TYPICALS * survey.typical, factor * self.vouched), floor)
         self.max_pull = self.limit[HI]  # of any report after its down-weighting, a new one included
         self.keep = self._within(self.limit)
         self._spare_values_in_range()
@@ -98,7 +101,9 @@ class Fence:
         spares, (low, high) = self.mostly_tied, reports.value_range or (0.0, 1.0)
         if not reports.value_range:
             spares = spares & (survey.centre[::-1] <= high) & (survey.centre >= low)
-            spares &= ~reports.judged[::-1] | (reports.count - SIDES <= SMALL_JOB)
+            spares &= (
+                ~reports.judged[::-1] | (reports.count - SIDES <= SMALL_JOB) | self.settings.shards_are_tasks
+            )
         self.spared = np.zeros((3, 1), bool)
         if spares.any():
             self.spared = reports.groups.each(spares) & (

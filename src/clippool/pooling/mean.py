@@ -99,7 +99,7 @@ def mean_span(
 
     sure = groups.sum(low) - groups.max(reports.cell_sum(losing).take(reports.cell) + left)
     sure -= cells.max(reports.cell_sum(gaining))
-    steady = sure > weight / 8
+    steady = sure > np.minimum(weight / 8, 1e-6 * weight + 4)
     leverage = np.where(steady, shares.of_job / np.where(steady, sure, 1), 0.0)
     residual = (survey.offset - groups.each(means - survey.centre[MID])) * groups.each(leverage)
     above, below = np.maximum(residual, 0.0), np.maximum(-residual, 0.0)

@@ -14,9 +14,11 @@ from clippool.pooling.mean import Kept
 from clippool.pooling.reports import WITNESSES
 from clippool.pooling.spans import (
     HI,
+    HUGE,
     LO,
     MID,
     SIDES,
+    TINY,
     Floats,
     Span,
     fade,
@@ -30,12 +32,13 @@ from clippool.pooling.survey import Survey
 CAP_HEADROOM = 3.0  # times the high claim
 NO_CLAIM = 1e-120
 FENCE_ERRORS, FORCED_FENCE_ERRORS = 3.5, 8.0
-MIN_REPORTS, MAX_NO_SPREAD = 10, 0.15
+ENOUGH_REPORTS, MAX_NO_SPREAD = 400, 0.15
 CHANCE_GAIN = 1.1  # noise in the claims alone makes P look this much tighter
+CHANCE_SPREAD = 3.5  # and puts the sharpest claims this far above the noisiest
 GIVE_UP = 2.5  # leashes between P and N, past which the estimate is N
 NOISIEST, SHARPEST, SHARP_WEIGHT = 6, 4, 0.6  # percent of the reports, and the weight of the latter
 SKEW_CHANCE, SKEW_SLOPE, SKEW_CLEAR = 1.35, 1.75, 4.0
-MAX_STRIDE = 32
+MAX_STRIDE, PATTERN_CHANCE = 32, 0.3
 
 
 def high_claim(survey: Survey) -> Span:
@@ -75,62 +78,62 @@ def leash_and_shift(fence: Fence, kept: Kept, high: Span) -> tuple[Span, Span] |
     """How far from N the estimate may go, and the correction of P for skew. None if it surely stays."""
     survey, reports, groups = fence.survey, fence.survey.reports, fence.survey.reports.groups
     count, no_spread = reports.count + SIDES, reports.count - survey.claims.sum() - SIDES
-    usable = (count >= MIN_REPORTS) & (no_spread <= MAX_NO_SPREAD * count)
+    usable = (count >= 10) & (no_spread <= MAX_NO_SPREAD * count)
+    if not usable.any():
+        return None
+    claims, ascending = survey.claims, survey.claims_ascending
+    noisy = groups.at(ascending, claims - claims * NOISIEST // 100)
+    sharp = groups.at(ascending, claims * SHARPEST // 100 + 1)
+    usable = usable & (sharp > CHANCE_SPREAD * noisy[::-1]).any(axis=1, keepdims=True)
+    if not usable.any():
+        return None
+    skew = _skew(survey, kept, noisy, sharp)
+    usable = usable * fade(magnitude(skew), np.array(SKEW_CLEAR), 1.5)
     if not usable.any():
         return None
 
-    def kept_sum(terms: Span, new: Floats) -> Span:
-        return loosened(total(terms * kept.here)[:, None], kept.slack(terms[HI]) + new.max())
+    def kept_norm(terms: Span, new: Floats) -> Span:
+        squares = terms * terms
+        slack = kept.slack(squares[HI]) + new.max() ** 2
+        return np.sqrt(loosened(total(squares * kept.here)[:, None], slack))
 
     # The standard errors of N and P that the claims imply, times the job's size.
     most = np.minimum(groups.nth(survey.error, 2 + groups.counts // 40), fence.limit)
     error = np.minimum(survey.error, groups.each(most))
-    error_n = np.sqrt(kept_sum(error * error, most[HI] ** 2))
-    heft = groups.sum(survey.heft) + SIDES * survey.cap
-    claim = np.minimum(np.where(survey.has_claim, survey.claim, np.inf), CAP_HEADROOM * groups.each(high))
-    precision = loosened(groups.sum(claim * survey.heft), CAP_HEADROOM * high[HI] * survey.cap) + NO_CLAIM
-    error_p = np.sqrt(total(np.maximum(heft, 0) ** 2 / precision[::-1]))[:, None]
-    gain = np.maximum(1 - CHANCE_GAIN * error_p[::-1] / (error_n + 1e-150), 0.0)
-    if not gain.any():
-        return None
-    skew = _skew(survey, kept)
-    usable = usable * fade(magnitude(skew), np.array(SKEW_CLEAR), 1.5)
-    if not usable.any():
-        return None
-    usable = usable * fade(_noise_pattern(survey, kept, error, most), np.array(0.3), 2.0)
+    error_n, heft = kept_norm(error, most[HI]), loosened(groups.sum(survey.heft), survey.cap)
+    cap = CAP_HEADROOM * high
+    claim = np.minimum(np.where(survey.has_claim, survey.claim, np.inf), groups.each(cap))
+    precision = loosened(groups.sum(claim * survey.heft), cap[HI] * survey.cap) + NO_CLAIM
+    error_p = np.minimum(np.sqrt(total(heft * heft / precision[::-1]))[:, None], HUGE)
+    gain = np.maximum(1 - CHANCE_GAIN * error_p[::-1] / (error_n + TINY), 0.0)
+    usable = usable * fade(_noise_pattern(survey, kept, error, most), np.array(PATTERN_CHANCE), 2.0)
 
-    # Precisions that are all too low must not lengthen the leash.
+    # Precisions that are all too low must not lengthen the leash, so N's error is at most what is seen.
     pull = np.minimum(loosened(survey.pull, groups.each(survey.pull_slack)), groups.each(fence.limit))
-    seen = np.sqrt(kept_sum(pull * pull, fence.limit[HI] ** 2))
     size = np.maximum(survey.heft.sum() - SIDES * survey.cap, 1)
-    unit = np.minimum(error_n, 1.2 * seen) / size
+    unit = np.minimum(error_n, 1.2 * kept_norm(pull, fence.limit[HI])) / size
+    unit *= np.sqrt(np.minimum(count / ENOUGH_REPORTS, 1))  # with fewer, skew would pass unseen
     leash = usable * unit * np.minimum(7 * gain, np.maximum(3.6 * gain, 2.0))
-    beyond_chance = skew - skew.clip(-SKEW_CHANCE, SKEW_CHANCE)
-    error_p = np.minimum(error_p, error_n) / size
-    return leash[:, 0], (SKEW_SLOPE * beyond_chance * np.where(beyond_chance > 0, error_p, error_p[::-1]))[
-        :, 0
-    ]
+    beyond_chance, error_p = skew - skew.clip(-SKEW_CHANCE, SKEW_CHANCE), np.minimum(error_p, error_n) / size
+    shift = SKEW_SLOPE * beyond_chance * np.where(beyond_chance > 0, error_p, error_p[::-1])
+    return leash[:, 0], shift[:, 0]
 
 
-def _skew(survey: Survey, kept: Kept) -> Span:
+def _skew(survey: Survey, kept: Kept, noisy_claim: Span, sharp_claim: Span) -> Span:
     """A z-score. With skew, the noisiest shards lie to one side and the sharpest to the other."""
-    groups, count, claims = survey.reports.groups, survey.claims, survey.claims_ascending
-    noisy = survey.has_claim & (
-        survey.claim < groups.each(groups.at(claims, count - count * NOISIEST // 100))
-    )
-    sharp = survey.claim > groups.each(groups.at(claims, count * SHARPEST // 100 + 1)[::-1])
+    groups = survey.reports.groups
+    noisy = survey.has_claim & (survey.claim < groups.each(noisy_claim))
+    sharp = SHARP_WEIGHT * (survey.claim > groups.each(sharp_claim[::-1]))
     sharpness = np.sqrt(survey.claim * survey.reports.n)
     errors = np.minimum(np.abs(survey.offset) * sharpness, 2.0)
-    contrast = total(
-        np.copysign(errors, survey.offset) * (noisy[MID] - SHARP_WEIGHT * sharp[MID]) * kept.here
-    )
+    contrast = total(np.copysign(errors, survey.offset) * (noisy[MID] - sharp[MID]) * kept.here)
 
-    tested, moves = noisy + SHARP_WEIGHT * sharp, np.minimum(groups.each(survey.drift) * sharpness, 4.0)
+    tested, moves = noisy + sharp, np.minimum(groups.each(survey.drift) * sharpness, 4.0)
     slack = groups.sum(moves * tested[HI] + errors * (tested[HI] - tested[LO])).max() + 4
     slack += kept.slack(np.minimum(errors + moves, 2.0) * tested[HI])
-    claimed = max(int(count.sum()), 2)
-    deviation = math.sqrt((NOISIEST + SHARP_WEIGHT**2 * SHARPEST) / 100 * claimed)
-    return np.asarray((contrast + SIDES * (slack + (abs(contrast) + slack) / claimed)) / deviation)
+    count = max(int(survey.claims.sum()), 2)
+    deviation = math.sqrt((NOISIEST + SHARP_WEIGHT * SHARP_WEIGHT * SHARPEST) / 100 * count)
+    return (contrast + SIDES * (slack + (abs(contrast) + slack) / count)) / deviation
 
 
 def _noise_pattern(survey: Survey, kept: Kept, error: Span, most: Span) -> Span:

@@ -1,5 +1,6 @@
 """What the estimator is given: one metric's reports, laid out by group and by worker."""
 
+from copy import copy
 from typing import Any
 
 import numpy as np
@@ -21,6 +22,11 @@ class Settings(Struct, frozen=True):
     weighting: Weighting = "auto"
     assignment: Assignment = "unknown"
     n_counted: bool = False
+
+    @property
+    def shards_are_tasks(self) -> bool:
+        """As in a harness's log, where a far score is likelier a runaway task than a lie."""
+        return self.n_counted or self.weighting == "shards"
 
 
 class Workers(Struct, frozen=True):
@@ -128,6 +134,16 @@ class Reports:
 
     def to_cells(self, by_worker: NDArray[Any]) -> NDArray[Any]:
         return by_worker if self.cells_are_workers else by_worker.take(self.cell_worker, axis=-1)
+
+    def on_log_scale(self) -> "Reports":
+        """A fiftieth of the usual tokens is far by ratio, though near by difference.
+
+        The logarithm is linear between powers of two, because `np.log` rounds differently on some processors.
+        """
+        other, size = copy(self), np.maximum(np.abs(self.x), 1e-100)
+        fraction, exponent = np.frexp(size)
+        other.x, other.precision = exponent + 2 * fraction, self.precision * (size * size / 2)
+        return other
 
     def are_pass_rates(self) -> Mask:
         """Which reports could be a count of passes over n, as a file might round it."""

@@ -19,15 +19,16 @@ Span = NDArray[Any]
 
 LO, MID, HI = range(3)
 SIDES = np.array([[-1], [0], [1]])
+_ROWS = SIDES + 1
+_START = np.zeros(1, np.intp)
 HUGE = 1e70  # past every valid pull, and unlike infinity safe to multiply by 0
 TINY = 1e-150
 
 
 def fade(value: Span, start: Span, end: float) -> Span:
     """1 up to `start`, 0 from `end` times `start`, and linear between."""
-    faded: Span = value[::-1] * (-1 / (end - 1) / start)
-    faded += end / (end - 1)
-    faded[value[::-1] <= start] = 1.0  # exactly, whatever the rounding
+    faded = (end * start - value[::-1]) / ((end - 1) * start)
+    np.copyto(faded, 1.0, where=value[::-1] <= start)  # exactly, whatever the rounding
     return np.maximum(faded, 0.0, out=faded)
 
 
@@ -47,13 +48,14 @@ class Segments:
     def __init__(self, counts: Ints) -> None:
         self.counts, self.ends = counts, counts.cumsum()
         self.starts = self.ends - counts
+        self.is_one, self.total = len(counts) == 1, int(self.ends[-1])
 
     def __len__(self) -> int:
         return len(self.counts)
 
     def each(self, values: NDArray[Any]) -> NDArray[Any]:
         """Repeat each segment's value for its members. One segment is left to broadcasting."""
-        return values if len(self) == 1 else values.repeat(self.counts, axis=-1)
+        return values if self.is_one else values.repeat(self.counts, axis=-1)
 
     def sum(self, values: Floats) -> Floats:
         """Unlike `np.sum` and `@`, this adds in the same order on every processor and release of numpy."""
@@ -70,6 +72,9 @@ class Segments:
 
     def sorted(self, values: Floats) -> Floats:
         values = values.copy()
+        if self.is_one:
+            values.sort()
+            return values
         for start, end in zip(self.starts.tolist(), self.ends.tolist(), strict=True):
             values[..., start:end].sort()
         return values
@@ -83,8 +88,10 @@ class Segments:
         ranks = rank - SIDES * changes
         places = self.ends - ranks
         if ascending.ndim == 2:
-            places += (SIDES + 1) * ascending.shape[1]
+            places += _ROWS * self.total
         found: Span = ascending.take(places, mode="clip")
+        if self.is_one and all(0 < one <= self.total for (one,) in ranks.tolist()):
+            return found  # the usual case, which these two checks would make twice as slow
         np.copyto(found, HUGE, where=ranks < 1)
         found[ranks > self.counts] = past_end
         return found
@@ -95,7 +102,7 @@ class Segments:
 
 def total(values: Floats) -> Any:
     """The sum over the last axis, which must not be empty, in the same order as `Segments.sum`."""
-    return np.add.reduceat(values, [0], axis=-1)[..., 0]
+    return np.add.reduceat(values, _START, axis=-1)[..., 0]
 
 
 def middle_rank(count: Any) -> Any:

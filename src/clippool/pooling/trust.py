@@ -128,7 +128,7 @@ def _excess(fence: Fence) -> tuple[Span, Span, float, Span]:
 
     def squares(here: Floats, each: Floats) -> Span:
         length = loosened(np.sqrt(np.maximum(here, 0.0)), blur + 1e-7 * np.sqrt(overall))
-        return loosened(length * length, changes * each**2)
+        return loosened(length * length, changes * each * each)
 
     # The deviation within workers, which liars do not inflate. With few repeats, it is the deviation overall.
     overall, blur = usual_sum(pull * pull), np.sqrt(usual_sum(slack * slack))
