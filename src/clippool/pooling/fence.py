@@ -62,10 +62,12 @@ class Fence:
             self.vouched = np.maximum(self.vouched, third * unjudged)
             seventh = np.maximum(seventh, self._loosened(groups.at(pulls, 2 * WITNESSES + 1)) * unjudged)
 
-        factor = np.array(FENCE_VOTES)
-        if settings.shards_are_tasks:  # the heavier the tail up to the third vote, the farther it may run on
-            tail = (self.vouched / survey.typical[::-1]).clip(FENCE_VOTES, MAX_FENCE_VOTES)
-            factor = np.where(self.tied[::-1], FENCE_VOTES, tail)
+        # A single rollout cannot claim the error that would explain it, and nor can a runaway task. For those,
+        # the heavier the tail up to the third vote, the farther it may run on.
+        runs_on = ~self.tied[::-1] & ((survey.usual_root[::-1] <= 1) | settings.n_counted)
+        factor = FENCE_VOTES
+        if runs_on.any():
+            factor = (runs_on * self.vouched / survey.typical[::-1]).clip(FENCE_VOTES, MAX_FENCE_VOTES)
         floor = FENCE_UNITS * self.unit * (self.tied & survey.is_nil(seventh))
         self.limit = np.maximum(np.maximum(FENCE_TYPICALS * survey.typical, factor * self.vouched), floor)
         self.max_pull = self.limit[HI]  # of any report after its down-weighting, a new one included

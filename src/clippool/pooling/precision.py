@@ -32,7 +32,7 @@ from clippool.pooling.survey import Survey
 CAP_HEADROOM = 3.0  # times the high claim
 NO_CLAIM = 1e-120
 FENCE_ERRORS, FORCED_FENCE_ERRORS = 3.5, 8.0
-ENOUGH_REPORTS, MAX_NO_SPREAD = 400, 0.15
+ENOUGH_REPORTS, MAX_NO_SPREAD = 200, 0.15
 CHANCE_GAIN = 1.1  # noise in the claims alone makes P look this much tighter
 CHANCE_SPREAD = 3.5  # and puts the sharpest claims this far above the noisiest
 GIVE_UP = 2.5  # leashes between P and N, past which the estimate is N

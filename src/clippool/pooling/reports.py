@@ -64,6 +64,7 @@ class Reports:
         self.rows, self.count, self.value_range = rows, len(rows), value_range  # `rows` picks from the job's
         self.shard, self.worker, self.workers = shard[rows], workers.of_report[rows], len(workers.keys)
         self.x, self.precision, self.n = (values[:, column][rows] for column in range(3))
+        self.x += 0.0  # no -0.0, whose place in a sort depends on the processor
         self.unscored = unscored[rows]
         self.rollouts = np.minimum(self.n + self.unscored, MAX_N)
         self.sent = np.bincount(self.worker, minlength=self.workers)

@@ -106,7 +106,8 @@ class Survey:
 
         seen = loosened(usual(self.stray, quartile), self.stray_slack)
         self.typical_stray = np.maximum(np.maximum(seen, usual(self.error / root, middle)), TINY)
-        self.typical = self.typical_stray * usual(root, quartile, 1.0)
+        self.usual_root = usual(root, quartile, 1.0)
+        self.typical = self.typical_stray * self.usual_root
 
     def is_nil(self, pull: Span) -> Span:
         nil: Span = pull[::-1] <= self.noise
