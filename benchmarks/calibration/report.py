@@ -4,9 +4,12 @@ from itertools import groupby
 from statistics import median
 
 from benchmarks.calibration.families import HELD_OUT
+from benchmarks.calibration.setups import FAULTS, HIDDEN, SHOWN
 
 MAX_BIAS, MAX_RMSE, MIN_COVER, MAX_BOUND = 0.3, 1.15, 0.93, 1.0
+MAX_ACCUSED, MAX_WIDTH = 0.03, 1.2
 MAX_ERROR = {"report": 1.25, "worker": 1.25, "10%": 2.0}
+SAME_ERROR = 1.15  # two releases' errors in a cell differ by this much through chance
 TITLES = {"report": "One lying report", "worker": "One lying worker", "10%": "A tenth of the workers lie"}
 METHODS = {
     "ours": "clippool",
@@ -49,32 +52,61 @@ def our_figures(row):
         number(ours["bias"], abs(ours["bias"]) >= MAX_BIAS),
         number(ours["rmse"], ours["rmse"] > MAX_RMSE),
         "" if oracle is None else number(oracle, oracle > MAX_RMSE),
-        *(percent(share, share < MIN_COVER) for share in (row["interval"], ours["cover"])),
+        percent(row["interval"], row["interval"] < MIN_COVER),
         number(ours["stderr"]),
         number(row["bound"], row["bound"] >= MAX_BOUND),
         f"{100 * row['accused']:.1f}",
     ]
 
 
-OUR_HEADER = ["Bias", "RMSE", "Over oracle", "Interval %", "±1.96 %", "Stderr", "Bound", "Accuses %"]
+OUR_HEADER = ["Bias", "RMSE", "Over oracle", "Interval %", "Stderr", "Bound", "Accuses %"]
 
 
 def print_honest(rows):
     first = next(iter(rows))
-    print_table(
-        f"Honest jobs: {first.shards:,} shards, {layout(first)}",
-        ["Scores", *OUR_HEADER, "Plain mean %", "Inverse variance: RMSE, %", "statsmodels: RMSE, %"],
-        [
-            [
-                *(label(cell), *our_figures(row), percent(row["plain"]["cover"])),
-                *(
-                    f"{number(row[peer]['rmse'])}, {percent(row[peer]['cover'])}"
-                    for peer in ("naive", "statsmodels")
-                ),
-            ]
-            for cell, row in rows.items()
-        ],
-    )
+    header = ["Scores", *OUR_HEADER, "Plain mean %", "Inverse variance: RMSE, %", "statsmodels: RMSE, %"]
+    lines = []
+    for cell, row in rows.items():
+        peers = (
+            f"{number(row[peer]['rmse'])}, {percent(row[peer]['cover'])}" for peer in ("naive", "statsmodels")
+        )
+        lines.append([label(cell), *our_figures(row), percent(row["plain"]["cover"]), *peers])
+        if other := row["other"]:
+            lines[-1].append(
+                ", ".join(map(number, (other["ours"]["bias"], other["ours"]["rmse"], other["bound"])))
+            )
+    header += ["Older: bias, RMSE, bound"] * bool(rows[first]["other"])
+    print_table(f"Honest jobs: {first.shards:,} shards, {layout(first)}", header, lines)
+
+
+def print_setups(rows):
+    """Each entry is the bias, the % covered, the width, and the % of jobs that name an honest worker."""
+
+    def entry(row, unbiased=False, narrow=False):
+        if "bias" not in row:
+            return ""
+        figures = [
+            number(row["bias"], unbiased and abs(row["bias"]) >= MAX_BIAS),
+            percent(row["interval"], row["interval"] < MIN_COVER),
+            number(row["width"], narrow and row["width"] > MAX_WIDTH),
+            percent(row["accused"], unbiased and row["accused"] >= MAX_ACCUSED),
+        ]
+        return ", ".join(figures) + (f"; names it in {percent(row['named'])}" if row["named"] else "")
+
+    for title, names in (("Ids show the suites", SHOWN), ("Ids show nothing", HIDDEN), ("Faults", FAULTS)):
+        lines, header = [], []
+        for name in names:
+            own = {cell: row for cell, row in rows.items() if cell.family == name}
+            header = [f"{cell.shards:,} shards" + ", groups" * bool(cell.declared) for cell in own]
+            largest = max(cell.shards for cell in own)
+            lines.append([name])
+            for cell, row in own.items():
+                grouped, held = bool(cell.declared), cell.shards == largest
+                lines[-1].append(entry(row, held and (grouped or name in SHOWN), held and grouped))
+            if other := next(iter(own.values()))["other"]:
+                header.append(f"Older, {largest:,} shards")
+                lines[-1].append(entry(other))
+        print_table(f"Set-ups: {title.lower()}", ["Set-up", *header], lines)
 
 
 def print_layouts(rows):
@@ -83,6 +115,34 @@ def print_layouts(rows):
 
 
 def print_attacks(rows):
+    plain = {cell: row for cell, row in rows.items() if cell.dealing == "at random" and not cell.declared}
+    for liars in TITLES:
+        print_lies({cell: row for cell, row in plain.items() if cell.liars == liars})
+
+
+def print_comparison(rows):
+    lines = []
+    for dealing, declared in dict.fromkeys((cell.dealing, cell.declared) for cell in rows):
+        own = {
+            cell: row for cell, row in rows.items() if (cell.dealing, cell.declared) == (dealing, declared)
+        }
+        ratios = {cell: row["error"] / row["other"]["error"] for cell, row in own.items()}
+        widths = [row["width"] / row["other"]["width"] for row in own.values()]
+        worst = max(ratios, key=ratios.get)
+        better = sum(ratio < 1 / SAME_ERROR for ratio in ratios.values())
+        worse = sum(ratio > SAME_ERROR for ratio in ratios.values())
+        lines.append(
+            [
+                *(dealing, declared or "nothing", str(len(own)), str(better), bold(str(worse), worse)),
+                *(number(median(ratios.values())), number(median(widths))),
+                f"{number(ratios[worst])}: {worst.liars}, {worst.lie}, {layout(worst)}, {worst.family}",
+            ]
+        )
+    header = ["Dealt", "Declared", "Cells", "Better", "Worse", "Median error", "Median width", "Worst error"]
+    print_table("Liars, over the older release's figures", header, lines)
+
+
+def print_lies(rows):
     """Each entry is the worst over the families: error, then % covered, % flagged and % named."""
     liars, layouts = next(iter(rows)).liars, list(dict.fromkeys(map(layout, rows)))
     lines = []
@@ -123,10 +183,14 @@ def plot(rows, path):
     for method, (marker, colour) in styles.items():
         style = {"marker": marker, "color": colour, "s": 18, "label": METHODS[method]}
         errors.scatter([row[method]["rmse"] for row in rows.values()], places, **style)
-        covers.scatter([100 * row[method]["cover"] for row in rows.values()], places, **style)
+        covers.scatter(
+            [100 * (row["interval"] if method == "ours" else row[method]["cover"]) for row in rows.values()],
+            places,
+            **style,
+        )
     errors.set(xscale="log", xlabel="RMSE over the plain mean's", ylim=(len(rows), -1))
     errors.set_yticks(places, [label(cell) for cell in rows], fontsize=8)
-    covers.set(xlabel="Coverage of estimate ± 1.96 stderr, %")
+    covers.set(xlabel="Coverage of the 95% interval, %")
     for axes, target in ((errors, MAX_RMSE), (covers, 100 * MIN_COVER)):
         axes.axvline(target, color="#999", linewidth=0.8, linestyle=":")
         axes.grid(axis="y", linewidth=0.3)

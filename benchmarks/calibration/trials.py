@@ -153,6 +153,8 @@ def attacked(cell):
 
 def scheduled(cell):
     """Bias and width are in standard errors of the plain mean, by groups where those are declared."""
+    if cell.declared and SETUPS[cell.family](cell.generator(), cell.shards).suites is None:
+        return {}
     rng, rows = cell.generator(), []
     for _ in range(cell.trials):
         job = SETUPS[cell.family](rng, cell.shards)

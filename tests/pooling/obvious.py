@@ -1,4 +1,7 @@
-"""The estimate of `docs/estimator.md`, one report at a time, with no arrays, spans or short cuts."""
+"""The estimate of `docs/estimator.md`, one report at a time, with no arrays, spans or short cuts.
+
+It takes one metric and assignment="random". The step that looks for suites has tests of its own.
+"""
 
 import math
 from collections import defaultdict
@@ -6,14 +9,19 @@ from dataclasses import dataclass
 from statistics import median
 
 
-@dataclass
+@dataclass(eq=False)
 class Report:
     x: float
     precision: float
     n: float
     worker: object
-    size = offset = pull = stray = error = claim = keep = 0.0
-    trust = 1.0
+    group: object = None
+    size = heft = offset = pull = stray = error = claim = keep = clipped = 0.0
+    trust, near = 1.0, False
+
+    @property
+    def kept(self):
+        return self.keep * self.trust
 
 
 def nth(values, rank):
@@ -34,172 +42,234 @@ def fade(value, start, end):
     return 1.0 if value <= start else 0.0 if value >= end * start else (end - value / start) / (end - 1)
 
 
-def mean(reports, weight):
-    return math.fsum(weight(r) * r.x for r in reports) / math.fsum(map(weight, reports))
+def split(reports, key):
+    parts = defaultdict(list)
+    for r in reports:
+        parts[key(r)].append(r)
+    return parts
+
+
+class Group:
+    def __init__(self, job, reports):
+        self.job, self.all, self.k = job, reports, len(reports)
+        self.cells = list(split(reports, lambda r: r.worker).values())
+        alone = sum(len(job.of(own)) == 1 for own in self.cells)
+        self.judged = len(self.cells) - alone >= 5 and 2 * alone < self.k
+        quota = int(1.5 * middle([len(own) for own in self.cells]) + 10 + self.k / 200)
+        self.reference_cells = [own[:quota] if len(self.cells) >= 4 else own for own in self.cells]
+        self.reference = [r for own in self.reference_cells for r in own]
+
+        self.centre = median(r.x for r in self.reference)
+        for r in reports:
+            r.size, r.heft, r.offset = min(r.n, job.size_cap), min(r.n, job.cap), r.x - self.centre
+            r.stray = math.sqrt(r.heft) * abs(r.offset)
+            r.pull = math.sqrt(r.heft) * r.stray
+            if r.precision < 1e68 and math.sqrt(r.precision) * abs(r.x) < 1e13:
+                r.error, r.claim = r.heft / math.sqrt(r.precision), r.precision / r.n
+        self.claims = [r.claim for r in reports if r.claim]
+        claimed = middle([r.error / math.sqrt(r.heft) for r in self.reference])
+        self.typical_stray = max(quartile([r.stray for r in self.reference]), claimed, 1e-150)
+        self.usual_heft = quartile([r.heft for r in self.reference]) or 1
+        self.typical = self.typical_stray * math.sqrt(self.usual_heft)
+        for r in reports:
+            r.near = r.stray <= 1.55 * self.typical_stray
+
+    def votes(self, distance):
+        sound = [
+            own
+            for own in self.cells
+            if 1 < len(self.job.of(own)) <= 2 * sum(r.near for r in self.job.of(own))
+        ]
+        return [max(map(distance, own)) for own in sound if self.judged]
+
+    def fence(self):
+        job, pulls = self.job, [r.pull for r in self.all]
+        noise = job.cap * (1e-13 * abs(self.centre) + 1e-150)
+        self.tied = self.typical <= noise
+        self.unit = job.ends[1] - job.ends[0] if job.ends else abs(self.centre) or 1
+        self.common = nth(pulls, min(3 + self.k // 100, max((self.k + 1) // 2, 2)))
+        self.quorum = 3 + int(max(job.liars, 0) * (self.k / job.k) // 2)
+        reach = math.inf if self.tied else 1e4 * self.typical
+
+        def explained(r):
+            return min(r.pull, 4 * r.error)
+
+        votes, explained_votes, rank = self.votes(lambda r: r.pull), self.votes(explained), self.quorum
+        if not self.judged:
+            votes, explained_votes, rank = pulls, map(explained, self.all), 3
+            reach = reach if job.weighting == "shards" else min(reach, 3 * self.common)
+        self.vouched = max(min(nth(votes, rank), reach), nth(explained_votes, 3))
+        factor = 2.5 if self.tied or self.usual_heft > 1 else min(max(self.vouched / self.typical, 2.5), 25)
+        floor = 4 * self.unit * (self.tied and nth(votes, 7) <= noise)
+        self.limit = max(7 * self.typical, factor * self.vouched, floor)
+
+        evident = 0 <= self.centre <= 1 and (job.weighting == "shards" or not self.judged or job.k <= 1000)
+        spares = middle(pulls) <= noise
+        absurd = 1e5 * quartile(self.claims) if len(self.claims) >= 2 else math.inf
+        for r in self.all:
+            passes = r.x * r.n
+            is_rate = 0 <= r.x <= 1 and abs(passes - round(passes)) <= 0.01 * min(passes, 1)
+            r.keep = 1.0 if spares and (job.ends or (evident and is_rate)) else fade(r.pull, self.limit, 2)
+            if r.claim > absurd:
+                r.keep = min(r.keep, fade(r.pull, 3 * self.typical, 1.3))
+
+    def far_level(self, sent):
+        votes, typical = self.votes(lambda r: r.stray), self.typical_stray
+        if not self.judged or (sent == 1 and self.job.liars <= 0):
+            return math.inf
+        if sent > 2:
+            return max(nth(votes, 3 + self.k // 25), 1.55 * typical)
+        pair = max(nth(votes, 3 + self.k // 200), 1.8 * typical)
+        return pair if sent == 2 else max(1.2 * nth(votes, self.quorum), 2.5 * typical, pair)
+
+    def measure_lean(self):
+        clip = max(3 * self.typical, self.common)
+        for r in self.all:
+            r.clipped = math.copysign(min(r.pull, clip), r.offset)
+
+        def rate(reports):
+            return sum(r.clipped for r in reports) / sum(r.heft for r in reports)
+
+        self.rates = sorted([rate(self.reference), middle(list(map(rate, self.cells)))])
+        within = sum(
+            (r.clipped - sum(o.clipped for o in own) / len(own)) ** 2
+            for own in self.reference_cells
+            for r in own
+        )
+        overall = sum(r.clipped**2 for r in self.reference) / len(self.reference)
+        deviation = math.sqrt((within + 10 * overall) / (len(self.reference) - len(self.cells) + 10))
+        self.scale = (len(self.cells) >= 5) / max(deviation, self.typical / 2, self.unit / 4 * self.tied)
+        self.event = min(clip, self.vouched) * self.scale
+
+    def high_claim(self):
+        count = len(self.claims)
+        high = nth(self.claims, min(3 + count // 24, count // 2 + 1))
+        votes = [vote for own in self.cells if (vote := max(r.claim for r in own))]
+        if self.judged and votes:
+            high = min(high, nth(votes, min(3 + len(votes) // 8, len(votes) // 2 + 1)))
+        return max(high, 1e-120)
+
+    def mean(self, weight):
+        total = math.fsum(map(weight, self.all))
+        return self.centre + (math.fsum(weight(r) * r.offset for r in self.all) / total if total else 0)
+
+    def precise_mean(self, errors):
+        high = self.high_claim()
+
+        def relative(r):
+            return min((r.claim or math.inf) / high, 3)
+
+        seen = quartile([math.sqrt(relative(r)) * r.stray for r in self.all])
+        limit = errors * math.sqrt(self.job.cap) * max(seen, high**-0.5)
+        return self.mean(lambda r: r.size * r.kept * relative(r) * fade(relative(r) * r.pull, limit, 2))
 
 
 class Obvious:
-    def __init__(self, reports, rollouts_per_shard=None, value_range=None, weighting="auto"):
-        self.all = [Report(x, p, min(n, 2**40), worker or object()) for x, p, n, worker in reports]
-        self.k = len(self.all)
-        self.group()
-        self.survey(rollouts_per_shard)
-        self.fence(value_range)
-        if self.judged:
-            self.judge_distance()
-            self.judge_lean()
-        self.by_size = self.estimate = mean(self.all, lambda r: r.size * r.keep * r.trust)
+    def __init__(
+        self, reports, rollouts_per_shard=None, value_range=None, weighting="auto", groups=None, **_
+    ):
+        group_of = {shard: name for name, shards in (groups or {}).items() for shard in shards}
+        self.all = [
+            Report(x, p, min(n, 2**40), worker or object(), group_of.get(shard))
+            for shard, (x, p, n, worker) in enumerate(reports)
+        ]
+        self.k, self.ends, self.weighting = len(self.all), value_range, weighting
+        self.workers, parts = split(self.all, lambda r: r.worker), split(self.all, lambda r: r.group)
+        self.cap = self.size_cap = 1
+        if weighting != "shards":
+            self.cap = min(self.believed_size(parts.values()), rollouts_per_shard or math.inf)
+            self.size_cap = rollouts_per_shard or self.cap
+        self.groups = {name: Group(self, parts[name]) for name in groups or [None]}
+        self.liars = sum(len(own) > 1 and not any(r.near for r in own) for own in self.workers.values()) - 6
+        for group in self.groups.values():
+            group.fence()
+            group.measure_lean()
+        self.judge()
+        self.estimate = self.by_size = self.combined(lambda group: group.mean(lambda r: r.size * r.kept))
         if weighting == "precision":
-            weight = self.precision_weight(forced=True)
-            self.estimate = mean(self.all, lambda r: weight(r) * r.trust)
-        elif self.worth_weighing():
+            self.estimate = self.combined(lambda group: group.precise_mean(8))
+        elif weighting == "auto":
             self.estimate = self.blend()
 
-    def group(self):
-        by_worker = defaultdict(list)
-        for r in self.all:
-            by_worker[r.worker].append(r)
-        counts = sorted(len(own) for own in by_worker.values() if len(own) > 1)
-        self.judged = sum(counts[:-2]) > max(self.k / 2, 6)
-        self.sources = list(by_worker.values()) if self.judged else [[r] for r in self.all]
+    def of(self, cell):
+        """All the reports of the cell's worker."""
+        return self.workers[cell[0].worker]
 
-    def survey(self, planned):
-        usual = quartile([r.n for r in self.all])
-        votes = [max(r.n * (r.n <= 1000 * usual) for r in own) for own in self.sources]
-        believed = max(usual, nth(votes, 3 if self.judged else 3 + self.k // 100))
-        self.cap = planned or 2 ** (math.floor(math.log2(1.5 * believed)) + 1)
-        self.centre = median(r.x for r in self.all)
-        for r in self.all:
-            r.size, r.offset = min(r.n, self.cap), r.x - self.centre
-            r.pull, r.stray = r.size * abs(r.offset), math.sqrt(r.size) * abs(r.offset)
-            if r.precision < 1e100 and math.sqrt(r.precision) * abs(r.x) < 1e13:
-                r.error, r.claim = r.size / math.sqrt(r.precision), r.precision / r.n
-        self.claims = [r.claim for r in self.all if r.claim]
-        self.absurd = 1000 * quartile(self.claims) if len(self.claims) >= 2 else math.inf
-        self.claimed = middle([r.error for r in self.all])
-        self.typical = max(quartile([r.pull for r in self.all]), self.claimed)
-        claimed_stray = middle([r.error / math.sqrt(r.size) for r in self.all])
-        self.typical_stray = max(quartile([r.stray for r in self.all]), claimed_stray)
+    def believed_size(self, parts):
+        usual = quartile([r.n for r in self.all]) or 1
 
-    def fence(self, value_range):
-        noise = 1e-9 * self.cap * abs(self.centre)
-        common = 4 * nth([r.pull for r in self.all], min(3 + self.k // 100, (self.k + 1) // 2))
-        scale = self.typical if self.typical > noise else math.inf
-        reach = max(common, 1000 * scale) if self.judged else min(common, 10_000 * scale)
+        def plausible(reports):
+            return [r.n * (r.n <= 1000 * usual) for r in reports]
 
-        def is_credible(r):
-            oddly_certain = not self.judged and not r.claim and r.x not in (value_range or (0, 1))
-            claim = math.inf if oddly_certain else r.claim
-            return r.pull <= 4 * r.error or (claim <= self.absurd and r.pull <= reach)
-
-        def near(own):
-            return sum(r.stray <= 1.55 * self.typical_stray for r in own)
-
-        def votes(distance, counts):
-            voters = [own for own in self.sources if not self.judged or 1 < len(own) <= 2 * near(own)]
-            return [max(distance(r) * counts(r) for r in own) for own in voters]
-
-        all_far = sum(len(own) > 1 and not near(own) for own in self.sources)
-        self.quorum = 3 + max(all_far - 6, 0) // 2
-        pull_votes, self.stray_votes = (
-            votes(lambda r: r.pull, is_credible),
-            votes(lambda r: r.stray, is_credible),
+        alone = sum(len(own) == 1 for own in self.workers.values())
+        believed = max(
+            *(usual, nth([max(plausible(own)) for own in self.workers.values()], 3 + alone // 100)),
+            nth(plausible(self.all), 3 + self.k // 100) * (len(self.workers) < 5),
+            *(nth(plausible(own), max((len(own) + 1) // 2, 2)) for own in parts),
         )
-        explained_votes = votes(lambda r: r.pull, lambda r: r.pull <= 4 * r.error)
-        self.vouched = max(nth(pull_votes, self.quorum), nth(explained_votes, 3))
-        no_scale = min(self.vouched, max(self.typical, nth(pull_votes, 7))) <= noise
-        unit = value_range[1] - value_range[0] if value_range else abs(self.centre) or 1
-        self.limit = max(7 * self.typical, 2.5 * self.vouched, 4 * unit * no_scale)
-        for r in self.all:
-            r.keep = fade(r.pull, self.limit, 2)
-            if r.claim > self.absurd:
-                r.keep = min(r.keep, fade(r.pull, max(3 * self.typical, 4 * r.error), 1.3))
+        return 2 ** (math.floor(math.log2(1.5 * believed)) + 1)
 
-    def judge_distance(self):
-        voters = sum(len(own) > 1 for own in self.sources)
-        votes, typical = self.stray_votes, self.typical_stray
-        pair = max(nth(votes, 3 + voters // 60), 2.2 * typical)
-        several = max(nth(votes, 3 + voters // 12), 1.55 * typical)
-
-        def judge(own, level):
+    def judge(self):
+        levels = {
+            (name, sent): group.far_level(sent) for name, group in self.groups.items() for sent in (1, 2, 3)
+        }
+        mean_heft, leans = sum(r.heft for r in self.all) / self.k, []
+        for own in self.workers.values():
+            pairs = [(r, self.groups[r.group]) for r in own]
+            up = sum((r.clipped - group.rates[1] * r.heft) * group.scale for r, group in pairs)
+            down = sum((group.rates[0] * r.heft - r.clipped) * group.scale for r, group in pairs)
+            leans.append((max(up, down, 0), math.sqrt(max(len(own), sum(r.heft for r in own) / mean_heft))))
+        deviations = max(4, 5 * middle([excess / root for excess, root in leans]))
+        room = 2.4 * max(max(group.event for group in self.groups.values()) - 1.5, 1)
+        for own, (excess, root) in zip(self.workers.values(), leans, strict=True):
+            all_far = max(fade(r.stray, levels[r.group, min(len(own), 3)], 1.3) for r in own)
+            leaning = fade(excess, deviations * root + room, 1.35) if len(own) >= 3 else 1
             for r in own:
-                r.trust = fade(min(other.stray for other in own), level, 1.3)
+                r.trust = max(min(all_far, leaning), 1e-30)
 
-        for own in self.sources:
-            judge(own, {1: math.inf, 2: pair}.get(len(own), several))
-        if sum(own[0].trust < 0.5 for own in self.sources) >= 3:
-            for own in self.sources:
-                if len(own) == 1:
-                    judge(own, max(1.2 * nth(votes, self.quorum), 3 * typical))
+    def combined(self, mean):
+        def planned(group):
+            sizes = [r.size for r in group.all if r.n <= self.size_cap or self.weighting == "shards"]
+            return group.k * (sum(sizes) / len(sizes) if sizes else self.size_cap)
 
-    def judge_lean(self):
-        pulls = [[math.copysign(min(r.pull, self.limit), r.offset) for r in own] for own in self.sources]
-        sizes = [sum(r.size for r in own) for own in self.sources]
-        workers = list(zip(pulls, sizes, strict=True))
-        usual = sum(map(sum, pulls)) / sum(sizes), middle([sum(own) / size for own, size in workers])
-        excesses = [
-            max(sum(own) - max(0, *own) - max(usual) * size, min(usual) * size - sum(own) + min(0, *own))
-            for own, size in workers
-        ]
-        squares = sum((pull - sum(own) / len(own)) ** 2 for own in pulls for pull in own)
-        deviation = max(math.sqrt(squares / (self.k - len(pulls))), self.claimed / 2)
-        leans = [
-            excess / math.sqrt(max(len(own) - 1, 1)) for excess, own in zip(excesses, pulls, strict=True)
-        ]
-        step, room = max(4 * deviation, 5 * middle(leans)), 2 * max(self.vouched - 3 * deviation, 0)
-        for own, size, excess in zip(self.sources, sizes, excesses, strict=True):
-            load = max(len(own), size / sum(sizes) * self.k)
-            allowed = max(step * math.sqrt(max(load - 1, 1)) + room, self.limit / 4)
-            for r in own:
-                r.trust = max(min(r.trust, fade(excess, allowed, 1.5)), 1e-30)
-
-    def worth_weighing(self):
-        count = len(self.claims)
-        if self.k < 10 or self.k - count > 0.15 * self.k:
-            return False
-        high, low = nth(self.claims, 2 + count // 40), nth(self.claims, count - 1 - count // 40)
-        claims = [min(max(claim, low), high) for claim in self.claims]
-        if sum(claims) * sum(1 / claim for claim in claims) <= 1.2 * count**2:
-            return False
-        cut = nth(self.claims, count - count // 4)
-        imbalance = sum((r.offset > 0) - (r.offset < 0) for r in self.all if 0 < r.claim < cut)
-        return abs(imbalance) <= 0.3 * count / 4 + 4 * math.sqrt(count / 4)
-
-    def precision_weight(self, forced):
-        ballots = [[r.claim for r in own if r.claim and r.size >= self.cap / 16] for own in self.sources]
-        votes = [max(claim * (claim <= self.absurd) for claim in own) for own in ballots if own]
-        rank = min(3 + len(votes) // (8 if self.judged else 20), (len(votes) + 1) // 2)
-        high = max(nth(votes, max(rank, 2)), 1e-120)
-
-        def capped(r):
-            claim = r.claim or math.inf
-            return r.size * min(claim, 3 * high) * (forced or claim <= self.absurd)
-
-        scatter = max(quartile([abs(r.offset) * math.sqrt(capped(r)) for r in self.all]), 1)
-        limit = (8 if forced else 3.5) * scatter * math.sqrt(high * self.cap)
-        return lambda r: capped(r) * fade(capped(r) * abs(r.offset), limit, 2) * r.keep
+        groups = self.groups.values()
+        return sum(planned(group) * mean(group) for group in groups) / sum(map(planned, groups))
 
     def blend(self):
-        weight = self.precision_weight(forced=False)
-        if not any(map(weight, self.all)):
+        claims = sum(bool(r.claim) for r in self.all)
+        if self.k < 10 or self.k - claims > 0.15 * self.k:
             return self.by_size
-        n, p = self.by_size, mean(self.all, lambda r: weight(r) * r.trust)
-        most = min(self.limit, nth([r.error for r in self.all], 2 + self.k // 40))
-        seen = math.hypot(*(min(r.pull, self.limit) * r.keep * r.trust**0.5 for r in self.all))
-        claimed = math.hypot(*(min(r.error, most) * r.keep * r.trust**0.5 for r in self.all))
-        error_n = min(seen, claimed) / sum(r.size for r in self.all)
-        scatter = math.sqrt(sum(r.trust * (weight(r) * r.offset) ** 2 for r in self.all))
-        error_p = min(scatter / sum(weight(r) * r.trust for r in self.all), error_n)
-        gate = min(min(8, math.sqrt(self.k) / 2) * (error_n - error_p), 4 * error_n)
+        contrast = claimed = seen = precise = 0.0
+        noisy_in_order, spread = [], False
+        for group in self.groups.values():
+            count, cap = len(group.claims), 3 * group.high_claim()
+            noisy, sharp = (
+                nth(group.claims, count - count * 6 // 100),
+                nth(group.claims, count * 4 // 100 + 1),
+            )
+            spread |= bool(count) and sharp > 3.5 * noisy
+            most = min(nth([r.error for r in group.all], 2 + group.k // 40), group.limit)
+            level = sum(min(r.error, most) for r in group.all) / group.k
+            for r in group.all:
+                errors = math.copysign(min(abs(r.offset) * math.sqrt(r.claim * r.n), 2), r.offset)
+                contrast += errors * r.kept * ((0 < r.claim < noisy) - 0.6 * (r.claim > sharp))
+                claimed += r.kept * min(r.error, most) ** 2
+                seen += r.kept * min(r.pull, group.limit) ** 2
+                noisy_in_order.append(r.error > level and r.kept > 0.5)
+            precision = sum(min(r.claim or math.inf, cap) * r.heft for r in group.all)
+            precise += sum(r.heft for r in group.all) ** 2 / precision
+        if not spread or not claimed:
+            return self.by_size
 
-        def term(r):
-            t = (r.x - p) * math.sqrt(r.claim * r.size)
-            return math.copysign(max(min(abs(t), 2, 6 - abs(t)), 0), t) * r.trust
-
-        count = len(self.claims)
-        noisy, sharp = nth(self.claims, count - count * 6 // 100), nth(self.claims, count * 4 // 100 + 1)
-        contrast = sum(term(r) for r in self.all if 0 < r.claim < noisy)
-        contrast -= 0.6 * sum(term(r) for r in self.all if sharp < r.claim <= self.absurd)
-        z = contrast / math.sqrt((0.06 + 0.36 * 0.04) * count)
-        corrected = median([p, n, p + math.copysign(1.75 * max(abs(z) - 1.35, 0) * error_p, z)])
-        return n + fade(abs(p - n), gate, 1.5) * (corrected - n) if gate else n
+        members = max(sum(noisy_in_order), 1)
+        pairs = max(sum(map(min, noisy_in_order, noisy_in_order[stride:])) for stride in range(1, 33))
+        by_chance = min(members / self.k, 0.9)
+        pattern = max(pairs / members - by_chance, 0) / (1 - by_chance)
+        z, size = contrast / math.sqrt(0.0744 * max(claims, 2)), sum(r.heft for r in self.all)
+        gain = max(1 - 1.1 * math.sqrt(precise / claimed), 0)
+        leash = min(math.sqrt(claimed), 1.2 * math.sqrt(seen)) / size * min(7 * gain, max(3.6 * gain, 2))
+        leash *= fade(abs(z), 4, 1.5) * fade(pattern, 0.3, 2) * math.sqrt(min(self.k / 200, 1))
+        shift = math.copysign(1.75 * max(abs(z) - 1.35, 0), z) * math.sqrt(min(precise, claimed)) / size
+        gap = self.combined(lambda group: group.precise_mean(3.5)) - self.by_size
+        move = min(abs(median([0, gap, gap + shift])), leash, 2.5 * leash - abs(gap))
+        return self.by_size + math.copysign(max(move, 0), gap)

@@ -1,5 +1,6 @@
 """`clip_bound`, the agreement with the obvious pooler, and what must hold for every valid input."""
 
+import hashlib
 import math
 import os
 import pickle
@@ -18,6 +19,7 @@ from numpy._core._multiarray_umath import __cpu_dispatch__
 from clippool.model.codec import to_json
 from clippool.pooling import estimator
 from tests.pooling.hostile import Case, Changes, brittle_case, extreme_case, hostile_case, largest_move
+from tests.pooling.obvious import Obvious
 from tests.pooling.steps import Proof
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -145,6 +147,34 @@ def test_the_proof_holds_when_a_report_larger_than_any_other_moves_the_centre():
     assert not Proof(Case(reports, {"rollouts_per_shard": 1000})).broken_steps(100, (1.0, 1.0, 1000, "w0"))
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_the_obvious_pooler_agrees(seed):
+    rng = np.random.default_rng(seed)
+    for _ in range(150):
+        case = hostile_case(rng)
+        settings = {name: value for name, value in case.settings.items() if name != "metrics"}
+        case = replace(case, settings=settings | {"assignment": "random"})
+        assert case.pool().estimate == pytest.approx(Obvious(case.reports, **settings).estimate, 1e-9, 1e-12)
+
+
+def test_the_bound_holds_when_one_report_turns_liars_into_a_suite():
+    estimates, workers = np.random.default_rng(0).standard_normal(2000), np.arange(2000) // 4
+    estimates[:9] += 20
+    case = Case([(x, 1.0, 20, f"w{w}") for x, w in zip(estimates.tolist(), workers, strict=True)], {})
+    before, after = case.pool(), case.with_report(9, (20.0, 1.0, 20, "w2")).pool()
+    assert (before.suspect_workers, after.suspect_workers) == (["w0", "w1"], [])
+    assert (
+        3 * before.stderr / 1.5 < after.estimate - before.estimate <= min(before.clip_bound, after.clip_bound)
+    )
+
+
+def test_naming_one_report_does_not_make_a_suite_of_anonymous_ones():
+    estimates = np.random.default_rng(0).standard_normal(2000) + 500 * (np.arange(2000) < 10)
+    case = Case([(x, 1.0, 20, "") for x in estimates.tolist()], {})
+    named = case.with_report(1000, (0.0, 1.0, 20, "w"))
+    assert abs(named.pool().estimate - case.pool().estimate) <= case.pool().clip_bound < 0.1
+
+
 def test_no_figure_depends_on_the_order_of_the_reports():
     rng = np.random.default_rng(0)
     for _ in range(100):
@@ -153,6 +183,31 @@ def test_no_figure_depends_on_the_order_of_the_reports():
         assert (
             replace(case, reports=[case.reports[shard] for shard in shards], ids=shards).pool() == case.pool()
         )
+
+
+def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
+    """`clippool verify` recomputes stored results, and must know when it cannot."""
+    shards = range(600)
+    sigmas = [1 + shard * shard * 7 % 601 % 10 for shard in shards]
+    estimates = [
+        sigma * (shard * 37 % 101 - 50) / 29 + 60 * (shard % 150 * 7 % 150 < 3)
+        for shard, sigma in enumerate(sigmas)
+    ]
+    reports = [(estimates[i], 1 / (sigmas[i] * sigmas[i]), 18 + i % 5, f"w{i % 150}") for i in shards]
+    result = Case(reports, {"groups": {"a": range(400), "b": range(400, 610)}}).pool()
+    assert result.precision_share > 0 and result.suspect_workers == ["w0", "w43", "w86"]
+    figures = (
+        result.estimate,
+        result.stderr,
+        result.interval,
+        result.clip_bound,
+        result.doubts,
+        result.by_group,
+    )
+    assert (result.estimator_version, hashlib.sha256(to_json(figures)).hexdigest()[:16]) == (
+        2,
+        "a78b5dae6af0b503",
+    )
 
 
 def test_no_bit_depends_on_the_processors_vector_instructions(tmp_path):

@@ -20,7 +20,7 @@ from clippool.pooling.missing import rollout_coverage, widen
 from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
 from clippool.pooling.reports import MAX_N, Range, Reports, Settings, Workers
 from clippool.pooling.spans import HI, HUGE, LO, MID, Floats, Ints, Mask, total
-from clippool.pooling.verdicts import flags, verdicts
+from clippool.pooling.verdicts import accused, flags, verdicts
 
 # Raise it with any change that alters a result's bits: `clippool verify` recomputes stored results.
 ESTIMATOR_VERSION = 2
@@ -100,11 +100,9 @@ def pool_planned(
         if len(own := rows[values[:, index, 2][rows] > 0]):
             scored[index] = laid_out(own, values[:, index], ranges[index])
     job = scored[0] if len(scored) == 1 else laid_out(rows, values.max(axis=1), None)
-    if settings.n_counted and not settings.rollouts_per_shard:
-        settings = structs.replace(settings, rollouts_per_shard=int(job.rollouts.max()))
 
     figures = [MetricResult(coverage=0.0, rollout_coverage=0.0)] * len(ranges)
-    accused = np.zeros(len(workers.keys), bool)
+    named = np.zeros(len(workers.keys), bool)
     with np.errstate(over="ignore", under="ignore"):
         for index, fitted in zip(scored, fit(list(scored.values()), settings, job), strict=True):
             if len(scored[index].present) < len(
@@ -112,7 +110,7 @@ def pool_planned(
             ):  # a new report could give a group its first score
                 fitted.estimate[[LO, HI]] = -HUGE, HUGE
             figures[index], of_liars = _figures(fitted, plan)
-            accused[scored[index].worker[of_liars]] = True
+            named[scored[index].worker[of_liars]] = True
 
     first = structs.asdict(figures[0])
     first["flags"] = first["flags"] | {"conflicting": conflicting, "invalid": ShardSet()}
@@ -122,7 +120,7 @@ def pool_planned(
         estimator_version=ESTIMATOR_VERSION,
         counted=counted,
         missing=missing,
-        suspect_workers=sorted(name_of(key) for key in workers.keys[accused].tolist() if key)[:MAX_SUSPECTS],
+        suspect_workers=sorted(name_of(key) for key in workers.keys[named].tolist() if key)[:MAX_SUSPECTS],
         unscored=int(min(lost.sum(), 2.0**62)),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )
@@ -133,9 +131,10 @@ def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
     survey, reports = fit.fence.survey, fit.fence.survey.reports
     judged = verdicts(fit)
     interval = Interval(fit, judged)
-    low, high, doubts, assumed = interval.low, interval.high, list(interval.doubts.values()), None
+    low, high, doubts = interval.low, interval.high, list(interval.doubts.values())
+    missing_range = basis = None
     if widened := widen(interval, plan.total_shards - int(reports.planned.sum())):
-        low, high, *assumed = widened
+        low, high, missing_range, basis = widened
         doubts.append(
             Doubt("missing", float(interval.low[-1] - low[-1]), float(high[-1] - interval.high[-1]))
         )
@@ -159,8 +158,8 @@ def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
         interval=(float(low[-1]), float(high[-1])),
         other_reading=interval.other_reading,
         doubts=sorted(doubts, key=lambda doubt: -doubt.below - doubt.above),
-        missing_range=assumed[0] if assumed else None,  # type: ignore[arg-type]
-        missing_range_basis=assumed[1] if assumed else None,  # type: ignore[arg-type]
+        missing_range=missing_range,
+        missing_range_basis=basis,
         clip_bound=clip_bound(fit),
         plain_mean=float(total(n * reports.x) / total(n)),
         precision_share=fit.precision_share,
@@ -171,7 +170,7 @@ def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
         flags={name: shards_of(mask) for name, mask in flagged.items()},
         by_group=_by_group(fit, plan, interval.chance.stderr, low, high) if plan.group_names else {},
     )
-    return figures, judged.accused | interval.outvoting
+    return figures, accused(fit, judged, "workers_differ" in interval.doubts) | interval.outvoting
 
 
 def _by_group(fit: Fit, plan: Plan, stderr: Floats, low: Floats, high: Floats) -> dict[str, GroupResult]:

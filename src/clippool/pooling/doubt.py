@@ -11,11 +11,12 @@ import numpy as np
 from clippool.model.result import Doubt, DoubtCause
 from clippool.pooling.chance import Z_975, read
 from clippool.pooling.estimator import Fit
+from clippool.pooling.fence import FAR_TYPICALS
 from clippool.pooling.reports import WITNESSES
 from clippool.pooling.spans import MID, TINY, Floats, Mask, Segments, total
 from clippool.pooling.verdicts import MAX_HONEST_CAPS, Verdicts
 
-FAR_TYPICALS, MAX_FAR_SHARE = 3.0, 0.2
+MAX_FAR_SHARE = 0.2
 CLEAR_DEVIATIONS = 4.0
 LYING_SHARE = 0.1
 
@@ -119,8 +120,7 @@ class Interval:
         error = np.sqrt(theirs.margin[-1] ** 2 + its.margin[-1] ** 2) / Z_975
         if abs(theirs.mean[-1] - its.mean[-1]) > CLEAR_DEVIATIONS * error:
             self._consider("outvoted", own & shared, rest)
-            others = np.count_nonzero(reports.sent) - 1
-            if others > 1 and reports.sent.max() > 1.5 * (reports.count - reports.sent.max()) / others:
+            if np.count_nonzero(reports.sent) > 2 and 2 * reports.sent.max() > reports.count:
                 self.outvoting = own
 
     def _if_workers_differ(self) -> None:
@@ -157,10 +157,10 @@ def _shift(workers: Segments, terms: Floats, squares: Floats, parts: Floats, squ
 def _accomplices(fit: Fit, judged: Verdicts) -> Mask:
     """Where several workers are named, others with only far reports on that side may be lying too."""
     survey, reports = fit.fence.survey, fit.fence.survey.reports
-    if not fit.fence.has_liars[MID] or len(np.unique(reports.worker[judged.accused])) < WITNESSES:
+    if not fit.fence.has_liars[MID] or len(np.unique(reports.worker[judged.convicted])) < WITNESSES:
         return np.zeros(1, bool)
     all_far = (reports.worker_sum(fit.fence.near[MID]) == 0).take(reports.worker)
-    side = np.sign(np.sign(survey.offset[judged.accused]).sum())
+    side = np.sign(np.sign(survey.offset[judged.convicted]).sum())
     accomplices: Mask = all_far & (side * survey.offset > 0) & (fit.kept.here > 1e-6)
     return accomplices
 
@@ -171,7 +171,7 @@ def _counted_apart(fit: Fit, judged: Verdicts) -> Iterator[Mask]:
     A heavy tail has no gap: more of it lies from L/2 to L than beyond L.
     """
     fence, survey, reports = fit.fence, fit.fence.survey, fit.fence.survey.reports
-    if reports.judged[MID].all() or fence.settings.shards_are_tasks:
+    if reports.judged[MID].all() or fence.settings.weighting == "shards":  # tasks, as in a log
         return
     each = reports.groups.each
     distance = survey.pull / each(np.where(fence.tied[MID], fence.unit[MID] / 2 + TINY, survey.typical[MID]))

@@ -42,7 +42,6 @@ def pool(
     assignment: Assignment = "unknown",
     unscored: ArrayLike = 0,
     metrics: Mapping[str, Any] | None = None,
-    n_counted: bool = False,
 ) -> Result:
     """Pool shard reports into an estimate of the mean score over all their rollouts.
 
@@ -53,7 +52,6 @@ def pool(
     first valid report stands, and it is flagged "conflicting" if another differs. `workers` names each
     report's source, which tells lying workers from hard tasks. `total_shards` is the planned number of
     shards, by default the largest id + 1. `groups` is one name for each report, or each group's shard ids.
-    `n_counted` says that you counted the rollouts yourself, so that no n is clipped.
 
     For several metrics, give each of the first three arguments as a dict of columns. After the first metric,
     an n of 0 or an estimate of NaN is no score. The other keywords mean what they do in a job's spec.
@@ -101,7 +99,7 @@ def pool(
     plan = Plan(
         total_shards, names, np.array([total_shards]) if planned is None else planned, ranges, value_range
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, bool(n_counted))
+    settings = Settings(rollouts_per_shard, weighting, assignment)
     columns = (
         ids[chosen],
         values[chosen],

@@ -19,9 +19,8 @@ class Kept:
         self.trust = trust.level[MID].take(worker)
         self.here = self.if_broken = fence.keep[MID] * self.trust
         if excused.any():
-            self.here = np.maximum(
-                self.here, excused * fence.keep_in_suite[MID] * trust.in_suite[MID].take(worker)
-            )
+            in_suite = fence.keep_in_suite[MID] * trust.in_suite[MID].take(worker)
+            self.here = np.maximum(self.here, excused * in_suite)
         highest = (trust.in_suite if fence.settings.assignment == "unknown" else trust.level)[HI]
         self.low, self.high = least * trust.level[LO].take(worker), most * highest.take(worker)
         # What the reports of the two touched workers can lose or regain beyond that.
@@ -57,9 +56,8 @@ def planned_shares(survey: Survey) -> Shares:
     smallest, largest = groups.min(survey.size), groups.max(survey.size)
     leverage = reports.planned / np.maximum(count - 1, 1)
     replaced = leverage * np.maximum(cap - smallest, largest - 1)
-    change = np.maximum(
-        replaced, mean + leverage * (largest - smallest)
-    )  # or its shard is struck off the plan
+    struck_off = mean + leverage * (largest - smallest)  # where the plan is read from the reports
+    change = np.maximum(replaced, struck_off)
     change = np.maximum(change, rollouts * (groups.counts == 1))
     return Shares(rollouts, rollouts / whole, change / np.maximum(whole - np.minimum(change, rollouts), 1))
 
@@ -97,6 +95,7 @@ def mean_span(
     estimate = combined(means, shares)
     left = low - losing
 
+    # The weight that is sure to remain in each group, after the worst loser and the worst gainer.
     sure = groups.sum(low) - groups.max(reports.cell_sum(losing).take(reports.cell) + left)
     sure -= cells.max(reports.cell_sum(gaining))
     steady = sure > np.minimum(weight / 8, 1e-6 * weight + 4)
@@ -120,10 +119,9 @@ def mean_span(
             new = np.maximum(new, shares.of_job * (anywhere - among_reports))
         return float(moved + loser.max() + gainer.max() + new.max())
 
-    fall, rise = (
-        farthest(-1, below, above, groups.min(reports.x)),
-        farthest(1, above, below, groups.max(reports.x)),
-    )
+    fall = farthest(-1, below, above, groups.min(reports.x))
+    rise = farthest(1, above, below, groups.max(reports.x))
+    # The changed group's share moves too, with its mean size.
     reshared = (shares.slack * (np.abs(means - estimate) + max(fall, rise) * (1 + 1 / shares.of_job))).max()
     lowest, highest = max(estimate - fall - reshared, ends[0]), min(estimate + rise + reshared, ends[1])
     return np.array([lowest, estimate, highest]), means

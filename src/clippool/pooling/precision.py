@@ -32,7 +32,7 @@ from clippool.pooling.survey import Survey
 CAP_HEADROOM = 3.0  # times the high claim
 NO_CLAIM = 1e-120
 FENCE_ERRORS, FORCED_FENCE_ERRORS = 3.5, 8.0
-ENOUGH_REPORTS, MAX_NO_SPREAD = 200, 0.15
+MIN_REPORTS, ENOUGH_REPORTS, MAX_NO_SPREAD = 10, 200, 0.15
 CHANCE_GAIN = 1.1  # noise in the claims alone makes P look this much tighter
 CHANCE_SPREAD = 3.5  # and puts the sharpest claims this far above the noisiest
 GIVE_UP = 2.5  # leashes between P and N, past which the estimate is N
@@ -53,23 +53,17 @@ def high_claim(survey: Survey) -> Span:
     return np.maximum(np.where(limited, np.minimum(high, of_workers), high), NO_CLAIM)
 
 
-def relative_claims(survey: Survey, high: Span) -> Span:
-    """Each report's clipped precision per rollout, over the high claim. No spread counts as the cap."""
-    claim = np.where(survey.has_claim, survey.claim, np.inf)
-    return np.minimum(claim / survey.reports.groups.each(high[::-1]), CAP_HEADROOM)
-
-
 def precision_weights(survey: Survey, high: Span, forced: bool) -> tuple[Span, Floats]:
-    """What P multiplies each weight of N by, and the most that a report then pulls."""
-    groups, relative = survey.reports.groups, relative_claims(survey, high)
+    """What P multiplies each weight of N by, and the most that a report then pulls.
+
+    It is the clipped claim over the high claim, behind a fence of its own. No spread counts as the cap.
+    """
+    groups, claim = survey.reports.groups, np.where(survey.has_claim, survey.claim, np.inf)
+    relative = np.minimum(claim / groups.each(high[::-1]), CAP_HEADROOM)
     stray = loosened(survey.stray, groups.each(survey.stray_slack))
-    scatter = groups.nth(np.sqrt(relative) * stray, quartile_rank(groups.counts))
-    claimed = np.sqrt(1 / high[::-1])
-    limit = (
-        (FORCED_FENCE_ERRORS if forced else FENCE_ERRORS)
-        * math.sqrt(survey.cap)
-        * np.maximum(scatter, claimed)
-    )
+    seen = groups.nth(np.sqrt(relative) * stray, quartile_rank(groups.counts))
+    errors = FORCED_FENCE_ERRORS if forced else FENCE_ERRORS
+    limit = errors * math.sqrt(survey.cap) * np.maximum(seen, np.sqrt(1 / high[::-1]))
     keep = fade(relative * np.sqrt(survey.heft) * stray, groups.each(limit), FENCE_END)
     return relative * keep, limit[HI]
 
@@ -78,7 +72,7 @@ def leash_and_shift(fence: Fence, kept: Kept, high: Span) -> tuple[Span, Span] |
     """How far from N the estimate may go, and the correction of P for skew. None if it surely stays."""
     survey, reports, groups = fence.survey, fence.survey.reports, fence.survey.reports.groups
     count, no_spread = reports.count + SIDES, reports.count - survey.claims.sum() - SIDES
-    usable = (count >= 10) & (no_spread <= MAX_NO_SPREAD * count)
+    usable = (count >= MIN_REPORTS) & (no_spread <= MAX_NO_SPREAD * count)
     if not usable.any():
         return None
     claims, ascending = survey.claims, survey.claims_ascending
@@ -113,6 +107,7 @@ def leash_and_shift(fence: Fence, kept: Kept, high: Span) -> tuple[Span, Span] |
     size = np.maximum(survey.heft.sum() - SIDES * survey.cap, 1)
     unit = np.minimum(error_n, 1.2 * kept_norm(pull, fence.limit[HI])) / size
     unit *= np.sqrt(np.minimum(count / ENOUGH_REPORTS, 1))  # with fewer, skew would pass unseen
+    # Two standard errors, so that the estimate stays in N's interval, unless the gain is small or very large.
     leash = usable * unit * np.minimum(7 * gain, np.maximum(3.6 * gain, 2.0))
     beyond_chance, error_p = skew - skew.clip(-SKEW_CHANCE, SKEW_CHANCE), np.minimum(error_p, error_n) / size
     shift = SKEW_SLOPE * beyond_chance * np.where(beyond_chance > 0, error_p, error_p[::-1])

@@ -21,12 +21,6 @@ class Settings(Struct, frozen=True):
     rollouts_per_shard: int | None = None
     weighting: Weighting = "auto"
     assignment: Assignment = "unknown"
-    n_counted: bool = False
-
-    @property
-    def shards_are_tasks(self) -> bool:
-        """As in a harness's log, where a far score is likelier a runaway task than a lie."""
-        return self.n_counted or self.weighting == "shards"
 
 
 class Workers(Struct, frozen=True):
@@ -68,7 +62,7 @@ class Reports:
         self.unscored = unscored[rows]
         self.rollouts = np.minimum(self.n + self.unscored, MAX_N)
         self.sent = np.bincount(self.worker, minlength=self.workers)
-        self.is_named = bool(workers.keys[-1])
+        self.named = workers.keys != 0
 
         group = group[rows]
         counts = np.bincount(group, minlength=len(planned))
@@ -98,13 +92,14 @@ class Reports:
         usual = cells.nth(sent, middle_rank(cells.counts)) + SIDES
         quota = np.floor(1.5 * usual + 10 + (self.groups.counts + SIDES) / 200)
         quota[cells.counts - SIDES < MIN_WORKERS - 1] = HUGE
-        self.in_reference: Mask | slice = slice(None)
+        self.in_reference: Any = slice(None)  # or a mask
         self.reference, self.changes = self.groups, np.ones(len(cells), np.int64)
-        self.outvotes = sent > cells.each(quota[MID])
+        self.busy = np.zeros((3, self.workers), bool)
         if (near_quota := cells.max(sent) >= quota[LO]).any():
             place = np.empty(self.count, np.int64)
             first = Segments(self.cell_sent).starts.repeat(self.cell_sent)
             place[self.cell.argsort(kind="stable")] = np.arange(self.count) - first
+            self.busy = self.worker_max(1.0 * (sent + SIDES > cells.each(quota[::-1])), 0.0) > 0
             within = place < self.groups.each(quota)
             self.in_reference, self.reference = within[MID], Segments(self.groups.count(within[MID]))
             # A change also lets one of the loser's reports in, and pushes one of the gainer's out.

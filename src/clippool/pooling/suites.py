@@ -5,48 +5,64 @@ or a stride, that several workers share, a hard or costly suite is the likelier 
 nothing about this step: it allows for either answer on every report that could regain weight by it.
 """
 
+import math
+
 import numpy as np
 
 from clippool.pooling.reports import WITNESSES
-from clippool.pooling.spans import Floats, Ints, Mask
+from clippool.pooling.spans import MID, Floats, Ints, Mask
 from clippool.pooling.survey import Survey
 
+DOUBTED = 0.25  # the share of its weight that a worker stands to lose
 ENOUGH_WITNESSES = 8  # so many do not line up by chance, even if a tenth of the workers are broken
 STRIDE_PURITY = 0.8
-STRIDES_TRIED = 8
+STRIDES_TRIED = MAX_BANDS = 8
+CONSTANT = 0.9  # the share of a worker's reports that are equal
 
 
 def in_suites(survey: Survey, lost: Floats) -> Mask:
     """Which reports lie in a suite. `lost` is the share of its weight that each stands to lose."""
-    reports, found = survey.reports, np.zeros(len(lost), bool)
-    offset = survey.offset
-    sent = np.maximum(reports.sent, 1)
-    mean = np.bincount(reports.worker, offset, reports.workers) / sent
-    doubted = np.bincount(reports.worker, lost, reports.workers) / sent > 0.25
+    reports, sent = survey.reports, np.maximum(survey.reports.sent, 1)
+
+    def mean_of(values: Floats) -> Floats:
+        return np.bincount(reports.worker, values, reports.workers) / sent
+
+    mean, doubted = mean_of(survey.offset), (mean_of(lost) > DOUBTED) & reports.named
+    # Volume alone makes no worker a liar. One that fails fast gives itself away by one score for everything.
+    highest = reports.worker_max(reports.cell_max(reports.x), -np.inf).take(reports.worker)
+    lowest = -reports.worker_max(reports.cell_max(-reports.x), -np.inf).take(reports.worker)
+    constant = np.maximum(mean_of(reports.x == highest), mean_of(reports.x == lowest)) >= CONSTANT
+    busy = doubted & reports.busy[MID]
+    excused = busy & ~constant & (2 * sent[busy & ~constant].sum() > reports.count)
+    may_witness = reports.named & ~(busy & constant)
+
     for side in (1, -1):
-        accused = doubted & (side * mean > 0)
+        accused, witnesses = doubted & (side * mean > 0), np.zeros(reports.count, np.int64)
         if not accused.any():
             continue
-        level = np.sort(side * mean[accused])[np.count_nonzero(accused) // 4] / 2
-        alike = side * mean > level
-        if np.count_nonzero(alike) < WITNESSES:
-            continue
-        of_alike = alike[reports.worker]
-        fits = of_alike | (side * offset > level)
-        patterns = [_blocks(fits), *_strides(reports.shard, of_alike, fits)]
-        witnesses = np.max(
-            [_witnesses(pattern, reports.worker, of_alike, sent) for pattern in patterns], axis=0
-        )
+        # Each accused worker needs witnesses that are a quarter to a half as far out as it is.
+        nearest = (side * mean[accused]).min()
+        band = np.frexp(side * mean / nearest)[1]
+        for power in np.unique(band[accused])[:MAX_BANDS].tolist():
+            level = math.ldexp(nearest, power - 2)
+            alike = (side * mean > level) & may_witness
+            if np.count_nonzero(alike) >= WITNESSES:
+                of_alike, own = alike[reports.worker], (alike & accused & (band == power))[reports.worker]
+                fits = of_alike | (side * survey.offset > level)
+                for pattern in (_blocks(fits), *_strides(reports.shard, of_alike, fits)):
+                    witnesses = np.maximum(
+                        witnesses, own * _witnesses(pattern, reports.worker, of_alike, sent)
+                    )
         # Among many broken workers a few line up by chance, so each that no pattern explains raises the bar.
-        explained = np.bincount(reports.worker, witnesses >= WITNESSES, reports.workers) > sent / 2
-        needed = min(WITNESSES + 2 * int(np.count_nonzero(accused & ~explained)), ENOUGH_WITNESSES)
-        excused = np.bincount(reports.worker, witnesses >= needed, reports.workers) > sent / 2
-        found |= (excused & alike)[reports.worker]
-    return found
+        unexplained = np.count_nonzero(accused & (mean_of(witnesses >= WITNESSES) < 0.5))
+        excused |= mean_of(witnesses >= min(WITNESSES + 2 * unexplained, ENOUGH_WITNESSES)) >= 0.5
+    return excused[reports.worker]
 
 
 def _blocks(fits: Mask) -> Ints:
-    """Number each run of reports that fit, and give the others -1."""
+    """Number each run of reports that fit, and give the others -1. One odd report does not end a run."""
+    fits = fits.copy()
+    fits[1:-1] |= fits[:-2] & fits[2:]
     return np.where(fits, np.cumsum(~fits), -1)
 
 

@@ -39,6 +39,7 @@ def size_caps(reports: Reports, settings: Settings) -> list[float]:
     if n.min() == n.max():
         believed = [float(n[0])] * 3
     else:
+        # The most of: the usual n, one that three workers show, and any group's median.
         job, fleet = Segments(np.array([count])), Segments(np.array([reports.workers]))
         usual = job.nth(n, quartile_rank(count), past_end=1.0)
         plausible = n * (n <= WILD_N * usual)
@@ -94,10 +95,8 @@ class Survey:
 
         # A precision too fine for a float to bear out says "no spread", as inf does.
         sharpness = np.sqrt(np.maximum(reports.precision, 1e-100))
-        self.has_claim = sharpness * (ROUNDING * np.abs(reports.x) + 1e-50) < 1
-        self.error = (
-            self.has_claim * self.heft / sharpness
-        )  # the pull that the report's own noise accounts for
+        self.has_claim = sharpness * (ROUNDING * np.abs(reports.x) + 1e-34) < 1
+        self.error = self.has_claim * self.heft / sharpness  # the pull that its own noise accounts for
         self.claim = np.where(self.has_claim, np.maximum(reports.precision, 1e-100) / reports.n, 0.0)
         self.claims, self.claims_ascending = groups.count(self.has_claim), groups.sorted(self.claim)
         usual_claim = groups.at(self.claims_ascending, quartile_rank(self.claims))
@@ -110,8 +109,7 @@ class Survey:
         self.typical = self.typical_stray * self.usual_root
 
     def is_nil(self, pull: Span) -> Span:
-        nil: Span = pull[::-1] <= self.noise
-        return nil
+        return pull[::-1] <= self.noise
 
     def unit(self) -> Span:
         """How much one odd rollout is taken to differ, where the reports tie and so give no scale."""

@@ -15,6 +15,7 @@ UNDECIDED_FENCES, UNDECIDED_ERRORS = 10.0, 100.0
 GARBAGE_FENCES = 1e4
 MAX_HONEST_CAPS = 64.0  # times the cap on n
 OUTLYING_TYPICALS = 4.5  # for a report that its own error does not explain
+FEW_REPORTS = 8
 MAX_LUCKY_N = 5  # so few rollouts can agree closely enough by luck to make an absurd claim
 
 
@@ -22,7 +23,8 @@ class Verdicts(Struct, frozen=True):
     unexplained: Mask  # farther out than its own error accounts for
     of_cut_workers: Mask  # down-weighted with its worker, yet possibly honest
     far: Mask  # down-weighted on its own, yet possibly honest
-    accused: Mask  # its worker is named
+    lies: Mask  # on its own evidence
+    convicted: Mask  # with its worker
 
 
 def verdicts(fit: Fit) -> Verdicts:
@@ -35,24 +37,36 @@ def verdicts(fit: Fit) -> Verdicts:
         lies |= reports.rollouts > MAX_HONEST_CAPS * survey.size_cap
     doubtful = (fit.kept.here < 1) & ~lies
     if not doubtful.any():
-        return Verdicts(unexplained, doubtful, doubtful, lies)
+        return Verdicts(unexplained, doubtful, doubtful, lies, doubtful)
 
     convicted = (fit.kept.trust < 0.5) & (fit.kept.here < 0.5)
     if settings.assignment == "random":
         doubtful &= ~convicted
     convicted &= fit.kept.trust < 0.25
-    # One report is thin evidence against its worker, unless there are liars about.
-    several = reports.sent.take(reports.worker) > 1
-    if len(np.unique(reports.worker[convicted & several])) < WITNESSES:
-        convicted &= several
     if not reports.value_range:
         few = np.count_nonzero(doubtful) < WITNESSES
         reach = (UNDECIDED_FENCES if few else GARBAGE_FENCES) * each(fence.limit[MID])
         wild = doubtful & (survey.pull > np.maximum(reach, UNDECIDED_ERRORS * survey.error))
         doubtful, lies = doubtful & ~wild, lies | wild
     return Verdicts(
-        unexplained, doubtful & (fit.kept.trust < 1), doubtful & (fit.kept.trust == 1), lies | convicted
+        unexplained, doubtful & (fit.kept.trust < 1), doubtful & (fit.kept.trust == 1), lies, convicted
     )
+
+
+def accused(fit: Fit, judged: Verdicts, workers_differ: bool) -> Mask:
+    """The reports whose workers to name. Thin evidence is enough only with several liars about."""
+    reports, convicted = fit.fence.survey.reports, judged.convicted
+    if not convicted.any():
+        return judged.lies
+    sent = reports.sent.take(reports.worker)
+    if len(np.unique(reports.worker[convicted & (sent > 1)])) >= WITNESSES:
+        return judged.lies | convicted
+    survey = fit.fence.survey
+    is_close = survey.stray < OUTLYING_TYPICALS * reports.groups.each(survey.typical_stray[MID])
+    thin = (sent == 1) | (sent == 2) & is_close
+    if workers_differ and fit.fence.settings.assignment == "unknown":  # so shards were not dealt at random
+        thin |= (sent < FEW_REPORTS) & (fit.fence.keep[MID] == 1)
+    return judged.lies | convicted & ~thin
 
 
 def flags(fit: Fit, judged: Verdicts) -> dict[str, Mask]:
@@ -69,9 +83,10 @@ def flags(fit: Fit, judged: Verdicts) -> dict[str, Mask]:
     cap = np.where(fit.high_claim > NO_CLAIM, CAP_HEADROOM * fit.high_claim, np.inf)
     certain = ~survey.has_claim
     if weighting == "precision":
-        downweighted |= (
-            fit.full_weights < survey.size * np.minimum(survey.claim / each(fit.high_claim), 2.9) * 0.999
+        relative = np.where(
+            certain, CAP_HEADROOM, np.minimum(survey.claim / each(fit.high_claim), CAP_HEADROOM)
         )
+        downweighted |= fit.full_weights < survey.size * relative
     elif certain.any():
         # No spread is routine in a single rollout, at an end of the range, or where many shards have none.
         low, high = reports.value_range or (0.0, 1.0)

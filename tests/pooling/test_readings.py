@@ -1,0 +1,218 @@
+"""Suites, groups, missing scores, busy workers and several metrics: the readings that a result must hold."""
+
+import math
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from benchmarks.calibration.setups import FAULTS, HIDDEN, SETUPS, SHOWN
+from benchmarks.calibration.trials import Cell, scheduled
+from clippool import Invalid, pool
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+SHARDS = np.arange(2000)
+TRIALS = 30
+
+
+def passes(rates, seed=0):
+    x = np.random.default_rng(seed).binomial(20, np.broadcast_to(rates, 2000)) / 20
+    return x, np.divide(19, x * (1 - x), out=np.full(2000, np.inf), where=x * (1 - x) > 0)
+
+
+def holds(result, value):
+    return result.interval[0] <= value <= result.interval[1]
+
+
+def causes(result):
+    return [doubt.cause for doubt in result.doubts]
+
+
+def row_of(name, declared=""):
+    return scheduled(Cell(name, 2000, 0, TRIALS, seed=0, declared=declared))
+
+
+@pytest.mark.parametrize("name", SHOWN)
+def test_a_suite_that_shard_ids_show_is_counted_and_nobody_is_named(name):
+    row = row_of(name)
+    assert abs(row["bias"]) < 0.3 + 2.5 / math.sqrt(TRIALS)
+    assert row["interval"] >= 0.8 and row["accused"] <= 0.1
+
+
+@pytest.mark.parametrize("name", [*HIDDEN, *(name for name in FAULTS if "no range" not in name)])
+def test_the_interval_holds_the_truth_where_the_estimate_cannot(name):
+    row = row_of(name)
+    assert row["interval"] >= 0.8
+    assert row["named"] == ("fails" in name and name in FAULTS)
+
+
+@pytest.mark.parametrize("name", [name for name in SETUPS if "queue" in name or "ranges" in name])
+def test_groups_remove_the_doubt(name):
+    row = row_of(name, "groups")
+    assert abs(row["bias"]) < 0.3 + 2.5 / math.sqrt(TRIALS)
+    assert row["interval"] >= 0.8 and row["accused"] <= 0.1 and row["width"] < 1.25
+
+
+def test_cut_workers_widen_the_interval_unless_the_deal_was_fair():
+    (x, p), workers = passes(0.7), np.random.default_rng(0).integers(600, size=2000)
+    broken = workers < 30
+    x[broken], p[broken] = 0, np.inf
+    unknown, fair = (pool(x, p, 20, workers=workers, assignment=one) for one in ("unknown", "random"))
+    assert unknown.estimate == fair.estimate == pytest.approx(x[~broken].mean(), abs=2e-4)
+    assert unknown.other_reading == pytest.approx(x.mean()) and holds(unknown, x.mean())
+    assert causes(unknown)[0] == "workers_cut" and set(unknown.flags["undecided"]) >= set(SHARDS[broken])
+    assert unknown.stderr == fair.stderr and np.ptp(fair.interval) < 4.1 * fair.stderr
+    assert set(fair.suspect_workers) == set(unknown.suspect_workers) == set(map(str, workers[broken]))
+
+
+def test_a_suite_is_counted_while_a_liar_beside_it_is_cut():
+    (x, p), workers = passes(np.where(SHARDS % 10 == 3, 0.1, 0.8)), SHARDS % 100
+    x[workers == 57], p[workers == 57] = 0, np.inf
+    result = pool(x, p, 20, workers=workers)
+    assert result.suspect_workers == ["57"] and result.estimate == pytest.approx(x[workers != 57].mean())
+    assert result.other_reading == pytest.approx(0.8, abs=0.01)
+
+
+def test_no_pattern_excuses_an_absurd_claim():
+    (x, p), block = passes(0.8), SHARDS < 100
+    x[block], p[block] = 0.1, 1e9
+    result = pool(x, p, 20, workers=SHARDS // 10)
+    assert result.estimate == pytest.approx(x[~block].mean()) and len(result.suspect_workers) == 10
+    assert result.other_reading is None
+
+
+@pytest.mark.parametrize("groups", [2, 5, 20])
+def test_a_worker_is_judged_across_groups(groups):
+    rates, workers = (
+        np.linspace(0.5, 0.9, groups)[SHARDS % groups],
+        np.random.default_rng(0).integers(600, size=2000),
+    )
+    (x, p), broken = passes(rates), workers < 30
+    x[broken], p[broken] = 0, np.inf
+    result = pool(x, p, 20, workers=workers, groups=SHARDS % groups, assignment="random")
+    assert abs(result.estimate - rates.mean()) < 3 * result.stderr
+    assert len(result.suspect_workers) >= 26 and all(int(name) < 30 for name in result.suspect_workers)
+
+
+def test_groups_are_combined_by_their_planned_shares():
+    groups = {"easy": range(10), "hard": [[10, 39]], "lost": [[40, 48, 2], 41, 43, 45, 47, 49]}
+    shards = [*range(10), *range(10, 20)]
+    result = pool([0.9] * 10 + [0.1] * 10, 200, 20, shards=shards, groups=groups, value_range=(0, 1))
+    easy, hard, lost = result.by_group.values()
+    assert result.estimate == pytest.approx(0.3) and result.plain_mean == pytest.approx(0.5)
+    assert (easy.share, hard.share, lost.share) == pytest.approx((0.2, 0.6, 0.2))
+    assert (easy.estimate, hard.estimate, lost.estimate) == (0.9, 0.1, None)
+    assert (easy.coverage, hard.coverage, lost.coverage, result.coverage) == (1, 1 / 3, 0, 0.4)
+    assert holds(hard, 0.1 / 3) and holds(hard, 2.1 / 3) and not holds(easy, 0.8)
+    assert holds(result, 0.2) and holds(result, 0.8) and not holds(result, 0.9)
+
+
+def test_a_group_of_large_shards_weighs_its_rollouts():
+    result = pool([0.2] * 97 + [0.8] * 3, None, [5] * 97 + [500] * 3, groups=["a"] * 97 + ["b"] * 3)
+    assert result.estimate == pytest.approx(result.plain_mean) and not result.flags["n_clipped"]
+
+
+def test_shards_weighting_is_the_harnesss_mean_and_error():
+    rng = np.random.default_rng(0)
+    n = rng.integers(1, 60, 300)
+    x = rng.binomial(n, rng.beta(0.3, 2, 300)) / n
+    result = pool(x, None, n, weighting="shards")
+    assert (result.estimate, result.plain_mean) == pytest.approx((x.mean(), x.mean()))
+    assert result.stderr == pytest.approx(x.std(ddof=1) / math.sqrt(300)) and result.rollouts == n.sum()
+
+
+@pytest.mark.parametrize("settings", [{}, {"value_range": (0, 1)}, {"workers": range(10)}])
+@pytest.mark.parametrize("n", [8, 64])
+def test_the_one_solved_task_of_a_hard_benchmark_counts_and_is_flagged(n, settings):
+    result = pool([1] + [0] * 9, None, n, **settings)
+    assert (result.estimate, result.stderr) == pytest.approx((0.1, 0.1))
+    assert result.flags["outlying"] == [0] and not result.flags["undecided"] and result.interval[0] == 0
+
+
+def test_a_large_offset_does_not_inflate_the_error():
+    result = pool(1e9 + np.array([-0.4, -0.2, 0, 0.1, 0.3, 0.5]), 5, 5)
+    assert result.stderr == pytest.approx(1 / math.sqrt(30))
+
+
+def test_one_large_study_is_the_fixed_effect_once_its_size_is_declared():
+    columns = [-0.5, -0.4, -0.6, -0.45, -0.55, 0], [25] * 5 + [2500], [100] * 5 + [10_000]
+    declared = pool(*columns, weighting="precision", rollouts_per_shard=10_000)
+    assert (declared.estimate, declared.stderr) == pytest.approx((-62.5 / 2625, 2625**-0.5))
+    claimed = pool(*columns, weighting="precision")
+    assert holds(claimed, declared.estimate) and causes(claimed) == ["n_clipped"]
+
+
+def test_unscored_rollouts_may_have_scored_anything():
+    result = pool([1.0] * 40, None, 1, unscored=4)
+    assert (result.coverage, result.rollout_coverage, result.unscored) == (1, 0.2, 160)
+    assert result.estimate == 1 and holds(result, 0.2) and not holds(result, 0.1)
+    assert (result.missing_range, result.missing_range_basis) == ((0, 1), "evident")
+
+
+def test_a_small_n_alone_is_no_loss():
+    result = pool([0.5] * 40, 4, 2, rollouts_per_shard=20)
+    assert (result.rollout_coverage, result.doubts, result.missing_range) == (1, [], None)
+
+
+def test_with_no_range_the_missing_are_taken_to_lie_among_the_uncut():
+    result = pool([*np.linspace(2, 4, 89), 1e6], 10, 20, total_shards=100)
+    assert (result.missing_range, result.missing_range_basis) == ((2, 4), "seen")
+    assert causes(result) == ["missing"] and holds(result, 2.9) and result.interval_with_missing is None
+
+
+def test_pandas_nan_for_no_spread_is_no_spread():
+    x, p = passes(0.05)
+    frame = pd.DataFrame(
+        {"estimate": x, "precision": [None if math.isinf(one) else one for one in p], "n": 20}
+    )
+    assert frame.precision.isna().any()
+    assert pool(frame.estimate, frame.precision, frame.n) == pool(x, p, 20)
+
+
+@pytest.mark.parametrize("spread", [0, 0.5])
+def test_token_counts_expose_dead_sandboxes_that_pass_rates_hide(spread):
+    rng = np.random.default_rng(0)
+    rates, workers = rng.beta(0.5, 0.5, 2000), rng.integers(600, size=2000)
+    (x, p), dead = passes(rates), workers < 60
+    tokens = rng.lognormal(7, spread, (2000, 1)) * rng.lognormal(0, 0.5, (2000, 20))
+    x[dead], p[dead], tokens[dead] = 0, np.inf, tokens[dead] / 50
+    columns = {"pass": x, "tokens": tokens.mean(1)}, {"pass": p, "tokens": 20 / tokens.var(1, ddof=1)}
+    both = pool(*columns, 20, workers=workers, assignment="random")
+    alone = pool(x, p, 20, workers=workers, assignment="random")
+    assert alone.estimate < rates.mean() - 4 * alone.stderr
+    assert both.estimate == both.metrics["pass"].estimate == pytest.approx(x[~dead].mean(), abs=1e-3)
+    assert both.metrics["tokens"].estimate == pytest.approx(tokens[~dead].mean(), rel=2e-3)
+    assert set(both.suspect_workers) == set(map(str, workers[dead]))
+
+
+def test_a_later_metric_may_lack_scores():
+    estimates = {"pass": [0.5] * 4, "cost": [1, math.nan, 3, 2], "never": [math.nan] * 4}
+    metrics = {"pass": {"value_range": [0, 1]}, "cost": {}, "never": {}}
+    result = pool(estimates, None, 4, metrics=metrics)
+    cost, never = result.metrics["cost"], result.metrics["never"]
+    assert (result.coverage, cost.coverage, cost.estimate) == (1, 0.75, 2)
+    assert (never.coverage, never.estimate) == (0, None)
+
+
+@pytest.mark.parametrize(
+    ("changes", "cause"),
+    [
+        ({"groups": "ab"}, "groups must be a list"),
+        ({"groups": ["a"]}, "groups has 1 values"),
+        ({"groups": ["a", None]}, "a name or a number for every report"),
+        ({"groups": pd.Series(["a", math.nan])}, "a name or a number for every report"),
+        ({"groups": {"a": [0]}}, "shard 1 is in no group"),
+        ({"groups": {"a": [0, 1], "b": [1]}}, "shard 1 is in more than one group"),
+        ({"groups": {"a": 2}}, "must be shard ids"),
+        ({"groups": {"a": [[1, 0]]}}, "must be an id"),
+        ({"unscored": -1}, "unscored must be whole numbers"),
+        ({"assignment": "fair"}, "assignment must be one of"),
+        ({"metrics": {"a": {}, "b": {}}}, "a column for each"),
+        ({"metrics": {"a": {"range": [0, 1]}}}, "unknown field: range"),
+        ({"estimates": {"a": [0, 1]}, "metrics": {"a": {}, "b": {}}}, "no column for the metric 'b'"),
+    ],
+)
+def test_a_wrong_declaration_is_named(changes, cause):
+    with pytest.raises(Invalid, match=cause):
+        pool(**{"estimates": [0.2, 0.4], "precisions": 90, "ns": 20} | changes)
