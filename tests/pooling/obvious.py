@@ -266,6 +266,7 @@ class Obvious:
         by_chance = min(members / self.k, 0.9)
         pattern = max(pairs / members - by_chance, 0) / (1 - by_chance)
         z, size = contrast / math.sqrt(0.0744 * max(claims, 2)), sum(r.heft for r in self.all)
+        z *= fade(1 - sum(r.kept for r in self.all) / self.k, 0.02, 4)
         gain = max(1 - 1.1 * math.sqrt(precise / claimed), 0)
         leash = min(math.sqrt(claimed), 1.2 * math.sqrt(seen)) / size * min(7 * gain, max(3.6 * gain, 2))
         leash *= fade(abs(z), 4, 1.5) * fade(pattern, 0.3, 2) * math.sqrt(min(self.k / 200, 1))

@@ -158,14 +158,12 @@ def test_the_obvious_pooler_agrees(seed):
 
 
 def test_the_bound_holds_when_one_report_turns_liars_into_a_suite():
-    estimates, workers = np.random.default_rng(0).standard_normal(2000), np.arange(2000) // 4
-    estimates[:9] += 20
+    estimates, workers = np.random.default_rng(0).standard_normal(2000), np.arange(2000) // 3
+    estimates[:7] += 20
     case = Case([(x, 1.0, 20, f"w{w}") for x, w in zip(estimates.tolist(), workers, strict=True)], {})
-    before, after = case.pool(), case.with_report(9, (20.0, 1.0, 20, "w2")).pool()
+    before, after = case.pool(), case.with_report(7, (20.0, 1.0, 20, "w2")).pool()
     assert (before.suspect_workers, after.suspect_workers) == (["w0", "w1"], [])
-    assert (
-        3 * before.stderr / 1.5 < after.estimate - before.estimate <= min(before.clip_bound, after.clip_bound)
-    )
+    assert 2 * before.stderr < after.estimate - before.estimate <= min(before.clip_bound, after.clip_bound)
 
 
 def test_naming_one_report_does_not_make_a_suite_of_anonymous_ones():

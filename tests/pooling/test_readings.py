@@ -95,6 +95,28 @@ def test_a_worker_is_judged_across_groups(groups):
     assert len(result.suspect_workers) >= 26 and all(int(name) < 30 for name in result.suspect_workers)
 
 
+@pytest.mark.parametrize("slots", [1, 8])
+def test_a_fast_failing_machine_that_takes_the_rest_of_a_queue_is_no_suite(slots):
+    (x, p), taken = passes(0.6), SHARDS >= 800
+    x[taken], p[taken] = 0, np.inf
+    result = pool(x, p, 20, workers=np.where(taken, SHARDS % slots, slots + SHARDS % 300))
+    assert result.estimate == pytest.approx(x[~taken].mean()) and len(result.suspect_workers) == slots
+
+
+def test_two_large_workers_are_not_outvoted_by_a_few_small_ones_with_a_hard_suite():
+    x, p = passes(np.where(SHARDS < 100, 0.1, 0.8))
+    result = pool(x, p, 20, workers=np.where(SHARDS < 100, 2 + SHARDS % 4, SHARDS % 2))
+    assert result.estimate == pytest.approx(x.mean()) and not result.suspect_workers
+
+
+def test_a_degraded_worker_that_outvotes_the_rest_is_named_and_their_reading_held():
+    taken = np.random.default_rng(1).random(2000) < 0.6
+    (x, p), workers = passes(np.where(taken, 0.3, 0.6)), np.where(taken, 0, 1 + SHARDS % 300)
+    unknown, fair = (pool(x, p, 20, workers=workers, assignment=one) for one in ("unknown", "random"))
+    assert unknown.suspect_workers == fair.suspect_workers == ["0"]
+    assert holds(unknown, 0.6) and unknown.other_reading == fair.estimate == pytest.approx(x[~taken].mean())
+
+
 def test_groups_are_combined_by_their_planned_shares():
     groups = {"easy": range(10), "hard": [[10, 39]], "lost": [[40, 48, 2], 41, 43, 45, 47, 49]}
     shards = [*range(10), *range(10, 20)]

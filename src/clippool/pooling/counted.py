@@ -104,7 +104,8 @@ def pool_planned(
     figures = [MetricResult(coverage=0.0, rollout_coverage=0.0)] * len(ranges)
     named = np.zeros(len(workers.keys), bool)
     with np.errstate(over="ignore", under="ignore"):
-        for index, fitted in zip(scored, fit(list(scored.values()), settings, job), strict=True):
+        fits = fit(list(scored.values()), settings, job, by_ratio=len(ranges) > 1)
+        for index, fitted in zip(scored, fits, strict=True):
             if len(scored[index].present) < len(
                 job.present
             ):  # a new report could give a group its first score

@@ -37,7 +37,7 @@ class Fence:
         for_claim = self._doubt_absurd_claims()
         self.keep = self.keep_in_suite = np.minimum(self.keep, for_claim)
 
-        # If a report proves to lie in a suite, any three workers are witnesses, sound or not, and so is a busy one.
+        # If a report proves to lie in a suite, any three workers are witnesses, or one that is busy.
         if settings.assignment == "unknown" and reports.named.any():
             third = self._loosened(reports.cells.nth(self.largest, WITNESSES))
             third = np.maximum(third, self.common * reports.busy.any(axis=1, keepdims=True))

@@ -128,7 +128,11 @@ def _skew(survey: Survey, kept: Kept, noisy_claim: Span, sharp_claim: Span) -> S
     slack += kept.slack(np.minimum(errors + moves, 2.0) * tested[HI])
     count = max(int(survey.claims.sum()), 2)
     deviation = math.sqrt((NOISIEST + SHARP_WEIGHT * SHARP_WEIGHT * SHARPEST) / 100 * count)
-    return (contrast + SIDES * (slack + (abs(contrast) + slack) / count)) / deviation
+    z = (contrast + SIDES * (slack + (abs(contrast) + slack) / count)) / deviation
+    # Many liars drag the median, which would pass for skew.
+    cut = loosened(total(1 - kept.here), kept.slack(np.ones(1)) + 1) / (survey.reports.count - SIDES)
+    sound = fade(cut, np.array(0.02), 4.0)
+    return z * np.where(z > 0, sound, sound[::-1])
 
 
 def _noise_pattern(survey: Survey, kept: Kept, error: Span, most: Span) -> Span:

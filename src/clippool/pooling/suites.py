@@ -54,7 +54,7 @@ def in_suites(survey: Survey, lost: Floats) -> Mask:
                         witnesses, own * _witnesses(pattern, reports.worker, of_alike, sent)
                     )
         # Among many broken workers a few line up by chance, so each that no pattern explains raises the bar.
-        unexplained = np.count_nonzero(accused & (mean_of(witnesses >= WITNESSES) < 0.5))
+        unexplained = int(np.count_nonzero(accused & (mean_of(witnesses >= WITNESSES) < 0.5)))
         excused |= mean_of(witnesses >= min(WITNESSES + 2 * unexplained, ENOUGH_WITNESSES)) >= 0.5
     return excused[reports.worker]
 
