@@ -51,6 +51,9 @@ class Clock:
     def __init__(self, process):
         self.now, self._process = process.loop.time, process
 
+    def busy_s(self):
+        return 0
+
     def wall_ns(self):
         return int((1.8e9 + self._process.world.scheduler.now + self._process.machine.skew_s) * 1e9)
 

@@ -22,7 +22,7 @@ from clippool.client.ticker import Ticker, ticker_of
 from clippool.model.errors import ClippoolError, Overloaded, Unauthorized, Unavailable
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
-OVERDUE_S = 0.04  # a request unanswered for this long gets its node pinged
+OVERDUE_S = 0.06  # a request unanswered for this long gets its node pinged
 MAX_PING_GAP_S = 0.15  # pings thin out to this while a request is held
 PATIENCE_S = 0.04  # the least, for a ping's answer; doubles each time that silence moves the same request
 MAX_BUSY_S = 0.5  # a ping that takes longer met a node that had stopped, and says nothing about load

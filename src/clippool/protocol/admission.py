@@ -1,8 +1,12 @@
 """Whether to take a new job. A job's work arrives a map phase after it is accepted, so refusals come early.
 
-The limit is on the weight of the open jobs, in shards. It starts at what a burst clears within the promised
-time, grows slowly while it is in use and queues are short, and is cut in proportion to any queueing delay.
+The limit is on the weight of the open jobs. By Little's law, that is the rate of jobs times their lifetime,
+so at full speed any more of it only adds to the queues. The limit grows while queues are short, though never
+far past what the reducer has been seen to clear. A queue cuts it by the share of a job's lifetime that is
+spent waiting.
 """
+
+import math
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec
@@ -11,8 +15,10 @@ from clippool.protocol.state import State, weight_of
 
 FIRST_LIMIT = 4_600_000  # 2,000 jobs of 2,000 shards
 MIN_LIMIT = 500_000
-GROWTH_PER_S, CUT_PER_S = 0.1, 0.5
-LOW_DELAY_S, HIGH_DELAY_S = 0.1, 0.25
+GROWTH_PER_S, DECAY_PER_S = 0.15, 0.03
+MAX_STRETCH = 1.25  # over the weight that it holds, or over what it has lately cleared in a lifetime
+LOW_DELAY_S, HIGH_DELAY_S = 0.1, 0.3
+MEMORY_S = 2.0
 RETRY_AFTER_S = 2
 LARGE_JOB_SHARDS, LARGE_JOBS_SHARE = 100_000, 0.75  # of the memory, so that small jobs always find room
 SMALL_OWNER_SHARE, RESERVE = 0.1, 0.25  # past the limit, there is room for teams that use little of it
@@ -22,16 +28,31 @@ class Admission:
     def __init__(self, state: State, tuning: Tuning) -> None:
         self._state, self._tuning = state, tuning
         self.limit = float(FIRST_LIMIT)
+        self._cleared = self._cleared_ages_s = self._congested_at = 0.0
         self.jobs_admitted = self.jobs_refused = 0
 
-    def observe(self, delay_s: float, elapsed_s: float) -> None:
-        weight = self._state.weight
+    def on_closed(self, weight: int, age_s: float) -> None:
+        self._cleared += weight
+        self._cleared_ages_s += weight * age_s
+
+    def observe(self, delay_s: float, idle_share: float, elapsed_s: float) -> None:
+        weight, fading = self._state.weight, math.exp(-elapsed_s / MEMORY_S)
+        self._cleared, self._cleared_ages_s = self._cleared * fading, self._cleared_ages_s * fading
         if delay_s > HIGH_DELAY_S:
-            cut = min(CUT_PER_S * elapsed_s * min(delay_s / HIGH_DELAY_S - 1, 1), 0.5)
-            self.limit = max(min(self.limit, weight) * (1 - cut), MIN_LIMIT)
+            lifetime_s = max(
+                self._cleared_ages_s / self._cleared if self._cleared > 1 else math.inf, 4 * delay_s
+            )
+            self._congested_at = (self._congested_at or min(self.limit, weight)) * (
+                1 - DECAY_PER_S * elapsed_s
+            )
+            self.limit = max(min(self.limit, self._congested_at * (1 - delay_s / lifetime_s)), MIN_LIMIT)
         elif delay_s < LOW_DELAY_S:
-            ceiling = max(FIRST_LIMIT, 1.25 * weight)
-            self.limit = min(self.limit * (1 + GROWTH_PER_S * elapsed_s), max(ceiling, self.limit))
+            self._congested_at = 0.0
+            # Long jobs prove nothing for a long time, so a reducer that is nearly idle may also creep up.
+            proven = self._cleared_ages_s / MEMORY_S  # the rate of closing, times the lifetime
+            is_proven = self.limit < max(FIRST_LIMIT, MAX_STRETCH * proven)
+            growth = GROWTH_PER_S if is_proven else GROWTH_PER_S * max(idle_share - 0.25, 0) * 2
+            self.limit = min(self.limit * (1 + growth * elapsed_s), max(FIRST_LIMIT, MAX_STRETCH * weight))
 
     def refusal(
         self, spec: Spec, owner: str | None, share_of_jobs: float, short_of: str | None

@@ -160,13 +160,13 @@ class _Exceptions:
         return judge
 
     def _judge_late(self, closed: Closed, row: Row) -> Verdict:
-        job, shard = closed.job, row[_SHARD]
+        job, shard = closed.outline, row[_SHARD]
         if verdict := self._refusal(job.id, job.spec, row):
             return verdict
-        for redone in reversed(job.result.redone if job.result else ()):
+        for redone in reversed(job.result.redone):
             if row[_GENERATION] < redone.generation and shard in redone.shards:
                 return _void(job.id, row, redone.generation)
-        if shard in closed.counted:
+        if shard not in job.result.missing:
             return Vote.COUNTED, ""
         return Vote.LATE, f"job {job.id} closed without shard {shard}"
 
@@ -184,7 +184,7 @@ class _Exceptions:
         state.names.learn(frame.names)
         for (key, vote), places in kept.items():
             closed = state.closed(key)
-            names = (closed.job.spec if closed else state.jobs[key].spec).metric_names
+            names = (closed.outline.spec if closed else state.jobs[key].spec).metric_names
             some = _widened(rows.take(places), frame.metrics, names)
             if vote == Vote.LATE:
                 late.append((key, _late_reports(some, workers.take(places), state.names.by_key)))

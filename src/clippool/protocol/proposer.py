@@ -104,8 +104,6 @@ class Proposer:
         job = self._state.job(key, now)
         turn = self._turn(job)
         turn.wish = turn.wish or wish
-        if not turn.round and job.register.is_empty and turn.highest == NO_BALLOT:
-            self._start(job, turn, None, now)
         self._out.changed[key] = job
 
     def wake(self, now: float) -> None:
@@ -177,7 +175,7 @@ class Proposer:
         turn.due_since = min(turn.due_since, now)
         self._due.add(job.key)
         name, reducers = self._replica.name, self._replica.map.placement_of(job.key).reducers
-        ahead = [] if turn.wish else list(reducers[: reducers.index(name)])
+        ahead = list(reducers[: reducers.index(name)])
         since = turn.due_since
         if job.is_sealed and job.register.promised[0] == self._replica.epochs[job.partition]:
             bidder = reducers[job.register.promised[2]]

@@ -59,6 +59,7 @@ class State:
         self.open_shards = 0
         self.weight_by_owner: Counter[str | None] = Counter()
         self.weight = 0
+        self.on_closed: Callable[[int, float], None] = lambda weight, age_s: None
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
         self._cached_bytes = 0
@@ -138,6 +139,8 @@ class State:
             self._open(job, value, self._reports_for(job, value.digest) or Reports(), now)
         else:
             self.unarchived[job.key] = Unarchived(value, self._reports_for(job, value.digest), job.segment)
+            if job.entry:
+                self.on_closed(weight_of(job.spec), now - job.opened_at)
             self.drop(job)
             self._cache(job.key, value)
 

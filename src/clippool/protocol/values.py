@@ -11,6 +11,7 @@ import numpy as np
 
 from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
+from clippool.model.result import Redone
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, Spec, StoredSpec
@@ -67,6 +68,19 @@ class Redo(msgspec.Struct, frozen=True, tag=2):
     workers: list[str] = []  # whose reports those were
 
 
+class _Fates(msgspec.Struct, frozen=True, gc=False):
+    missing: ShardSet
+    redone: list[Redone] = []
+
+
+class Outline(msgspec.Struct, frozen=True, gc=False):
+    """What a late report needs of a closed job. It decodes into far fewer objects than the whole."""
+
+    id: str
+    spec: Spec
+    result: _Fates
+
+
 class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     """A closed job. `body` is served as it is, so later releases never change it."""
 
@@ -80,7 +94,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     format: int = FORMAT  # of the release that accepted it
     redo_requests: list[str] = []  # of each of the result's `redone`, so that a repeat gets the same answer
 
-    @cached_property
+    @property
     def job(self) -> Job:
         return msgspec.json.decode(self.body, type=Job, dec_hook=decode_extra)
 
@@ -88,9 +102,13 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     def summary(self) -> JobSummary:
         return msgspec.json.decode(self.summary_json, type=JobSummary)
 
+    @cached_property
+    def outline(self) -> Outline:
+        return msgspec.json.decode(self.body, type=Outline, dec_hook=decode_extra)
+
     @property
     def counted(self) -> ShardSet:
-        return self.job.result.counted if self.job.result else ShardSet()
+        return self.outline.result.missing.complement(self.outline.spec.shards)
 
 
 Decision = Entry | Redo | Closed

@@ -22,7 +22,7 @@ from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fet
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Note, RedoRequest, keep_end
 from clippool.protocol.outcome import redone
-from clippool.protocol.partitions import partition_of
+from clippool.protocol.partitions import majority, partition_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State, ranges_of
 from clippool.protocol.tables import merged, reports_of
@@ -36,8 +36,12 @@ from clippool.reducer.quorum import Quorum
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 
 
+class _SurelyNew(Overloaded):
+    """A quorum has no job with the id."""
+
+
 def spec_of(job: Entry | Closed) -> Spec:
-    return job.job.spec if isinstance(job, Closed) else job.spec
+    return job.outline.spec if isinstance(job, Closed) else job.spec
 
 
 def id_of(job: Entry | Closed) -> str:
@@ -112,8 +116,8 @@ class Jobs:
         if not (found := self._known(key)):
             try:
                 found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))
-            except (Overloaded, Expired, Invalid):
-                if not (found := await self._look_up(key)):  # an existing id is never refused
+            except (Overloaded, Expired, Invalid) as error:  # an existing id is never refused
+                if isinstance(error, _SurelyNew) or not (found := await self._look_up(key)):
                     raise
             self._remember(key, found)
         if found.nonce != nonce:
@@ -150,7 +154,7 @@ class Jobs:
         counted, late = await self.counted(old), await self.late(old)
         names = counted.names | late.names
         workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
-        spec = spec_taking_over(asked, old.job.spec, [names[key] for key in workers])
+        spec = spec_taking_over(asked, old.outline.spec, [names[key] for key in workers])
         taken = [
             rows.compress(are_taken_over(spec, rows["shard"], rows["worker"]))
             for rows in (counted.array, late.array)
@@ -194,10 +198,18 @@ class Jobs:
                     may_be_accepted |= answer is None
                     if isinstance(answer, Busy):  # 429 says that the job left no trace
                         kind = Unavailable if may_be_accepted or poll.awaited else Overloaded
+                        if kind is Overloaded and len(left) + 1 == len(placement.reducers):
+                            kind = _SurelyNew if await self._is_new(key, version, left) else kind
                         raise kind(answer.detail, answer.retry_after_s)
                     wait_s = 0
             may_be_accepted |= bool(poll.awaited)
             await asyncio.sleep(RETRY_S)
+
+    async def _is_new(self, key: int, version: int, others: list[str]) -> bool:
+        """A replica that refuses a job has not heard of it. In a flood, just enough others are asked."""
+        others = sorted(others, key=lambda name: name != self._peers.name)[: majority(len(others) + 1) - 1]
+        poll = self._peers.poll(others, Look(version, key, "entry"), FAILURE_TIMEOUT_S)
+        return len([one async for one in poll if isinstance(one, Standing) and not one.step]) == len(others)
 
     # Notes
 

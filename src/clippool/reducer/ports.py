@@ -19,6 +19,9 @@ class Clock(Protocol):
     def wall_ns(self) -> int:
         """May be minutes off."""
 
+    def busy_s(self) -> float:
+        """The processor time that the event loop has used."""
+
 
 class Network(Protocol):
     """Frames between reducers. Any may be lost, repeated or late."""

@@ -75,6 +75,7 @@ class Reducer:
         self.replica = Replica(name, state)
         self.driver = driver = Driver(self.replica, peers, ports, tasks)
         self.admission = Admission(state, tuning)
+        state.on_closed = self.admission.on_closed
         self.archiver = archiver = Archiver(driver, history, ports)
         self.ingest = Ingest(peers, ports.clock)
         self._quorum = Quorum(peers, maps, ports.clock)
@@ -88,7 +89,7 @@ class Reducer:
         self._ticks, self._ticked_at = 0, self._now()
         self._heartbeat, self._disk_is_low = Heartbeat(waiting_for="its own start"), False
         self._lost: set[str] = set()
-        self._sweeps = 0
+        self._sweeps, self._busy_s, self._idle_share = 0, ports.clock.busy_s(), 1.0
         self._cut_off_from: str | None = "its own start"
         self._has_peer_changed = False
         self._said_waiting: str | None = None
@@ -205,7 +206,9 @@ class Reducer:
         waited_s = min(lag_s, 2 * SLOW_TICK_S + 2 * self.delay_s)  # one long pause is no queue
         waited_s += max(self.driver.pooler.delay_s, self.ingest.delay_s)
         self.delay_s += (waited_s - self.delay_s) * min(elapsed_s / DELAY_FADES_IN_S, 0.3)
-        self.admission.observe(self.delay_s, min(elapsed_s, SLOW_TICK_S))
+        busy_s, self._busy_s = (total_s := self.ports.clock.busy_s()) - self._busy_s, total_s
+        self._idle_share += (1 - busy_s / max(elapsed_s, TICK_S) - self._idle_share) / TICKS_PER_SLOW_TICK
+        self.admission.observe(self.delay_s, self._idle_share, min(elapsed_s, SLOW_TICK_S))
         self.replica.set_disk_works(not self.ports.log.problem)
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)

@@ -52,6 +52,7 @@ logger = logging.getLogger("clippool.server")
 class SystemClock:
     now = staticmethod(time.monotonic)
     wall_ns = staticmethod(time.time_ns)
+    busy_s = staticmethod(time.thread_time)
 
 
 def _offload(work: Callable[[], T], /) -> Awaitable[T]:
