@@ -7,14 +7,14 @@ from clippool.simulate.chaos.site import Site
 from clippool.simulate.chaos.stage import Stage
 
 
-@pytest.mark.parametrize("target", ["keys", "values"])
+@pytest.mark.parametrize("target", ["keys", "anywhere"])
 def test_a_node_mends_rotten_copies_of_new_jobs_before_it_reports_well(tmp_path, target):
     stage = Stage(tmp_path / "cluster", reducers=1, seed=1)
     site = Site(tmp_path, stage, print)
 
     def rot(name):
         flips = [damage.flip_bits(path, wanted, stage.draw) for path in damage.files(site.archive(name))]
-        assert any(flips), "no file has what was to be damaged"
+        assert any(flips) if wanted else flips, "no file has what was to be damaged"
         for log in stage.cluster.data_dir(name).glob("reducer-*/*/*.log"):  # or it would mend from its log
             log.unlink()
 

@@ -94,7 +94,12 @@ def no_catch_up():
 def wrong_clock():
     """A fault, not a bug: each start of a reducer finds the machine's clock off by up to ten minutes."""
     off_s = random.uniform(-600, 600)
-    replace(time, "time", lambda now: lambda: now() + off_s)
+
+    def error_s():
+        """gRPC compares its deadlines with a clock of its native code, which would be off alike."""
+        return 0 if sys._getframe(2).f_globals["__name__"].startswith("grpc") else off_s
+
+    replace(time, "time", lambda now: lambda: now() + error_s())
     replace(time, "time_ns", lambda now: lambda: now() + int(off_s * 1e9))
 
 

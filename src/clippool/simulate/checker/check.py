@@ -11,7 +11,7 @@ from clippool.model.errors import Invalid
 from clippool.simulate.checker import forgeries, rules
 from clippool.simulate.checker.history import History, Json, read_calls
 
-MAX_PROCESSES = 4
+MAX_PROCESSES = 8
 
 _history: History  # forked processes inherit it
 
