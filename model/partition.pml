@@ -119,11 +119,6 @@ byte bad_disk = NOBODY;
 byte restarts, moves, resizes, renewals;
 
 /* A run follows one call: with REPORT a report, else a read that starts after a decision. */
-#ifdef REPORT
-#define FOLLOWS_REPORT true
-#else
-#define FOLLOWS_REPORT false
-#endif
 #define IDLE 0
 #define REPORTING 1
 #define SAVED 2
@@ -208,10 +203,10 @@ inline start_round(n, first_phase, its_ballot) {
 #else
 #define IS_EMPTY(n) (!process[n].skipped && disk[n].promised == 0)
 #endif
-#ifdef BUG_SKIP_WITH_SHARDS_MISSING
+#ifdef BUG_SKIP_THE_SEAL
 #define NEEDS_NO_SEAL(n) true
 #else
-#define NEEDS_NO_SEAL(n) (disk[n].step == 0 || disk[n].rows != 0 || !FOLLOWS_REPORT)
+#define NEEDS_NO_SEAL(n) (disk[n].step == 0)
 #endif
 #define MAY_SKIP(n) (MAY_PROPOSE(n) && first[process[n].view] == n && IS_EMPTY(n) && NEEDS_NO_SEAL(n))
 

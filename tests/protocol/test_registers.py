@@ -90,12 +90,12 @@ def test_a_replica_says_neither_not_found_nor_running_past_a_value_that_it_accep
     assert cluster.result(A) and cluster.look(B) == Nothing()
 
 
-def test_a_table_with_every_shard_closes_with_no_seal():
+def test_a_table_with_every_shard_is_sealed_too_so_the_lowest_saved_attempt_counts():
     cluster = Cluster.with_job(shards=1)
-    cluster.report(NAMES, 0)
+    cluster.report([B, C], 0, estimate=0.1)
+    cluster.report(NAMES, 0, estimate=0.9, attempt=1)
     cluster.run()
-    assert cluster.result(C).closed_by == "all_shards"
-    assert not any(isinstance(message, Prepare) for message in cluster.sent)
+    assert cluster.result(C).estimate == 0.1 and 0 in cluster.result(C).flags["conflicting"]
 
 
 def test_a_seal_stops_reports_and_notes():

@@ -120,8 +120,7 @@ def check_counted(story, reports):
         counted[shard] = found = (*facts, values, worker)
         require(found in sent, "wrong report", story, f"counts {found}, which was not sent")
         require(row["generation"] >= story.floor(shard), "void report counts", story, found)
-    if story.closed not in story.pooled_with_no_seal:
-        _check_choice(story, counted)
+    _check_choice(story, counted)
     _check_redone_workers(story, counted)
     if len(rows):
         n = rows["values"][:, _headline(story.spec), 2]

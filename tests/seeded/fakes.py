@@ -92,7 +92,7 @@ class Network:
         return True
 
     def _deliver(self, reducer, frame, kind):
-        receiver = self._world.processes.get(reducer)
+        receiver = self._world.process_at(reducer)
         if receiver and receiver.network.on_frame and self._world.reaches(self._process, receiver):
             receiver.loop.call_soon(receiver.network.on_frame, self._process.name, memoryview(frame))
         else:

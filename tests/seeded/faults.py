@@ -20,6 +20,7 @@ KINDS = (
     *("crash", "power_loss", "blackout", "pause", "isolate", "cut_links", "no_ledger", "ledger_outage"),
     *("slow_disk", "full_disk", "clock_jump", "empty_disk", "old_disk", "corrupt_disk", "two_empty_disks"),
     *("gone_for_good", "given_up_too_soon", "drain", "add_node", "change_replicas"),
+    "replaced_while_running",
 )
 
 AMNESIA = ("crash", "power_loss", "blackout", "empty_disk", "old_disk", "corrupt_disk")
@@ -250,6 +251,25 @@ class Faults:
 
     async def empty_disk(self, machine):
         await self._lose_disks("empty disk", [machine], lambda name, disk: Disk())
+
+    async def replaced_while_running(self, machine):
+        """A new machine takes its name. The old processes go on until their supervisor would stop them."""
+        world = self._world
+        running = [world.processes.get(name) for name in machine.disks]
+        if self._is_recovering or not all(
+            one and one.reducer and one.reducer.replica.has_claimed for one in running
+        ):
+            return
+        world.superseded |= {process.name: world.processes.pop(process.name) for process in running}
+
+        def stop():
+            for process in running:
+                process.loop.alive = False
+                if world.superseded.get(process.name) is process:
+                    del world.superseded[process.name]
+
+        world.loop.call_later(self._random.uniform(0.1, 2), stop)
+        await self._lose_disks("replaced while running", [machine], lambda name, disk: Disk())
 
     async def old_disk(self, machine):
         """The whole disk goes back in time, or only its log, or only its archive."""

@@ -49,7 +49,7 @@ class Fleet:
         world, reducers = self._world, self._reducers
 
         async def call(reducer):
-            response = await world.processes[reducer.name].routes[route](Request({}, {}, encode(message)))
+            response = await world.routes[reducer][route](Request({}, {}, encode(message)))
             return msgspec.json.decode(response.body, type=kind)
 
         outcome = await world.call(call, reducers.setdefault(message.worker.name, world.any_reducer()))

@@ -26,14 +26,6 @@ class Oracle:
 
     def _watch(self, process):
         process.reducer.driver.on_decided.insert(0, partial(self._on_decided, process))
-        on_pooled = process.reducer.driver.proposer.on_pooled
-
-        def note_ballot(key, attempt, sealed, closed, now):
-            if not attempt.ballot[1]:
-                self.stories[key].pooled_with_no_seal.append(closed)
-            on_pooled(key, attempt, sealed, closed, now)
-
-        process.reducer.driver.proposer.on_pooled = note_ballot
 
     def _on_decided(self, process, key, value):
         story = self.stories[key]

@@ -55,7 +55,6 @@ class Story:
     accepted_at: float = math.inf
     closed_at: float = math.inf
     redone: list = field(default_factory=list)  # by generation, from 1
-    pooled_with_no_seal: list = field(default_factory=list)  # from the first replica's own complete table
 
     sent: dict = field(default_factory=lambda: defaultdict(list))  # by shard, each a `Report`
     saved: list = field(default_factory=list)  # (report, when it was confirmed)

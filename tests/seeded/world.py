@@ -42,7 +42,7 @@ class Process:
         self.world, self.machine, self.name = world, machine, name
         self.loop = Loop(world.scheduler, name, origin_s=world.random.uniform(0, 1e5))
         self.network = fakes.Network(self)
-        self.reducer = self.routes = None
+        self.reducer = None
         self.loop.spawn(self._run())
 
     async def _run(self):
@@ -59,7 +59,7 @@ class Process:
         self.reducer = Reducer(self.name, world.membership.nodes, world.tuning, self.machine.voucher, ports)
         world.on_start(self)
         scheduling = Scheduling(ScheduledJobs(self.reducer), "secret", ports.random)
-        self.routes = {route.pattern: route.handler for route in scheduling.routes()}
+        world.routes[self.reducer] = {route.pattern: route.handler for route in scheduling.routes()}
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))
         await self.reducer.run()
@@ -115,6 +115,8 @@ class World:
         )
         self.machines = {}
         self.processes = {}
+        self.superseded = {}  # processes that still run, although their name has gone to another machine
+        self.routes = {}  # of scheduling, by reducer
         self.cuts = Counter()  # by (sending machine, receiving machine)
         self.counts = Counter()
         self.on_activity = lambda process, kind: None
@@ -203,12 +205,18 @@ class World:
                 reasons[name] = process.reducer.waiting_for() if is_up else "a restart"
         return {name: reason for name, reason in reasons.items() if reason}
 
+    def process_at(self, name):
+        """Some connections still lead to a superseded process."""
+        if name in self.superseded and self.random.random() < 0.5:
+            return self.superseded[name]
+        return self.processes.get(name)
+
     def any_reducer(self):
         return self.random.choice(list(self.processes) or [None])
 
     async def call(self, work, name=None):
         """Run `work(reducer)` in some reducer's process. Returns its value, or its error."""
-        process, answer = self.processes.get(name or self.any_reducer()), self.loop.create_future()
+        process, answer = self.process_at(name or self.any_reducer()), self.loop.create_future()
         if not process or not process.reducer:
             return Unavailable("connection refused")
 
