@@ -6,6 +6,7 @@ import random
 import numpy as np
 import pytest
 
+from clippool.protocol.names import Names
 from clippool.protocol.tables import FIRST_CELLS, Tables, merged
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
 
@@ -53,19 +54,21 @@ def test_each_shard_counts_once_whatever_the_order_and_the_repeats(seed):
     runs = random_runs(rng)
     for order in runs, rng.sample(runs * 2, 2 * len(runs)):
         table = table_of(order)
-        assert table.chosen(NAMES)[0].rows == obvious(runs)
+        assert table.chosen(Names(NAMES))[0].rows == obvious(runs)
         assert table.count == len({report[0] for run in runs for report in run})
 
 
 @pytest.mark.parametrize("seed", range(50))
 def test_merging_two_replicas_equals_one_that_saw_everything(seed):
     runs = random_runs(random.Random(seed))
-    assert merged([table_of(runs[:4]).copy(NAMES), table_of(runs[2:]).copy(NAMES)]).rows == obvious(runs)
+    assert merged(
+        [table_of(runs[:4]).copy(Names(NAMES)), table_of(runs[2:]).copy(Names(NAMES))]
+    ).rows == obvious(runs)
 
 
 def test_a_copy_has_only_the_wanted_shards_and_their_workers():
     full = table_of([[(shard, 0, 2, 0.5, 1, 1 + shard % 2) for shard in range(SHARDS)]])
-    copy = full.copy(NAMES, np.arange(SHARDS) % 2 == 1)
+    copy = full.copy(Names(NAMES), np.arange(SHARDS) % 2 == 1)
     assert (copy.array["shard"].tolist(), copy.names) == (list(range(1, SHARDS, 2)), {2: "b"})
 
 
@@ -79,4 +82,4 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
             table, _ = held.pop(rng.choice(list(held)))
             table.redo([(0, SHARDS // 2)], 0)
             tables.close(table)
-    assert all(table.chosen(NAMES)[0].rows == rows for table, rows in held.values())
+    assert all(table.chosen(Names(NAMES))[0].rows == rows for table, rows in held.values())
