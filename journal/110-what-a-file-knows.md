@@ -3,7 +3,7 @@
 ## Problem
 
 Thirteen small files and four harness logs, each made after a fault seen in public results, gave wrong final numbers
-in 0.3.0. Nine faults were the estimator's. The rest came from the reader, which threw away what it knew:
+in 0.3.0. Some faults were the estimator's. The rest came from the reader, which threw away what it knew:
 
 | The file knew | 0.3.0 | Effect |
 |---|---|---|
