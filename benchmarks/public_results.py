@@ -3,7 +3,7 @@
     python benchmarks/public_results.py FOLDER [--misses]
 
 `docs/public-results.md` says which files the folder may hold, and where they come from. Each model's results
-are pooled as the command would pool them, once as a file of rollouts and once as a file of shard reports.
+are pooled as the command would pool them, as a file of rollouts, of reports, and of reports from named workers.
 """
 
 import contextlib
@@ -21,6 +21,7 @@ from clippool.cli import app
 MAX_SHIFT_STDERRS = 0.25
 MAX_STDERR_RATIO = 1.15
 MIN_DIFFERING_TASKS = 5
+WORKERS = 20
 
 
 def livecodebench(path):
@@ -81,6 +82,14 @@ def as_reports(scores, n):
     return "estimate,variance,n\n" + "".join(rows)
 
 
+def from_workers(scores, n):
+    header, *rows = as_reports(scores, n).splitlines()
+    return f"{header},worker\n" + "".join(f"{row},w{at % WORKERS}\n" for at, row in enumerate(rows))
+
+
+FORMS = {"rollouts": as_rollouts, "reports": as_reports, "named reports": from_workers}
+
+
 def pool(text):
     with tempfile.NamedTemporaryFile("w") as file:
         file.write(text)
@@ -105,7 +114,7 @@ def main(folder, show_misses):
         for benchmark, model, scores, n in (
             one for path in sorted(folder.glob(pattern)) for one in reader(path)
         ):
-            for form, write in (("rollouts", as_rollouts), ("reports", as_reports)):
+            for form, write in FORMS.items():
                 shift, ratio = against_textbook(pool(write(scores, n)), scores)
                 missed = shift > MAX_SHIFT_STDERRS, max(ratio, 1 / ratio) > MAX_STDERR_RATIO
                 cells[benchmark, form].append((shift, ratio, *missed))

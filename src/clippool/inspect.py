@@ -42,7 +42,8 @@ class _Plan:
         self.ids = {str(id): id for id in self.header["eval"]["dataset"].pop("sample_ids")}
         self.epochs = log.eval.config.epochs or 1
         self.is_mean = (log.eval.config.epochs_reducer or ["mean"])[0] == "mean"
-        scores = {name: {"value": 0} for name in rules.metrics or _declared_metrics(self.header)}
+        # Any score but 0 or 1 will do here: those would show a range that the real scores may leave.
+        scores = {name: {"value": 0.5} for name in rules.metrics or _declared_metrics(self.header)}
         samples = [
             {"id": sample.id, "epoch": 1, "metadata": sample.metadata, "scores": scores}
             for sample in task.dataset

@@ -104,6 +104,12 @@ def test_runs_of_one_task_are_one_shard_whatever_its_column_is_called(column):
     assert (result["counted"], result["stderr"]) == ([[0, 3]], pytest.approx(0.289, rel=0.05))
 
 
+def test_pass_fail_scores_show_their_range_and_others_do_not():
+    result, _ = pool("pass,calls", [(1, 1), (0, 0), (1, 2), (0, 0)], "--metric", "pass", "--metric", "calls")
+    assert (result["interval"], result["clip_bound"]) == ([0, 1], pytest.approx(0.5))
+    assert result["metrics"]["calls"]["interval"][1] > 2
+
+
 def test_a_large_offset_does_not_change_the_error():
     noise = [-0.5, -0.2, 0.0, 0.1, 0.3, 0.4]
     near, far = (pool("estimate,precision,n", [(at + x, 5, 5) for x in noise])[0] for at in (7, 3e9))

@@ -40,7 +40,7 @@ def test_pool_reads_an_archive_from_a_pipe_and_names_the_missing_sample():
     code, out, err = run("pool", "--json", stdin=INSPECT_LOG.read_bytes())
     result = json.loads(out)
     assert (code, result["rollouts"], result["missing"]) == (0, 20, [[5, 5]])
-    assert result["estimate"] == pytest.approx(13 / 21)
+    assert [result["estimate"], result["plain_mean"]] == pytest.approx([13 / 21] * 2)
     assert "missing shards, by their names in the file: 6" in err
 
 

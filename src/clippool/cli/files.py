@@ -122,7 +122,7 @@ def pool(
     if len(reports.jobs) > 1:
         raise Invalid(f"the file has several jobs: {render.some(reports.jobs)}. Choose one with --job")
     given = {"rollouts_per_shard": rollouts_per_shard, "weighting": weighting and weighting.value}
-    spec = reports.spec_fields(value_range) | {name: value for name, value in given.items() if value}
+    spec = reports.spec_fields() | {name: value for name, value in given.items() if value}
     spec["assignment"] = assignment.value
     if print_spec:
         render.print_json(spec)

@@ -28,6 +28,7 @@ class Reports:
 
     rows: Rows  # by job, then by shard; their values are in the order of `metrics`
     metrics: list[str]  # the headline first; empty for one with no name
+    value_ranges: list[tuple[float, float] | None]  # by metric: declared, or shown by pass/fail scores
     jobs: list[str]
     worker: Ints
     workers: list[str]
@@ -48,17 +49,13 @@ class Reports:
         found = (self.rows["shard"] == shard) & (self.rows["job"] == self.jobs.index(job))
         return self.place_of_row(int(found.argmax()))
 
-    def spec_fields(self, value_range: tuple[float, float] | None = None) -> dict[str, Any]:
+    def spec_fields(self) -> dict[str, Any]:
         """Those of a job that pools these reports as `clippool pool` does."""
         fields: dict[str, Any] = {"shards": self.shards, "weighting": self.weighting}
         if self.most_rollouts:
             fields["rollouts_per_shard"] = self.most_rollouts
-        if len(self.metrics) > 1:
-            fields["metrics"] = {name: {} for name in self.metrics}
-        if value_range:
-            (fields["metrics"][self.metrics[0]] if "metrics" in fields else fields)["value_range"] = (
-                value_range
-            )
+        ranges = [{"value_range": ends} if ends else {} for ends in self.value_ranges]
+        fields |= {"metrics": dict(zip(self.metrics, ranges, strict=True))} if len(ranges) > 1 else ranges[0]
         if self.groups:
             fields["groups"] = self.groups.ranges()
         return fields
@@ -99,9 +96,11 @@ def build(table: Table, rules: Rules) -> Reports:
     if "attempt" in table.columns:
         rows["attempt"] = check.whole("attempt", limits.MAX_ATTEMPT, default=0)
     if table.has_scores:
-        candidates, differing = fill_from_scores(check, rows, worker, rules.value_range)
+        candidates, differing, is_pass_fail = fill_from_scores(check, rows, worker, rules.value_range)
     else:
         candidates, differing = _fill_from_reports(check, rows, rules.value_range), shard[:0]
+        is_pass_fail = [False] * (len(table.metrics) or 1)
+    first_range, *other_ranges = [(0.0, 1.0) if is_so else None for is_so in is_pass_fail]
     if complaint := check.complaint(wanted):
         if not rules.skip_invalid:
             raise Invalid(f"{complaint}. Correct the file, or pass --skip-invalid to leave such rows out")
@@ -114,6 +113,7 @@ def build(table: Table, rules: Rules) -> Reports:
     return Reports(
         rows=rows,
         metrics=table.metrics,
+        value_ranges=[rules.value_range or first_range, *other_ranges],
         jobs=jobs,
         worker=worker[chosen],
         workers=workers,

@@ -14,10 +14,11 @@ from clippool.model.scores import NO_SCORE
 
 def fill_from_scores(
     check: Checker, rows: Rows, worker: Ints, value_range: tuple[float, float] | None
-) -> tuple[Ints, Ints]:
+) -> tuple[Ints, Ints, list[bool]]:
     """Put the summary of each attempt's scores in the first of its rows.
 
-    Returns those rows, and the rows that differ from an earlier row of the same rollout.
+    Returns those rows, the rows that differ from an earlier row of the same rollout, and for each metric
+    whether its scores are all 0 or 1.
     """
     table = check.table
     placed = np.flatnonzero(check.valid)  # these have a shard, so one that has no valid score is unscored
@@ -40,7 +41,8 @@ def fill_from_scores(
         table.notes.append(
             f"{unscored:,} of the {len(placed):,} rollouts have no score: they are missing, not zero"
         )
-    return np.sort(firsts[scored > 0]), differing
+    is_pass_fail = ((scores == 0) | (scores == 1) | np.isnan(scores)).all(axis=1)
+    return np.sort(firsts[scored > 0]), differing, is_pass_fail.tolist()
 
 
 def _read_scores(check: Checker, name: str, value_range: tuple[float, float] | None) -> Floats:
