@@ -61,12 +61,10 @@ DESIGNS = {
     "Always clipped precision": lambda x, p, n, w: (
         clippool.pool(x, p, n, workers=w, weighting="precision").estimate
     ),
-    "Never precision": ours_with(precision, "GATE_GAINS", 0.0),
-    "No skew correction": ours_with(precision, "SKEW_STEP", 0.0),
+    "Never precision": ours_with(precision, "CHANCE_GAIN", 1e9),
+    "No skew correction": ours_with(precision, "SKEW_SLOPE", 0.0),
     "Values only, no workers": lambda x, p, n, workers: ours(x, p, n, None),
-    "No all-far test": ours_with(
-        trust, "_not_all_far", lambda _, __, voters: np.ones((3, len(voters.near.mid)))
-    ),
+    "No all-far test": ours_with(trust, "_all_far", trust._leaning),
     "No leaning test": ours_with(trust, "LEAN_DEVIATIONS", 1e9),
     "Ours": ours,
 }

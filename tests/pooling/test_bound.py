@@ -224,3 +224,13 @@ def test_no_bit_depends_on_the_processors_vector_instructions(tmp_path):
         check=True,
     )
     assert plain.stdout == to_json([case.pool() for case in cases])
+
+
+def test_the_proof_holds_when_a_later_metric_gets_its_first_score():
+    rng = np.random.default_rng(0)
+    costs = rng.lognormal(0, 1, 300) * np.where(np.arange(300) % 30 == 0, 1e-3, 1)
+    reports = [(x, 0.5, 20, f"w{shard % 30}") for shard, x in enumerate(costs.tolist())]
+    case = Case(reports, {"metrics": {"first": {}, "second": {}}})
+    assert case.pool().metrics["second"].estimate is None
+    assert not Proof(case).broken_steps(5, (1.0, 2.0, 20, "w5"))
+    assert case.pool().suspect_workers == ["w0"]

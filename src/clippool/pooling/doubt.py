@@ -34,7 +34,8 @@ class Interval:
         estimates = np.append(fit.means, fit.estimate[MID])
         self._hold("precision", estimates, estimates)
         self._if_cut_are_honest(judged)
-        self._if_cut("workers_counted", fit.kept.here > fit.kept.if_broken, fit.kept.if_broken)
+        self.excused = fit.kept.here > fit.kept.if_broken
+        self._if_cut("workers_counted", self.excused, fit.kept.if_broken)
         self._if_cut("workers_counted", _accomplices(fit, judged), 0.0)
         for apart in _counted_apart(fit, judged):
             self._if_cut("far_counted", apart, 0.0)
@@ -128,16 +129,19 @@ class Interval:
         reports, share = self.fit.fence.survey.reports, self.fit.shares.of_job
         if reports.sent.max() == 1:
             return
-        groups, terms = reports.groups, self.chance.terms
-        parts = self.weights / groups.each(np.maximum(groups.sum(self.weights), 1e-300))
+        groups, weights, rest = reports.groups, self.weights, self.chance
+        if self.excused.any():  # a suite is known to differ, and has a reading of its own
+            weights = self.fit.full_weights * self.fit.kept.if_broken
+            rest = read(self.fit, weights)
+        terms, parts = rest.terms, weights / groups.each(np.maximum(groups.sum(weights), 1e-300))
         sums = np.array([reports.cell_sum(row) for row in (terms, terms * terms, parts, parts * parts)])
         whole = widening = _shift(reports.cells, *sums)
         if len(groups) > 1:
             sums = reports.worker_sum(sums * reports.cells.each(np.array([share, share * share] * 2)))
             whole = _shift(Segments(np.array([reports.workers])), *sums)
         if widening.any() or whole.any():
-            margin = np.maximum(np.append(widening, whole), self.chance.margin)
-            self._hold("workers_differ", self.chance.mean - margin, self.chance.mean + margin)
+            margin = np.maximum(np.append(widening, whole), rest.margin)
+            self._hold("workers_differ", rest.mean - margin, rest.mean + margin)
 
 
 def _shift(workers: Segments, terms: Floats, squares: Floats, parts: Floats, square_parts: Floats) -> Floats:
