@@ -12,6 +12,7 @@ MODEL = Path(__file__).with_name("partition.pml")
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
 REDO = "FIRST_STEP=1 LAST_STEP=2"
+BARE = "DECIDED_FIRST NO_PREPARES BARE_QUORUM"  # one value on a bare quorum, and then the faults
 MOVE = "MOVES=1 SPARES=1"
 
 SMALL = {
@@ -38,9 +39,10 @@ LARGE = {
     "redo, restart, read": f"{REDO} RESTARTS=1",
     "submit, move, restart": f"{ENTRY} {MOVE} RESTARTS=1 NO_READ",
     "report, move, restart": f"{RESULT} REPORT ROUNDS=1 {MOVE} RESTARTS=1",
-    "move, two restarts": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 DECIDED_FIRST NO_PREPARES",
-    "two moves": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=1 DECIDED_FIRST NO_PREPARES",
+    "move, two restarts": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 {BARE}",
+    "two moves": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=1 {BARE}",
     "five slots, restart": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=1",
+    "five slots, two restarts": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=2 {BARE}",
     "three slots to five": f"{ENTRY} ROUNDS=1 SPARES=2 RESIZES=2",
     "five slots to three": f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2",
     "a fourth slot, restart": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=1",
@@ -74,7 +76,7 @@ BUGS = {
     "LEAVER_NOT_AWAITED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "DONORS_MAP_IGNORED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "NO_WAIT_TO_SETTLE": (
-        f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2 DECIDED_FIRST NO_PREPARES",
+        f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2 {BARE}",
         "reads_never_go_back",
     ),
     "DROP_WITHOUT_RENEWAL": (f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2", "reads_never_go_back"),
@@ -82,7 +84,7 @@ BUGS = {
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
 }
-SLOW_BUGS = "PROMISES_NOT_COPIED", "LEAVER_AFTER_RESTART"  # left out of the tests
+SLOW_BUGS = "PROMISES_NOT_COPIED", "LEAVER_AFTER_RESTART", "NO_WAIT_TO_SETTLE"  # left out of the tests
 
 
 @dataclass(frozen=True)

@@ -222,7 +222,12 @@ inline skip_prepare(n) {
 #endif
 }
 
-#define REACHES(r, n) ((r) < rounds && VOTES_IN(n, round[r].epoch) && disk[n].step <= round[r].step)
+#ifdef BARE_QUORUM /* a smaller instance: a value reaches no more replicas than it must, and nobody learns of it */
+#define IS_SENT(r) ((r) < rounds && round[r].phase != DECIDED && !QUORUM(round[r].votes, round[r].epoch))
+#else
+#define IS_SENT(r) ((r) < rounds)
+#endif
+#define REACHES(r, n) (IS_SENT(r) && VOTES_IN(n, round[r].epoch) && disk[n].step <= round[r].step)
 #define ALLOWS(r, n) (disk[n].step < round[r].step || disk[n].promised <= round[r].ballot)
 #define IS_NEW(r, n, held) (disk[n].step < round[r].step || held != round[r].ballot)
 #define AWAITS(r, n, in_phase) (round[r].phase == in_phase && !HAS(round[r].votes, n))
@@ -498,7 +503,9 @@ proctype replica(byte n) {
 end:
     do
     :: d_step { process[n].view < latest && HAS(SLOTS_OF(n), n) -> adopt_next(n) }
+#ifndef BARE_QUORUM
     :: d_step { disk[n].step < steps && HAS(SLOTS_OF(n), n) -> learn(n, disk[n].step + 1) }
+#endif
 
     /* A round outlives its proposer here, which only allows more. */
     :: d_step { MAY_SKIP(n) -> skip_prepare(n) }

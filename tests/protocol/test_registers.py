@@ -27,6 +27,7 @@ def test_only_the_first_replica_skips_prepare():
         cluster = Cluster()
         cluster.submit(name, entry_of())
         cluster.run()
+        cluster.run(after_s=3 * TAKEOVER_S)
         assert any(isinstance(message, Prepare) for message in cluster.sent) == (name != A)
         assert all(cluster.job(one).entry == entry_of() for one in NAMES)
 
@@ -42,6 +43,7 @@ def test_a_ballot_with_no_prepare_has_its_proposers_tenure_and_not_the_present_e
 
 def test_a_first_replica_that_was_cut_off_does_not_overwrite_a_value_in_the_next_epoch():
     cluster = Cluster()
+    cluster.dead = {A}
     cluster.submit(B, entry_of(nonce=1))
     cluster.run([B, C], lose=[Decide])
     cluster.restart(C)
