@@ -1,120 +1,189 @@
-"""Times start-up, listing and a new job, with few stored jobs and with many.
+"""Times a real cluster with few stored jobs and with many: calls, restarts, an empty disk, and backups.
 
-Two clusters take turns, so they share any noise. Also sizes a stored result, and times the copy
-to a node that has lost its disk.
+python benchmarks/stored_jobs.py calls [JOBS] [--archive FOLDER]
+python benchmarks/stored_jobs.py empty-disk [JOBS] [--archive FOLDER]
+python benchmarks/stored_jobs.py backup [JOBS] [--shards N]
 
-python benchmarks/stored_jobs.py [JOBS]
+The jobs are written straight into the archives of three stopped nodes, each with one reducer, which so holds
+them all. Only those of `backup` have their reports. `--archive` is filled once, and used again.
 """
 
+import argparse
 import asyncio
+import contextlib
+import os
+import shutil
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
 from collections import defaultdict
+from pathlib import Path
 
 import numpy as np
+import psutil
 import uvloop
-from clippool.reducer.admission import MAX_LEDGER_SHARE
+from one_archive import closed_of, fill, numbered, open_archive, reports_of
 
 import clippool
-from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
 
-SIZED_JOBS = 2000
-AT_ONCE = 200
-CLIENTS = 12
+FEW_JOBS = 2000
 RESTARTS = 3
 CALLS = 300
-SETTLE_S = 20  # the ledger drops the history of the fill, and reducers read its new size
+LONG_AGO_MS = 10**12
+CALM_S = 10
 
 
-async def run_job(client, name, shards):
-    passes = np.random.default_rng().binomial(20, 0.3, shards) / 20
-    with np.errstate(divide="ignore"):
-        precisions = 19 / (passes * (1 - passes))
-    job = await client.submit(name, shards=shards, deadline_s=600, rollouts_per_shard=20, value_range=(0, 1))
+async def write_archive(folder, jobs, shards=None):
+    archive = open_archive(folder)
+    if shards:
+        reports, now_ms = reports_of(shards), time.time_ns() // 10**6
+        template = closed_of(reports)
+        for first in range(0, jobs, 500):
+            numbers = range(first, min(first + 500, jobs))
+            await archive.put([(*numbered(template, n, now_ms - jobs + n), reports) for n in numbers])
+    else:
+        await fill(archive, jobs, LONG_AGO_MS)
+    archive.close()
+
+
+def copy_file(source, target):
+    """Full segments never change, so the nodes can share them."""
+    is_full = Path(source).with_suffix(".table").exists()
+    (os.link if is_full else shutil.copy)(source, target)
+
+
+@contextlib.contextmanager
+def cluster_with(folder, archive):
+    with LocalCluster(folder, reducers=1) as cluster:
+        cluster.stop(*cluster.names)
+        for name in cluster.names:
+            shutil.rmtree(target := cluster.data_dir(name) / "reducer-0" / "archive")
+            shutil.copytree(archive, target, copy_function=copy_file)
+        cluster.start(*cluster.names)
+        cluster.wait_healthy(timeout_s=600)
+        yield cluster
+
+
+async def run_job(client):
+    job = await client.submit(f"new-{time.time_ns()}", shards=20, deadline_s=600)
     async with client.reporter("w") as reporter:
-        reporter.report_many(name, np.arange(shards), passes, precisions, 20)
+        reporter.report_many(job.id, np.arange(20), np.linspace(0.2, 0.4, 20), 90, 20)
     await job.result(timeout=600)
 
 
-async def fill(cluster, prefix, jobs, shards):
-    clients = [clippool.AsyncClient(",".join(cluster.urls), cluster.token) for _ in range(CLIENTS)]
-
-    async def lane(first):
-        for job in range(first, jobs, AT_ONCE):
-            await run_job(clients[first % CLIENTS], f"{prefix}-{job}", shards)
-
-    await asyncio.gather(*map(lane, range(AT_ONCE)))
-    await asyncio.gather(*(client.close() for client in clients))
-
-
-def settled_ledger_bytes(cluster):
-    time.sleep(SETTLE_S)
-    with clippool.Client(cluster.urls, cluster.token) as client:
-        return client.cluster().ledger_bytes
-
-
 async def time_calls(clusters, times_s):
+    """The clusters take turns, so they share any noise."""
     clients = {jobs: clippool.AsyncClient(each.urls, each.token) for jobs, each in clusters.items()}
-    for _ in range(CALLS):
+    for turn in range(CALLS):
         for jobs, client in clients.items():
             calls = {
                 "list 50 jobs": client.call("GET", "/v1/jobs?limit=50"),
-                "submit, report and read a 20-shard job": run_job(client, f"new-{time.time_ns()}", 20),
+                "read an old result": client.call("GET", f"/v1/jobs/job-{turn * jobs // CALLS:09}"),
+                "submit, report and read a 20-shard job": run_job(client),
             }
+            if turn % 30 == 0:
+                calls["find the oldest by label"] = client.call("GET", "/v1/jobs?label=run=job-000000000")
             for name, call in calls.items():
-                started = time.perf_counter()
+                began = time.perf_counter()
                 await call
-                times_s[name, jobs].append(time.perf_counter() - started)
+                times_s[name, jobs].append(time.perf_counter() - began)
     await asyncio.gather(*(client.close() for client in clients.values()))
 
 
-def measure(clusters):
-    times_s = defaultdict(list)
-    for _ in range(RESTARTS):
+def time_start(cluster, *names):
+    began = time.perf_counter()
+    cluster.start(*names)
+    cluster.wait_healthy(timeout_s=3600)
+    return time.perf_counter() - began
+
+
+def peak_memory_mb(cluster, name):
+    [pid] = cluster.reducer_pids(name)
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1e3
+
+
+def calls(folder, asked):
+    uvloop.run(write_archive(folder / "few", FEW_JOBS))
+    with cluster_with(folder / "a", folder / "few") as few, cluster_with(folder / "b", asked.archive) as many:
+        clusters, times_s = {FEW_JOBS: few, asked.jobs: many}, defaultdict(list)
+        for _ in range(RESTARTS):
+            for jobs, cluster in clusters.items():
+                for name, nodes in ("restart one node", ["n1"]), ("restart all nodes", cluster.names):
+                    cluster.stop(*nodes)
+                    times_s[name, jobs].append(time_start(cluster, *nodes))
+        uvloop.run(time_calls(clusters, times_s))
+        for (name, jobs), times in sorted(times_s.items()):
+            spread = f"{min(times) * 1e3:,.1f} to {max(times) * 1e3:,.1f}"
+            print(f"{name:<40}{jobs:>11,} jobs{statistics.median(times) * 1e3:>9,.1f} ms  ({spread})")
         for jobs, cluster in clusters.items():
-            cluster.stop(*cluster.names)
-            started = time.perf_counter()
-            cluster.start(*cluster.names)
-            cluster.wait_healthy()
-            times_s["restart all nodes", jobs].append(time.perf_counter() - started)
-    uvloop.run(time_calls(clusters, times_s))
-    for (name, jobs), times in sorted(times_s.items()):
-        spread = f"{min(times) * 1e3:,.1f} to {max(times) * 1e3:,.1f}"
-        print(
-            f"  {name:<40}{jobs:>9,} jobs{statistics.median(times) * 1e3:>9,.1f} ms  ({spread})", flush=True
+            print(
+                f"{'peak memory of a reducer':<40}{jobs:>11,} jobs{peak_memory_mb(cluster, 'n1'):>9,.0f} MB"
+            )
+
+
+def empty_disk(folder, asked):
+    with cluster_with(folder / "a", asked.archive) as cluster:
+        for _ in range(RESTARTS):
+            cluster.wipe("n1")
+            took_s, cpu = time_start(cluster, "n1"), psutil.Process(cluster.reducer_pids("n1")[0]).cpu_times()
+            print(
+                f"{asked.jobs:,} jobs: an empty disk is well after {took_s:.1f} s, with "
+                f"{cpu.user + cpu.system:.1f} s of CPU and {peak_memory_mb(cluster, 'n1'):.0f} MB",
+                flush=True,
+            )
+
+
+async def time_jobs(cluster, goes_on):
+    times_ms = []
+    async with clippool.AsyncClient(cluster.urls, cluster.token) as client:
+        waiting = await client.submit(f"open-{time.time_ns()}", shards=1, deadline_s=3600)
+        while goes_on():
+            began = time.perf_counter()
+            await run_job(client)
+            times_ms.append((time.perf_counter() - began) * 1e3)
+        await waiting.cancel()
+    return f"a job takes {np.median(times_ms):.1f} ms, p99 {np.quantile(times_ms, 0.99):.1f} ms"
+
+
+def time_verb(cluster, verb, file):
+    calm_until = time.monotonic() + CALM_S
+    print(f"before: {uvloop.run(time_jobs(cluster, lambda: time.monotonic() < calm_until))}")
+    began = time.perf_counter()
+    command = [sys.executable, "-m", "clippool", "cluster", verb, cluster.dir, file]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as running:
+        meanwhile = uvloop.run(time_jobs(cluster, lambda: running.poll() is None))
+    assert running.returncode == 0
+    print(
+        f"{verb} of {file.stat().st_size / 1e6:,.0f} MB: {time.perf_counter() - began:.1f} s; {meanwhile}",
+        flush=True,
+    )
+
+
+def backup(folder, asked):
+    with cluster_with(folder / "a", asked.archive) as cluster:
+        time_verb(cluster, "backup", folder / "backup.db")
+    with LocalCluster(folder / "b", reducers=1) as cluster:
+        time_verb(cluster, "restore", folder / "backup.db")
+
+
+def main():
+    measures = {"calls": calls, "empty-disk": empty_disk, "backup": backup}
+    parser = argparse.ArgumentParser()
+    parser.add_argument("measure", choices=measures)
+    parser.add_argument("jobs", type=int, nargs="?", default=100_000)
+    parser.add_argument("--archive", type=Path)
+    parser.add_argument("--shards", type=int, default=20)
+    asked = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        asked.archive = asked.archive or Path(folder, "archive")
+        uvloop.run(
+            write_archive(asked.archive, asked.jobs, asked.shards if asked.measure == "backup" else None)
         )
-
-
-def time_refill(cluster, jobs):
-    cluster.wipe(name := cluster.names[0])
-    started = time.perf_counter()
-    cluster.start(name)
-    cluster.wait_healthy(timeout_s=jobs)
-    print(f"a node with an empty disk is well after {time.perf_counter() - started:.1f} s")
-
-
-def main(jobs):
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LocalCluster(f"{folder}/few") as few,
-        LocalCluster(f"{folder}/many") as many,
-    ):
-        for cluster in few, many:
-            uvloop.run(fill(cluster, "sized", SIZED_JOBS, 2000))
-        each = settled_ledger_bytes(few) / SIZED_JOBS
-        room = MAX_LEDGER_SHARE * Tuning().ledger_quota_bytes / each
-        print(f"a job of 2,000 shards takes {each:,.0f} bytes of ledger; the default quota holds {room:,.0f}")
-        started = time.perf_counter()
-        uvloop.run(fill(many, "small", jobs - SIZED_JOBS, 20))
-        print(f"straight after a fill of {time.perf_counter() - started:.0f} s:")
-        measure({jobs: many, SIZED_JOBS: few})
-        print(f"settled, at {settled_ledger_bytes(many) / 1e6:,.0f} MB of ledger:")
-        measure({jobs: many, SIZED_JOBS: few})
-        time_refill(many, jobs)
+        measures[asked.measure](Path(folder), asked)
 
 
 if __name__ == "__main__":
-    main(int(sys.argv[1]) if len(sys.argv) > 1 else 100_000)
+    main()

@@ -56,6 +56,10 @@ def _lacks_reports(operator: Operator, closed: Closed, packed: PackedJob) -> boo
     return not packed.counted and closed.digest != NO_REPORTS and closed.closed_ms / 1000 >= expired_before_s
 
 
+def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, Saved | None]:
+    return {key: job and backup_file.checked(job) for key, job in jobs.items()}
+
+
 async def back_up(operator: Operator, path: Path) -> Summary:
     with backup_file.writing(path) as writer:
         return await _Backup(operator, writer).run()
@@ -105,21 +109,28 @@ class _Backup:
         places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
         is_new = ~np.isin(keys, self._met, assume_unique=True)
         keys, done = keys[is_new][places[is_new].argsort()], 0
+        fetching = asyncio.create_task(self._fetch(home, keys[:PAGE_JOBS].tolist()))
         try:
             while done < len(keys):
-                page = await self._export(home, keys[done : done + PAGE_JOBS].tolist())
+                jobs = await fetching
+                after = keys[done + len(jobs) : done + len(jobs) + PAGE_JOBS]
+                fetching = asyncio.create_task(self._fetch(home, after.tolist()))
+                page = await asyncio.to_thread(_checked, jobs)
                 whole = {k: s.packed for k, s in page.items() if s and not _lacks_reports(self._operator, *s)}
                 self._writer.add(list(whole.values()))
                 self._wanting |= page.keys() - whole.keys()
                 done += len(page)
         finally:
+            fetching.cancel()
             self._met = np.sort(np.append(self._met, keys[:done]))
         return set(pages[0].partitions).intersection(*(page.partitions for page in pages))
 
-    async def _export(self, home: Home, keys: list[int]) -> dict[int, Saved | None]:
+    async def _fetch(self, home: Home, keys: list[int]) -> dict[int, PackedJob | None]:
         """The first of these jobs."""
+        if not keys:
+            return {}
         answer = await self._operator.link.call(home[0], Export(home[1], keys), list[PackedJob | None])
-        return {key: job and backup_file.checked(job) for key, job in zip(keys, answer, strict=False)}
+        return dict(zip(keys, answer, strict=False))
 
     async def _finish(self, homes: list[Home]) -> Summary:
         """Look on every reducer for what the first had no good copy of."""
@@ -143,7 +154,7 @@ class _Backup:
             keys = [key for key, saved in best.items() if not saved or not saved.packed.counted]
             try:
                 while keys:
-                    page = await self._export(home, keys)
+                    page = _checked(await self._fetch(home, keys))
                     best |= {key: saved for key, saved in page.items() if saved}
                     keys = keys[len(page) :]
             except Unavailable:

@@ -9,7 +9,9 @@ import logging
 import os
 import sys
 import threading
-from typing import Literal
+import time
+from collections.abc import Awaitable
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -25,9 +27,10 @@ from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
 MAX_EXPORTED_BYTES = 2**20  # passed by one job at most
-RESTORED_AT_ONCE = 64
-REST_PER_BUSY_S = 3  # while it has open jobs, so that they keep three quarters of its time
+RESTORED_AT_ONCE = 32
+REST_PER_CPU_S = 2
 
+T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
@@ -86,20 +89,23 @@ def _relay(reducer: Reducer, loop: asyncio.AbstractEventLoop) -> None:
 async def _answer(reducer: Reducer, request: Request) -> object:
     if not reducer.replica.has_claimed:
         return f"{reducer.name} waits for {reducer.waiting_for()}"
-    began_at = reducer.ports.clock.now()
-    answer: object
     try:
         if isinstance(request, ListJobs):
             return await _listing(reducer, request.start)
         if isinstance(request, Export):
-            answer = await reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES)
-        else:
-            answer = await _restore_all(reducer, request.jobs)
+            return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
+        return await _restore_all(reducer, request.jobs)
     except (ClippoolError, OSError) as error:
         return str(error)
+
+
+async def _paced(reducer: Reducer, work: Awaitable[T]) -> T:
+    """While jobs are open, rest after the work, and the longer the busier the process was with anything."""
+    cpu_s = time.process_time()
+    done = await work
     if any(job.entry for job in reducer.state.jobs.values()):
-        await asyncio.sleep(min((reducer.ports.clock.now() - began_at) * REST_PER_BUSY_S, CALL_TIMEOUT_S))
-    return answer
+        await asyncio.sleep((time.process_time() - cpu_s) * REST_PER_CPU_S)
+    return done
 
 
 async def _listing(reducer: Reducer, start: int) -> Listing:
@@ -121,9 +127,8 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
 async def _restore_all(reducer: Reducer, jobs: list[PackedJob]) -> list[Outcome]:
     outcomes: list[Outcome] = []
     for at in range(0, len(jobs), RESTORED_AT_ONCE):
-        outcomes += await asyncio.gather(
-            *(_restore(reducer, job) for job in jobs[at : at + RESTORED_AT_ONCE])
-        )
+        some = asyncio.gather(*(_restore(reducer, job) for job in jobs[at : at + RESTORED_AT_ONCE]))
+        outcomes += await _paced(reducer, some)
     await reducer.archiver.archive()  # so that a restore goes no faster than the disk, and hears if it fails
     return outcomes
 

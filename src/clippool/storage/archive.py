@@ -310,24 +310,24 @@ class Archive:
     async def export_jobs(self, keys: Sequence[int], max_bytes: int) -> list[PackedJob | None]:
         """The first of these jobs, until they pass `max_bytes`."""
 
-        def packed(key: int) -> PackedJob | None:
-            if not (result := self._readable_result(key)):
-                return None
-            counted = self._counted_record(key) if result.closed_ms >= self._expired_before_ms else None
-            late = self._late.of_job(key, self._expired_before_ms)
-            return PackedJob(
-                result.payload, counted.payload if counted else None, pack_reports(late) if late else None
-            )
-
         def export() -> list[PackedJob | None]:
-            jobs, size = [], 0
-            for key in keys:
-                jobs.append(job := packed(key))
+            jobs: list[PackedJob | None] = []
+            size, records = 0, (self._results.store.read_many(keys), self._counted.read_many(keys))
+            for key, result, counted in zip(keys, *records, strict=True):
+                jobs.append(job := self._packed(key, result or self._readable_result(key), counted))
                 if (size := size + sum(len(value or b"") for value in job or ())) >= max_bytes:
                     break
             return jobs
 
         return await self._read(export)
+
+    def _packed(self, key: int, result: Record | None, counted: Record | None) -> PackedJob | None:
+        if not result or result.closed_ms < self._expired_before_ms:
+            return PackedJob(result.payload, None, None) if result else None
+        counted, late = counted or self._counted_record(key), self._late.of_job(key, self._expired_before_ms)
+        return PackedJob(
+            result.payload, counted.payload if counted else None, pack_reports(late) if late else None
+        )
 
     def _readable_result(self, key: int) -> Record | None:
         with suppress(Unreadable):

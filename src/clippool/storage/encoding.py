@@ -14,7 +14,7 @@ else:
     from backports import zstd
 
 RESULT_LEVEL = 1
-REPORTS_LEVEL = -1
+REPORTS_LEVEL = -5  # the fastest that still finds the repeats
 
 _encode = msgspec.msgpack.encode
 _decode_closed = msgspec.msgpack.Decoder(Closed).decode

@@ -94,10 +94,7 @@ class LateReports:
 
     def of_job(self, job: int, expired_before_ms: int) -> Reports | None:
         first = _first_chunk(job)
-        keys, _ = self.store.index.scan([job >> PARTITION_SHIFT], first, MAX_CHUNKS)
-        records = [
-            self.chunk(key) for key in keys[: keys.searchsorted(np.uint64(first + MAX_CHUNKS))].tolist()
-        ]
+        records = map(self.chunk, self.store.index.keys_between(first, first + MAX_CHUNKS))
         parts = [unpack_reports(r.payload) for r in records if r and r.closed_ms >= expired_before_ms]
         return _merged(parts) if parts else None
 

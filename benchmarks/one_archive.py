@@ -1,6 +1,6 @@
 """Times one archive by itself: writes, lookups, opening, searches, and the copy to an empty disk.
 
-python benchmarks/archive.py FOLDER [JOBS]
+python benchmarks/one_archive.py FOLDER [JOBS]
 
 It leaves the full archive in FOLDER/many, and uses it again if it is there.
 """
