@@ -52,6 +52,8 @@ def report(cluster, job, shards, attempt=0):
         }
         for shard in shards
     ]
+    if job == "ended" and hasattr(clippool, "RetryLater"):  # the builds between 0.3.0 and the partitions
+        rows[0]["unscored"] = 2
     receipt = json.loads(call(cluster, "POST", "/v1/reports", {"worker": worker, "reports": rows}))
     assert not receipt["refused"], receipt
     for row in rows:
@@ -77,6 +79,8 @@ def odd_jobs(cluster):
     for job in "sparse", "empty", "cancelled":
         read_result(cluster, job)
     submit(cluster, "heir", shards=9, from_job="cancelled")
+    task = {"task": "clippool.simulate.task:run_shard", "params": {"metric": ["pass_fail", 0.5], "broken_shards": 0}, "redundancy": "parity:4+1"}
+    call(cluster, "PUT", "/v1/jobs/with-task", {"shards": 8, "rollouts_per_shard": 3, "deadline_s": 10**7} | task)
     submit(cluster, "untouched", shards=5)
     submit(cluster, "ended", shards=10, min_coverage=0.8)
     report(cluster, "ended", range(4))

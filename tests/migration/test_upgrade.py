@@ -22,7 +22,7 @@ from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
 from tests.migration.old_release import call
-from tests.node.harness import cli, eventually
+from tests.node.harness import cli, command, eventually
 
 FIXTURE = Path(__file__).parent.parent / "fixtures" / "cluster-0.3.tar.xz"
 OLD_PYTHON = os.environ.get("CLIPPOOL_OLD_PYTHON")
@@ -89,6 +89,15 @@ def check_whole(cluster, *names):
         for now, then in zip(reports, promised["reports"].get(job, reports), strict=True):
             assert then.items() <= now.items()
     assert read("ended")["result"]["flags"]["conflicting"] == [[1, 1]]
+    task = ["--task", read("with-task")["spec"]["task"]]
+    workers = [subprocess.Popen(command("worker", *task), env=os.environ | cluster.env()) for _ in range(2)]
+    try:
+        assert read("with-task?wait=15")["spec"]["redundancy"] == "parity:4+1"
+        eventually(lambda: read("with-task")["status"] == "final")
+    finally:
+        for worker in workers:
+            worker.terminate()
+            worker.wait()
     listed = json.loads(call(cluster, "GET", "/v1/jobs?label=model=rc2"))["jobs"]
     assert [job["id"] for job in listed] == ["sparse"]
 
@@ -173,6 +182,15 @@ def test_two_lost_disks_wait_for_an_operator(old):
         call(old, "GET", "/v1/jobs/sparse")
         == json.loads((old.dir / "promised.json").read_text())["bodies"]["sparse"]
     )
+
+
+def test_a_result_that_no_member_can_read_waits_for_an_operator(old):
+    start_with_one_reducer_stuck(old)
+    on_ledger(old, lambda ledger: ledger.commit(Txn({}, {b"closed/" + b"7" * 16: b"\x01\xc1"})))
+    old.resume("n3")
+    eventually(lambda: "closed/7777777777777777 cannot be read" in (old.trouble("n1") or ""))
+    cli("cluster", "accept-loss", old.dir)
+    check_whole(old)
 
 
 def test_a_node_that_is_gone_for_good_can_be_given_up(old):

@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import sys
 import tempfile
+import zlib
 from array import array
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import IO, NamedTuple, TypeVar
@@ -13,16 +15,17 @@ import msgspec
 import numpy as np
 
 from clippool.migration.disk import GetCounted, GetOpen, Held
-from clippool.migration.ledger import CLOSED, OPEN, OldLedger
+from clippool.migration.ledger import CLOSED, OPEN, OldLedger, job_key
 from clippool.migration.log import merged
 from clippool.migration.values import OldClosed, OldEntry, OldReports, load
-from clippool.model.errors import Unavailable
+from clippool.model.errors import Invalid, Unavailable
 from clippool.model.spec import Spec, key_of
 from clippool.model.takeover import are_taken_over
 from clippool.protocol.notes import Note
 from clippool.protocol.partitions import majority
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports, Unreadable
 from clippool.storage.archive import Archive
+from clippool.storage.encoding import Saved, checked
 from clippool.storage.folder import verified, with_checksum
 
 PAGE_JOBS = 500
@@ -37,6 +40,7 @@ class Sources(NamedTuple):
     reducers: Sequence[str]  # every one that may have old files, nearest first
     ask: Callable[[str, bytes], Awaitable[bytes]]
     expired_before_ms: int
+    accept_loss: bool
 
 
 class OpenJob(NamedTuple):
@@ -104,7 +108,7 @@ async def copy_closed(
 ) -> int:
     with tempfile.TemporaryFile(dir=folder) as file:
         spill = _Spill(file)
-        async for key, value in sources.ledger.jobs(CLOSED, partitions):
+        async for key, value in _readable(sources, CLOSED, partitions):
             spill.add(key, value)
         page, shards = {}, 0
         for done, at in enumerate(spill.order(), 1):
@@ -112,40 +116,68 @@ async def copy_closed(
             shards += page[key].job.spec.shards
             if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS or done == len(spill):
                 await _copy_page(sources, page, archive)
-                say(f"its copy of the closed jobs: {done:,} of {len(spill):,} are done")
+                say(f"its copy of {len(spill):,} closed jobs, which is {done * 20 // len(spill) * 5}% done")
                 page, shards = {}, 0
         return len(spill)
 
 
-async def _copy_page(sources: Sources, page: dict[int, OldClosed], archive: Archive) -> None:
-    async def is_stored(key: int, has_reports: bool) -> bool:
-        with suppress(Unreadable):
-            return bool(archive.lookup(key)) and (not has_reports or bool(await archive.counted(key)))
-        return False
+async def _read_back(archive: Archive, keys: list[int]) -> dict[int, Saved]:
+    jobs = await archive.export_jobs(keys, sys.maxsize)
+    return await asyncio.to_thread(lambda: {key: checked(job) for key, job in zip(keys, jobs, strict=True) if job})
 
+
+async def _copy_page(sources: Sources, page: dict[int, OldClosed], archive: Archive) -> None:
     def upgraded(key: int) -> tuple[int, Closed, Reports | None]:
         reports = copies[key].upgraded() if key in copies else None
         return key, page[key].upgraded(reports), reports
 
-    kept = {key for key, job in page.items() if job.closed_ms >= sources.expired_before_ms}
-    lacking = {key: job for key, job in page.items() if not await is_stored(key, key in kept)}
+    done = {  # before a crash
+        key
+        for key, saved in (await _read_back(archive, [key for key in page if key in archive])).items()
+        if saved.packed.counted or saved.closed.closed_ms < sources.expired_before_ms
+    }
+    lacking = {key: job for key, job in page.items() if key not in done}
     copies = await _counted(sources, lacking)
     jobs = await asyncio.to_thread(lambda: [upgraded(key) for key in lacking])
     await archive.put(jobs)
+    stored = await _read_back(archive, list(lacking))
     for key, closed, reports in jobs:
-        stored = archive.lookup(key) if await is_stored(key, bool(reports)) else None
-        if not stored or stored.body != closed.body:
+        saved = stored.get(key)
+        wants_reports = saved and reports and reports.rows and saved.closed.digest == closed.digest
+        if not saved or saved.closed.body != closed.body or (wants_reports and not saved.packed.counted):
             raise OSError(f"the new copy of job {page[key].job.id} does not read back")
+
+
+def _id_in(prefix: bytes, value: bytes) -> str:
+    if prefix == CLOSED:
+        return load(value, OldClosed).job.id
+    entry = load(value, OldEntry)
+    msgspec.msgpack.decode(entry.spec, type=Spec)
+    return entry.id
+
+
+async def _readable(sources: Sources, prefix: bytes, partitions: Collection[int]) -> AsyncIterator[tuple[int, bytes]]:
+    """A value that most of the ledger holds in a damaged form is given up only on an operator's word."""
+    async for key, value in sources.ledger.jobs(prefix, partitions):
+        try:
+            if key_of(_id_in(prefix, value)) != key:
+                raise ValueError("it names another job")
+        except (ValueError, zlib.error, Invalid) as error:
+            what = f"the ledger's value of {job_key(prefix, key).decode()} cannot be read: {error}"
+            if not sources.accept_loss:
+                raise Unavailable(f"an operator: {what}. `clippool cluster accept-loss` gives that job up") from None
+            logger.error("%s. It was %s", what, value.hex())
+        else:
+            yield key, value
 
 
 async def copy_open(
     sources: Sources,
     partitions: Collection[int],
-    accept_loss: bool,
     take: Callable[[OpenJob], Awaitable[None]],
 ) -> int:
     """Each gets the reports of every old disk, so that it does not matter which of them were current."""
-    entries = {key: load(value, OldEntry) async for key, value in sources.ledger.jobs(OPEN, partitions)}
+    entries = {key: load(value, OldEntry) async for key, value in _readable(sources, OPEN, partitions)}
     page, shards = {}, 0
     for done, (key, entry) in enumerate(entries.items(), 1):
         page[key] = entry
@@ -153,7 +185,7 @@ async def copy_open(
         if len(page) >= PAGE_JOBS or shards >= PAGE_SHARDS or done == len(entries):
             held = await asyncio.gather(*(_held_by(sources, reducer, page) for reducer in sources.reducers))
             jobs = [
-                await _open_job(sources, entry, disks, accept_loss)
+                await _open_job(sources, entry, disks)
                 for entry, *disks in zip(page.values(), *held, strict=True)
             ]
             await asyncio.gather(*map(take, jobs))
@@ -168,8 +200,8 @@ async def _held_by(sources: Sources, reducer: str, page: dict[int, OldEntry]) ->
     return await _ask_all(sources, reducer, GetOpen(jobs), list[Held])
 
 
-async def _open_job(sources: Sources, old: OldEntry, disks: list[Held], accept_loss: bool) -> OpenJob:
-    if sum(disk.is_whole for disk in disks) < majority(len(old.slots)) and not accept_loss:
+async def _open_job(sources: Sources, old: OldEntry, disks: list[Held]) -> OpenJob:
+    if sum(disk.is_whole for disk in disks) < majority(len(old.slots)) and not sources.accept_loss:
         raise Unavailable(
             f"an operator: two of the three disks of job {old.id} are lost, so saved reports may be missing. "
             "Bring back any disk that you can, and then run `clippool cluster accept-loss`"

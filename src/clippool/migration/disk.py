@@ -3,8 +3,8 @@
 import shutil
 import sqlite3
 import threading
-from collections.abc import Iterator
-from contextlib import closing
+from collections.abc import Generator, Iterator
+from contextlib import ExitStack, contextmanager, closing
 from pathlib import Path
 
 import msgspec
@@ -13,6 +13,8 @@ from clippool.migration.log import Note, OldLog
 from clippool.migration.values import OldReports, OldSlot, sound_reports
 
 MAX_ANSWER_BYTES = 4 * 2**20  # passed by one job at most
+# These say nothing of whether there is a copy, so its job must not be taken for lost.
+PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM
 
 
 class Present(msgspec.Struct, tag=True):
@@ -47,6 +49,25 @@ def remove_old_files(folder: Path) -> None:
         shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
+@contextmanager
+def _passing_over_damage(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except sqlite3.Error as error:
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in PASSING_ERRORS:
+            raise OSError(f"{path}: {error}") from error
+    except UnicodeDecodeError:  # SQLite's message quotes a damaged schema
+        pass
+
+
+def _archived(path: Path, db: sqlite3.Connection, key: int, digest: bytes) -> OldReports | None:
+    with _passing_over_damage(path):
+        query = "SELECT CAST(reports AS BLOB) FROM counted WHERE key = ?"
+        if found := db.execute(query, [key.to_bytes(8, "big")]).fetchone():
+            return sound_reports(found[0], digest)
+    return None
+
+
 class OldDisk:
     def __init__(self, folder: Path) -> None:
         self._log = OldLog(folder / "log")
@@ -56,38 +77,27 @@ class OldDisk:
     def answer(self, request: GetCounted | GetOpen) -> bytes:
         with self._turn:
             answers, size = [], 0
-            for answer in self._held(request) if isinstance(request, GetOpen) else self._counted(request):
-                answers.append(msgspec.Raw(msgspec.msgpack.encode(answer)))
-                if (size := size + len(answers[-1])) >= MAX_ANSWER_BYTES:
-                    break
+            with closing(self._held(request) if isinstance(request, GetOpen) else self._counted(request)) as each:
+                for answer in each:
+                    answers.append(msgspec.Raw(msgspec.msgpack.encode(answer)))
+                    if (size := size + len(answers[-1])) >= MAX_ANSWER_BYTES:
+                        break
             return msgspec.msgpack.encode(answers)
 
-    def _held(self, request: GetOpen) -> Iterator[Held]:
+    def _held(self, request: GetOpen) -> Generator[Held, None, None]:
         for key, slot in request.jobs:
             job, is_whole = self._log.jobs[key], slot is not None and self._log.is_whole(key, slot)
             yield Held(self._log.reports(key), job.notes, job.age_s, is_whole)
 
-    def _counted(self, request: GetCounted) -> Iterator[OldReports | None]:
-        for key, digest in request.jobs:
-            yield self._archived(key, digest) or self._logged(key, digest)
-
-    def _archived(self, key: int, digest: bytes) -> OldReports | None:
-        query = "SELECT CAST(reports AS BLOB) FROM counted WHERE key = ?"
-        for path in self._archives:
-            try:
-                with closing(
-                    sqlite3.connect(path)
-                ) as db:  # writable, to roll back what a kill left half done
-                    found = db.execute(query, [key.to_bytes(8, "big")]).fetchone()
-            except sqlite3.Error as error:
-                if getattr(error, "sqlite_errorcode", 0) & 0xFF in _PASSING_ERRORS:
-                    raise OSError(f"{path}: {error}") from error
-                continue
-            except UnicodeDecodeError:  # SQLite's message quotes a damaged schema
-                continue
-            if found and (reports := sound_reports(found[0], digest)):
-                return reports
-        return None
+    def _counted(self, request: GetCounted) -> Generator[OldReports | None, None, None]:
+        with ExitStack() as stack:
+            archives = []
+            for path in self._archives:
+                with _passing_over_damage(path):  # writable, to roll back what a kill left half done
+                    archives.append((path, stack.enter_context(closing(sqlite3.connect(path)))))
+            for key, digest in request.jobs:
+                copies = (_archived(path, db, key, digest) for path, db in archives)
+                yield next(filter(None, copies), None) or self._logged(key, digest)
 
     def _logged(self, key: int, digest: bytes) -> OldReports | None:
         if key in self._log.jobs:
@@ -95,7 +105,3 @@ class OldDisk:
                 if reports.are_sound(digest):
                     return OldReports(reports.rows, reports.names)
         return None
-
-
-# These say nothing of whether there is a copy, so the job must not be taken for lost.
-_PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM

@@ -33,7 +33,6 @@ EXTENSION = "migration"
 RETRY_S = 0.2
 SLOW_RETRY_S = 2.0
 ANSWER_TIMEOUT_S = 30.0
-SAY_EVERY_S = 5
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +47,6 @@ class Migration:
         self._folder, self._tls, self._reducer, self._name = folder, tls, reducer, reducer.name
         self._change = partial(change_state, reducer.ports.store)
         self._disk: OldDisk | None = None
-        self._said_at = -float(SAY_EVERY_S)
 
     async def run(self) -> None:
         self._reducer.peers.handle_extension(EXTENSION, self._answer)
@@ -68,9 +66,6 @@ class Migration:
 
     def _say(self, reason: str) -> None:
         self._reducer.preparing = f"the upgrade, which waits for {reason}"
-        if (now := self._reducer.ports.clock.now()) - self._said_at >= SAY_EVERY_S:
-            self._said_at = now
-            logger.info("the upgrade waits for %s", reason)
 
     def _ledger(self) -> AbstractAsyncContextManager[OldLedger]:
         return old_ledger(self._reducer.maps.membership.nodes, self._tls, node_of(self._name))
@@ -127,9 +122,9 @@ class Migration:
         for name in self._everyone():  # a retry starts from the top, so it should not be for this
             await self._ask(name, msgspec.msgpack.encode(GetOpen([])), SLOW_RETRY_S)
         async with self._ledger() as ledger:
-            sources = Sources(ledger, self._everyone(), self._ask, state.expired_before_ms)
+            sources = Sources(ledger, self._everyone(), self._ask, state.expired_before_ms, accept_loss)
             opened = await copy_open(
-                sources, partitions, accept_loss, lambda job: reducer.import_open_job(*job)
+                sources, partitions, lambda job: reducer.import_open_job(*job)
             )
             closed = await copy_closed(sources, partitions, reducer.ports.archive, self._folder, self._say)
         await reducer.driver.durable()

@@ -18,13 +18,13 @@ from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
 from clippool.node import backup_file
-from clippool.node.backup_file import Saved, Writer
+from clippool.node.backup_file import Writer
 from clippool.node.operations import Operator
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, Listing, ListJobs, Outcome, Restore
-from clippool.storage.archive import PackedJob
+from clippool.storage.encoding import PackedJob, Saved, checked
 from clippool.storage.index import Keys
 
 PAGE_JOBS = 1000
@@ -57,7 +57,7 @@ def _lacks_reports(operator: Operator, closed: Closed, packed: PackedJob) -> boo
 
 
 def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, Saved | None]:
-    return {key: job and backup_file.checked(job) for key, job in jobs.items()}
+    return {key: job and checked(job) for key, job in jobs.items()}
 
 
 async def back_up(operator: Operator, path: Path) -> Summary:

@@ -18,7 +18,7 @@ from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
 from clippool.model.spec import key_of
 from clippool.protocol.values import Closed
-from clippool.storage.archive import PackedJob
+from clippool.storage.encoding import PackedJob, Saved, checked
 from clippool.storage.encoding import pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import either_copy, twice, verified, with_checksum
 
@@ -32,18 +32,6 @@ PRAGMA journal_mode = OFF;
 CREATE TABLE total (jobs BLOB NOT NULL);
 CREATE TABLE jobs (number INTEGER PRIMARY KEY, closed BLOB NOT NULL, counted BLOB, late BLOB);
 """
-
-
-class Saved(NamedTuple):
-    closed: Closed
-    packed: PackedJob  # without any reports that failed their check
-
-
-def checked(packed: PackedJob) -> Saved:
-    closed = unpack_closed(packed.closed)
-    if packed.counted and unpack_reports(packed.counted).digest() != closed.digest:
-        packed = packed._replace(counted=None)
-    return Saved(closed, packed)
 
 
 def _numbered(number: int, value: bytes | None) -> bytes | None:

@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple, Protocol, TypeVar
 import numpy as np
 
 from clippool.protocol.values import NO_REPORTS, Closed, Listed, Reports, Search, Unreadable
-from clippool.storage.encoding import pack_closed, pack_reports, unpack_closed, unpack_reports
+from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
 from clippool.storage.late import LateReports, chunks_of
@@ -33,14 +33,6 @@ Item = tuple[int, int, bytes]  # a key, when its job closed, and a packed value
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
-
-
-class PackedJob(NamedTuple):
-    """All that is kept of a job, as `encoding` packs it."""
-
-    closed: bytes
-    counted: bytes | None
-    late: bytes | None
 
 
 class Runner(Protocol):

@@ -2,6 +2,7 @@
 
 import sys
 import threading
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -52,3 +53,23 @@ def unpack_reports(packed: bytes) -> Reports:
     stored = _decode_reports(zstd.decompress(packed))
     columns = np.frombuffer(stored.rows, np.uint64).reshape(row_dtype(stored.metrics).itemsize // 8, -1)
     return Reports(columns.T.tobytes(), stored.names, stored.metrics)
+
+
+class PackedJob(NamedTuple):
+    """All that is kept of a job."""
+
+    closed: bytes
+    counted: bytes | None
+    late: bytes | None
+
+
+class Saved(NamedTuple):
+    closed: Closed
+    packed: PackedJob  # without any reports that failed their check
+
+
+def checked(packed: PackedJob) -> Saved:
+    closed = unpack_closed(packed.closed)
+    if packed.counted and unpack_reports(packed.counted).digest() != closed.digest:
+        packed = packed._replace(counted=None)
+    return Saved(closed, packed)
