@@ -79,8 +79,17 @@ def odd_jobs(cluster):
     for job in "sparse", "empty", "cancelled":
         read_result(cluster, job)
     submit(cluster, "heir", shards=9, from_job="cancelled")
-    task = {"task": "clippool.simulate.task:run_shard", "params": {"metric": ["pass_fail", 0.5], "broken_shards": 0}, "redundancy": "parity:4+1"}
-    call(cluster, "PUT", "/v1/jobs/with-task", {"shards": 8, "rollouts_per_shard": 3, "deadline_s": 10**7} | task)
+    task = {
+        "task": "clippool.simulate.task:run_shard",
+        "params": {"metric": ["pass_fail", 0.5], "broken_shards": 0},
+        "redundancy": "parity:4+1",
+    }
+    call(
+        cluster,
+        "PUT",
+        "/v1/jobs/with-task",
+        {"shards": 8, "rollouts_per_shard": 3, "deadline_s": 10**7} | task,
+    )
     submit(cluster, "untouched", shards=5)
     submit(cluster, "ended", shards=10, min_coverage=0.8)
     report(cluster, "ended", range(4))

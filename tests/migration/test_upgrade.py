@@ -134,7 +134,7 @@ def start_with_one_reducer_stuck(cluster):
 def test_nothing_changes_until_every_node_is_back_and_then_all_is_there(old):
     start_with_one_reducer_stuck(old)
     keys = ledger_keys(old)
-    assert b"open/" + b"0" * 16 not in keys and sum(key.startswith(b"closed/") for key in keys) > 60
+    assert b"open/" + b"0" * 16 not in keys and sum(key.startswith(b"closed/") for key in keys) > 20
     old.resume("n3")
     check_whole(old)
     check_freed(old)

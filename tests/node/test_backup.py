@@ -33,6 +33,7 @@ def back_up(cluster, path, code=0):
 def backup(own, tmp_path):
     """Taken as soon as the last result is out. One job has a late report."""
     with clippool.Client(own.urls, own.token) as client:
+        client.ban("broken")
         client.submit("cancelled", shards=2, deadline_s=600).cancel()
         with suppress(clippool.ClippoolError), client.reporter("slow") as reporter:
             reporter.report("cancelled", 1, 0.25, 10, 20)
@@ -96,6 +97,7 @@ def test_a_damaged_backup_restores_the_rest_with_late_reports_and_says_so(own, b
     with LocalCluster(tmp_path / "new", reducers=2) as new:
         assert "2 jobs failed a checksum" in cli("cluster", "restore", new.dir, backup, code=1).stderr
         with clippool.Client(new.urls, new.token) as client:
+            eventually(lambda: "broken" in cli("workers", env=os.environ | new.env()).stdout)
             heir = client.submit("heir", shards=2, deadline_s=600, from_job="cancelled")
             assert [report.estimate for report in heir.cancel() and heir.reports()] == [0.25]
         back_up(new, file := tmp_path / "second.db")
@@ -118,8 +120,6 @@ def test_no_flipped_bit_in_a_backup_goes_unnoticed(tmp_path):
         except Invalid:
             continue
         noticed += found != good
-        if None not in found:  # reports that fail their check are left out, and then named as lacking
-            for saved, expected in zip(found, good, strict=True):
-                assert saved.packed in (expected.packed, expected.packed._replace(counted=None))
+        assert found == good or None in found
         assert all(saved.closed in [one.closed for one in good] for saved in found if saved)
     assert noticed

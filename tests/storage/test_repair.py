@@ -65,6 +65,10 @@ def test_a_restart_moves_little_and_ends_while_jobs_keep_closing():
         await replicas.repair("a").copy_jobs("b", ALL)
         assert len(a) == 301 and sum(map(len, replicas.received)) < 1500
 
+        replicas.received.clear()
+        await Repair(MemoryArchive(a.disk), replicas.ask).copy_jobs("b", ALL)
+        assert len(replicas.received) == 1
+
         async def ask_a_busy_donor(name, body):
             await fill(b, [len(b)])
             return await replicas.ask(name, body)

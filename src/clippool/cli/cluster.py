@@ -258,7 +258,7 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
         if summary.open:
             print(f"Left out {count(len(summary.open), 'open job')}: {some(summary.open)}")
     if summary.damaged:
-        raise ClippoolError(f"{count(summary.damaged, 'job')} failed a checksum, and had to be skipped")
+        raise ClippoolError(f"{count(summary.damaged, 'job')} failed a checksum, in whole or in part")
     if summary.conflicting:
         raise ClippoolError(
             f"the cluster has other jobs by these ids, and kept its own: {some(summary.conflicting)}"

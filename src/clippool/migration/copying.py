@@ -7,7 +7,6 @@ import tempfile
 import zlib
 from array import array
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import IO, NamedTuple, TypeVar
 
@@ -23,7 +22,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.takeover import are_taken_over
 from clippool.protocol.notes import Note
 from clippool.protocol.partitions import majority
-from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports, Unreadable
+from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports
 from clippool.storage.archive import Archive
 from clippool.storage.encoding import Saved, checked
 from clippool.storage.folder import verified, with_checksum
@@ -123,7 +122,9 @@ async def copy_closed(
 
 async def _read_back(archive: Archive, keys: list[int]) -> dict[int, Saved]:
     jobs = await archive.export_jobs(keys, sys.maxsize)
-    return await asyncio.to_thread(lambda: {key: checked(job) for key, job in zip(keys, jobs, strict=True) if job})
+    return await asyncio.to_thread(
+        lambda: {key: checked(job) for key, job in zip(keys, jobs, strict=True) if job}
+    )
 
 
 async def _copy_page(sources: Sources, page: dict[int, OldClosed], archive: Archive) -> None:
@@ -156,7 +157,9 @@ def _id_in(prefix: bytes, value: bytes) -> str:
     return entry.id
 
 
-async def _readable(sources: Sources, prefix: bytes, partitions: Collection[int]) -> AsyncIterator[tuple[int, bytes]]:
+async def _readable(
+    sources: Sources, prefix: bytes, partitions: Collection[int]
+) -> AsyncIterator[tuple[int, bytes]]:
     """A value that most of the ledger holds in a damaged form is given up only on an operator's word."""
     async for key, value in sources.ledger.jobs(prefix, partitions):
         try:
@@ -165,7 +168,9 @@ async def _readable(sources: Sources, prefix: bytes, partitions: Collection[int]
         except (ValueError, zlib.error, Invalid) as error:
             what = f"the ledger's value of {job_key(prefix, key).decode()} cannot be read: {error}"
             if not sources.accept_loss:
-                raise Unavailable(f"an operator: {what}. `clippool cluster accept-loss` gives that job up") from None
+                raise Unavailable(
+                    f"an operator: {what}. `clippool cluster accept-loss` gives that job up"
+                ) from None
             logger.error("%s. It was %s", what, value.hex())
         else:
             yield key, value

@@ -4,7 +4,7 @@ import shutil
 import sqlite3
 import threading
 from collections.abc import Generator, Iterator
-from contextlib import ExitStack, contextmanager, closing
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -77,7 +77,9 @@ class OldDisk:
     def answer(self, request: GetCounted | GetOpen) -> bytes:
         with self._turn:
             answers, size = [], 0
-            with closing(self._held(request) if isinstance(request, GetOpen) else self._counted(request)) as each:
+            with closing(
+                self._held(request) if isinstance(request, GetOpen) else self._counted(request)
+            ) as each:
                 for answer in each:
                     answers.append(msgspec.Raw(msgspec.msgpack.encode(answer)))
                     if (size := size + len(answers[-1])) >= MAX_ANSWER_BYTES:

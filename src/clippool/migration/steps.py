@@ -123,9 +123,7 @@ class Migration:
             await self._ask(name, msgspec.msgpack.encode(GetOpen([])), SLOW_RETRY_S)
         async with self._ledger() as ledger:
             sources = Sources(ledger, self._everyone(), self._ask, state.expired_before_ms, accept_loss)
-            opened = await copy_open(
-                sources, partitions, lambda job: reducer.import_open_job(*job)
-            )
+            opened = await copy_open(sources, partitions, lambda job: reducer.import_open_job(*job))
             closed = await copy_closed(sources, partitions, reducer.ports.archive, self._folder, self._say)
         await reducer.driver.durable()
         logger.info("copied and verified %d closed jobs and %d open ones from release 0.3", closed, opened)

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from clippool.ledger.partitions import read_map
+from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
@@ -23,6 +24,7 @@ from clippool.node.operations import Operator
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.values import NO_REPORTS, Closed
+from clippool.server import scheduled_jobs, verdicts
 from clippool.server.supervised import Export, Listing, ListJobs, Outcome, Restore
 from clippool.storage.encoding import PackedJob, Saved, checked
 from clippool.storage.index import Keys
@@ -32,6 +34,7 @@ PAGE_SHARDS = 200_000  # of a restore
 LIST_TIMEOUT_S = 5
 PATIENCE_S = 30  # for reducers that are restarting
 RETRY_S = 0.5
+VERDICTS = (scheduled_jobs.STORE_PREFIX + verdicts.PREFIX).encode()  # workers' convictions and bans
 
 Home = tuple[Node, int]
 
@@ -62,7 +65,10 @@ def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, Saved | None]:
 
 async def back_up(operator: Operator, path: Path) -> Summary:
     with backup_file.writing(path) as writer:
-        return await _Backup(operator, writer).run()
+        summary = await _Backup(operator, writer).run()
+        found = await operator.ledger.scan(VERDICTS, VERDICTS + PAST_ALL)
+        writer.header.ledger = {stored.key: stored.value for stored in found}
+        return summary
 
 
 class _Backup:
@@ -145,7 +151,7 @@ class _Backup:
             ]
         keys = np.fromiter(self._open, np.uint64, len(self._open))
         summary.open = sorted(self._open[key] for key in keys[~np.isin(keys, self._met)].tolist())
-        summary.jobs = self._writer.jobs
+        summary.jobs = self._writer.header.jobs
         return summary
 
     async def _best_copies(self, homes: list[Home], keys: list[int]) -> dict[int, Saved | None]:
@@ -165,6 +171,8 @@ class _Backup:
 async def restore(operator: Operator, path: Path) -> Summary:
     """Safe to repeat. It replaces no job, and mends lost reports of those that the cluster already has."""
     summary, silent = Summary(), set[str]()
+    for key, value in backup_file.read_ledger(path).items():
+        await operator.ledger.commit(Txn({key: 0}, {key: value}))
     for page in _pages(backup_file.read(path), summary):
         homes, partition_map = await _cluster(operator)
         groups: dict[tuple[str, ...], list[Saved]] = {}

@@ -7,9 +7,9 @@ the jobs that it hits, and is never missed.
 import contextlib
 import os
 import sqlite3
+import struct
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 
@@ -17,41 +17,54 @@ from clippool.migration.values import OldClosed, load, sound_reports
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
 from clippool.model.spec import key_of
-from clippool.protocol.values import Closed
-from clippool.storage.encoding import PackedJob, Saved, checked
-from clippool.storage.encoding import pack_closed, pack_reports, unpack_closed, unpack_reports
+from clippool.storage.encoding import (
+    PackedJob,
+    Saved,
+    checked,
+    pack_closed,
+    pack_reports,
+)
 from clippool.storage.folder import either_copy, twice, verified, with_checksum
 
 FORMAT = 2
 APPLICATION_ID = int.from_bytes(b"clip")
+_PLACE = struct.Struct("<QB")  # a row's number, and a column's
 _SCHEMA = f"""
 PRAGMA page_size = 16384;
 PRAGMA application_id = {APPLICATION_ID};
 PRAGMA user_version = {FORMAT};
 PRAGMA journal_mode = OFF;
-CREATE TABLE total (jobs BLOB NOT NULL);
+CREATE TABLE header (value BLOB NOT NULL);
 CREATE TABLE jobs (number INTEGER PRIMARY KEY, closed BLOB NOT NULL, counted BLOB, late BLOB);
 """
 
 
-def _numbered(number: int, value: bytes | None) -> bytes | None:
-    """The number is under the checksum, so that no row passes for another."""
-    return with_checksum(number.to_bytes(8, "little") + value) if value else None
+class Header(msgspec.Struct):
+    jobs: int = 0
+    ledger: dict[bytes, bytes] = {}  # the keys that are worth keeping
 
 
-def _unnumbered(number: int, stored: bytes | None) -> bytes | None:
-    data = verified(stored or b"")
-    return data[8:] if data and data[:8] == number.to_bytes(8, "little") else None
+def _row(number: int, job: PackedJob) -> list[bytes]:
+    """A value's place is under its checksum, so that none passes for another, or for an empty one."""
+    return [with_checksum(_PLACE.pack(number, column) + (value or b"")) for column, value in enumerate(job)]
+
+
+def _values(number: int, row: Sequence[bytes | None]) -> Iterator[bytes | None]:
+    """None for a damaged one."""
+    for column, stored in enumerate(row):
+        data = verified(stored or b"") or b""
+        yield data[_PLACE.size :] if data.startswith(_PLACE.pack(number, column)) else None
 
 
 class Writer:
     def __init__(self, db: sqlite3.Connection) -> None:
-        self._db, self.jobs = db, 0
+        self._db, self.header = db, Header()
 
     def add(self, jobs: Sequence[PackedJob]) -> None:
-        rows = [(n, *(_numbered(n, value) for value in job)) for n, job in enumerate(jobs, self.jobs + 1)]
+        first = self.header.jobs + 1
+        rows = [(number, *_row(number, job)) for number, job in enumerate(jobs, first)]
         self._db.executemany("INSERT INTO jobs VALUES (?, ?, ?, ?)", rows)
-        self.jobs += len(rows)
+        self.header.jobs += len(rows)
 
 
 @contextlib.contextmanager
@@ -65,7 +78,7 @@ def writing(path: Path) -> Iterator[Writer]:
         with _opened(partial, "rw") as db:
             db.executescript(_SCHEMA)
             yield (writer := Writer(db))
-            db.execute("INSERT INTO total VALUES (?)", [twice(msgspec.msgpack.encode(writer.jobs))])
+            db.execute("INSERT INTO header VALUES (?)", [twice(msgspec.msgpack.encode(writer.header))])
             db.commit()
         partial.replace(path)
         sync_folder(path.parent)
@@ -73,33 +86,42 @@ def writing(path: Path) -> Iterator[Writer]:
         partial.unlink(missing_ok=True)
 
 
-def read(path: Path) -> Iterator[Saved | None]:
-    """Each job, or None for one that is damaged."""
+def _header(path: Path, db: sqlite3.Connection) -> Header | None:
+    """None in format 1."""
+    [(application,)], [(version,)] = db.execute("PRAGMA application_id"), db.execute("PRAGMA user_version")
+    if application != APPLICATION_ID:
+        raise Invalid(f"{path} is not a clippool backup")
+    if version > FORMAT:
+        raise Invalid(f"{path} is in format {version}, which needs a later release of clippool")
+    if version < FORMAT:
+        return None
+    [stored] = db.execute("SELECT CAST(value AS BLOB) FROM header").fetchone() or [None]
+    if not (header := either_copy(stored or b"")):
+        raise Invalid(f"{path} is damaged: it does not say how many jobs it has")
+    return msgspec.msgpack.decode(header, type=Header)
+
+
+def read_ledger(path: Path) -> dict[bytes, bytes]:
     with _opened(path, "ro") as db:
-        [(application,)], [(version,)] = (
-            db.execute("PRAGMA application_id"),
-            db.execute("PRAGMA user_version"),
-        )
-        if application != APPLICATION_ID:
-            raise Invalid(f"{path} is not a clippool backup")
-        if version > FORMAT:
-            raise Invalid(f"{path} is in format {version}, which needs a later release of clippool")
-        if version < FORMAT:
+        return (_header(path, db) or Header()).ledger
+
+
+def read(path: Path) -> Iterator[Saved | None]:
+    """Each job whose result is sound, and a None for each job with any damage."""
+    with _opened(path, "ro") as db:
+        if not (header := _header(path, db)):
             yield from _read_format_1(db)
             return
-        [stored] = db.execute("SELECT CAST(jobs AS BLOB) FROM total").fetchone() or [None]
-        if not (total := either_copy(stored or b"")):
-            raise Invalid(f"{path} is damaged: it does not say how many jobs it has")
         values = ", ".join(f"CAST({column} AS BLOB)" for column in PackedJob._fields)  # rot can change a type
         query = f"SELECT {values} FROM jobs WHERE number = ?"
-        for number in range(1, msgspec.msgpack.decode(total) + 1):
+        for number in range(1, header.jobs + 1):
             try:
                 row = db.execute(query, [number]).fetchone() or [None] * 3
             except sqlite3.DatabaseError:
                 row = [None] * 3
-            closed, counted, late = (_unnumbered(number, value) for value in row)
-            yield checked(PackedJob(closed, counted, late)) if closed else None
-            if closed and row[2] and not late:
+            closed, counted, late = _values(number, row)
+            yield checked(PackedJob(closed, counted or None, late or None)) if closed else None
+            if closed and None in (counted, late):
                 yield None
 
 

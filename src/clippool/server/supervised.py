@@ -21,8 +21,7 @@ from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed
 from clippool.reducer.process import Reducer
-from clippool.storage.encoding import PackedJob
-from clippool.storage.encoding import unpack_closed, unpack_reports
+from clippool.storage.encoding import PackedJob, unpack_closed, unpack_reports
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536

@@ -5,25 +5,47 @@ import threading
 from array import array
 from bisect import bisect_left
 from collections.abc import Iterable
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 PARTITION_SHIFT = 54  # a key's top 10 bits are its partition
 PARTITIONS = 1 << 64 - PARTITION_SHIFT
+MASK = 2**64 - 1
 LOAD_BATCH = 1 << 19  # entries sorted at once while loading
 
 Keys = NDArray[np.uint64]
+N = TypeVar("N", int, Keys)
 
 
 def partitions_of(keys: Keys) -> NDArray[np.intp]:
     return (keys >> PARTITION_SHIFT).astype(np.intp)
 
 
+def _mixed(number: Any) -> Any:
+    """SplitMix64's hash, of an int or of an array of them."""
+    number = number + 0x9E3779B97F4A7C15 & MASK
+    number = (number ^ number >> 30) * 0xBF58476D1CE4E5B9 & MASK
+    number = (number ^ number >> 27) * 0x94D049BB133111EB & MASK
+    return number ^ number >> 31
+
+
 class Index:
-    def __init__(self) -> None:
+    """It keeps a digest of each partition's keys, and of the values too if replicas share those."""
+
+    def __init__(self, *, shares_values: bool = False) -> None:
+        self.shares_values = shares_values
+        self._digests = [0] * PARTITIONS  # sums of `hashes`
         self._parts: dict[int, tuple[array[int], array[int]]] = {}  # keys and values, by partition
         self._lock = threading.Lock()
+
+    def hashes(self, keys: N, values: N) -> N:
+        hashed: N = _mixed(keys ^ values if self.shares_values else keys)
+        return hashed
+
+    def digests(self, partitions: Iterable[int]) -> list[int]:
+        return [self._digests[partition] & MASK for partition in partitions]
 
     def load(self, batches: Iterable[tuple[Keys, Keys]]) -> None:
         """Fill an empty index. Of two values for a key, the later one stays."""
@@ -45,6 +67,7 @@ class Index:
                 keys, order = keys[starts], np.maximum.reduceat(order, starts)
             ordered = np.frombuffer(values, np.uint64)[order]
             self._parts[partition] = array("Q", keys.tobytes()), array("Q", ordered.tobytes())
+            self._digests[partition] = int(self.hashes(keys, ordered).sum())
 
     def _distribute(self, batches: list[tuple[Keys, Keys]]) -> None:
         keys, values = (np.concatenate(column) for column in zip(*batches, strict=True))
@@ -84,10 +107,12 @@ class Index:
             keys, values = self._part(key >> PARTITION_SHIFT)
             at = bisect_left(keys, key)
             if at < len(keys) and keys[at] == key:
+                self._digests[key >> PARTITION_SHIFT] -= self.hashes(key, values[at])
                 values[at] = value
             else:
                 keys.insert(at, key)
                 values.insert(at, value)
+            self._digests[key >> PARTITION_SHIFT] += self.hashes(key, value)
 
     def discard(self, key: int, value: int) -> bool:
         """Only if the key still has this value."""
@@ -96,11 +121,13 @@ class Index:
             at = bisect_left(keys, key)
             if found := at < len(keys) and keys[at] == key and values[at] == value:
                 del keys[at], values[at]
+                self._digests[key >> PARTITION_SHIFT] -= self.hashes(key, value)
             return found
 
     def drop(self, partition: int) -> None:
         with self._lock:
             self._parts.pop(partition, None)
+            self._digests[partition] = 0
 
     def keys_between(self, first: int, end: int) -> list[int]:
         """Within one partition."""

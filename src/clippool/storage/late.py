@@ -53,7 +53,7 @@ def chunks_of(job: int, reports: Reports) -> Iterator[tuple[int, Reports]]:
 class LateReports:
     def __init__(self, store: Store) -> None:
         self.store = store
-        self.digests = Index()  # by chunk
+        self.digests = Index(shares_values=True)  # by chunk
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
         for partition in self.digests.partitions():
             keys, digests = self.digests.entries(partition)

@@ -1,8 +1,9 @@
 """Copies what one archive lacks from another. It has no sockets and no clock.
 
-To find the difference, the asker cuts its sorted keys into short ranges and sends a digest of each. The donor
-lists its keys in the ranges that differ. Both work from their indexes, so no history is read. The walk goes
-through the keys once, however many jobs close meanwhile.
+To find the difference, the asker sends a digest of each partition. It cuts the sorted keys of those that
+differ into short ranges, and sends a digest of each of these. The donor lists its keys in the ranges that
+differ. Both work from their indexes, so no history is read. The walk goes through the keys once, however many
+jobs close meanwhile.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ import numpy as np
 from clippool.model.errors import Unavailable
 from clippool.storage.archive import Archive, Item, Kind
 from clippool.storage.folder import verified, with_checksum
-from clippool.storage.index import PARTITION_SHIFT, Keys
+from clippool.storage.index import PARTITION_SHIFT, Index, Keys
 
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
@@ -26,6 +27,14 @@ MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
 LAST_KEY = 2**64 - 1
 
 logger = logging.getLogger(__name__)
+
+
+class Survey(msgspec.Struct, tag=3):
+    """Answered with the partitions whose digests differ."""
+
+    kind: Kind
+    partitions: list[int]
+    digests: list[int]
 
 
 class Compare(msgspec.Struct, tag=1):
@@ -56,17 +65,14 @@ def _numbers(data: bytes) -> Keys:
     return np.frombuffer(data, np.uint64)
 
 
-def _digests(kind: Kind, keys: Keys, values: Keys, starts: Keys) -> Keys:
-    """For each range, the sum of its entries' hashes. The hash is SplitMix64's."""
-    mixed = (keys ^ values if kind == "late" else keys) + np.uint64(0x9E3779B97F4A7C15)
-    mixed = (mixed ^ mixed >> 30) * np.uint64(0xBF58476D1CE4E5B9)
-    mixed = (mixed ^ mixed >> 27) * np.uint64(0x94D049BB133111EB)
-    sums = np.append(np.uint64(0), (mixed ^ mixed >> 31).cumsum())
+def _digests(index: Index, keys: Keys, values: Keys, starts: Keys) -> Keys:
+    """For each range, the sum of its entries' hashes."""
+    sums = np.append(np.uint64(0), index.hashes(keys, values).cumsum())
     digests: Keys = np.diff(sums[np.append(keys.searchsorted(starts), len(keys))])
     return digests
 
 
-def _seal(message: msgspec.Struct) -> bytes:
+def _seal(message: object) -> bytes:
     return with_checksum(msgspec.msgpack.encode(message))
 
 
@@ -92,7 +98,12 @@ class Repair:
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
-        request = msgspec.msgpack.decode(_opened(body), type=Compare | Fetch)
+        request = msgspec.msgpack.decode(_opened(body), type=Survey | Compare | Fetch)
+        if isinstance(request, Survey):
+            own = self._archive.index(request.kind).digests(request.partitions)
+            return _seal(
+                [p for p, a, b in zip(request.partitions, request.digests, own, strict=True) if a != b]
+            )
         if isinstance(request, Compare):
             return _seal(self._compare(request))
         with _unless_disk_fails():
@@ -103,7 +114,7 @@ class Repair:
         keys, values = index.scan(request.partitions, int(starts[0]), MAX_COMPARED_KEYS)
         last = min(request.last, int(keys[-1])) if len(keys) == MAX_COMPARED_KEYS else request.last
         keys, values = keys[keys <= last], values[keys <= last]
-        differs = _digests(request.kind, keys, values, starts) != _numbers(request.digests)
+        differs = _digests(index, keys, values, starts) != _numbers(request.digests)
         listed = differs[starts.searchsorted(keys, "right") - 1]
         return Differing(keys[listed].tobytes(), values[listed].tobytes(), last)
 
@@ -111,20 +122,22 @@ class Repair:
         self, donor: str, kind: Kind, partitions: Sequence[int]
     ) -> AsyncIterator[tuple[Keys, Keys]]:
         """The entries of the donor's index that ours lacks."""
-        start, wanted = 0, sorted(set(partitions))
-        while start <= LAST_KEY:
-            keys, values = self._archive.index(kind).scan(wanted, start, MAX_COMPARED_KEYS)
+        index, start, wanted = self._archive.index(kind), 0, sorted(set(partitions))
+        survey = _seal(Survey(kind, wanted, index.digests(wanted)))
+        wanted = msgspec.msgpack.decode(_opened(await self._ask(donor, survey)), type=list[int])
+        while wanted and start <= LAST_KEY:
+            keys, values = index.scan(wanted, start, MAX_COMPARED_KEYS)
             last = int(keys[-1]) if len(keys) == MAX_COMPARED_KEYS else LAST_KEY
             starts = np.append(np.uint64(start), keys[RANGE_KEYS::RANGE_KEYS])
             request = Compare(
-                kind, wanted, starts.tobytes(), last, _digests(kind, keys, values, starts).tobytes()
+                kind, wanted, starts.tobytes(), last, _digests(index, keys, values, starts).tobytes()
             )
             reply = msgspec.msgpack.decode(_opened(await self._ask(donor, _seal(request))), type=Differing)
             theirs, their_values = _numbers(reply.keys), _numbers(reply.values)
             new = np.ones(len(theirs), bool)
             if len(keys):
                 at = keys.searchsorted(theirs).clip(max=len(keys) - 1)
-                new = (keys[at] != theirs) | ((values[at] != their_values) & (kind == "late"))
+                new = (keys[at] != theirs) | ((values[at] != their_values) & index.shares_values)
             yield theirs[new], their_values[new]
             start = reply.last + 1
 

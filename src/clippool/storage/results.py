@@ -7,11 +7,13 @@ from contextlib import suppress
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
 from clippool.protocol.values import Closed, Listed, Search, Unreadable
 from clippool.storage.encoding import unpack_closed
 from clippool.storage.folder import verified, with_checksum
+from clippool.storage.index import Keys
 from clippool.storage.segment import Record
 from clippool.storage.store import Store, file_name, places
 from clippool.storage.terms import Terms, TermsBuilder, matches
@@ -21,6 +23,13 @@ logger = logging.getLogger(__name__)
 
 def _order(listed: Listed) -> tuple[int, int]:
     return listed.accepted_ms, listed.key
+
+
+def _newest_first(rows: NDArray[np.intp], times: Keys, keys: Keys, likely: int) -> Iterator[int]:
+    """Only about `likely` rows are sorted, unless more are taken."""
+    cut = np.partition(times[rows], -likely)[-likely] if len(rows) > likely else 0
+    for part in rows[times[rows] >= cut], rows[times[rows] < cut]:
+        yield from part[np.lexsort((keys[part], times[part]))[::-1]].tolist()
 
 
 class Results:
@@ -117,9 +126,9 @@ class Results:
         filtered = search.labels or search.status or search.owner or search.text or search.worker is not None
         if filtered and wanted.any():
             wanted &= self.terms(number, table).candidates(search)[: len(table)]
-        rows, count = table[wanted], 0
-        rows = rows[np.lexsort((rows["key"], rows["tag"]))[::-1]]
-        for key, place in zip(rows["key"].tolist(), places(number, rows).tolist(), strict=True):
+        rows, count = np.flatnonzero(wanted), 0
+        for row in _newest_first(rows, times, keys, 2 * search.limit):
+            key, place = int(keys[row]), number << 32 | int(table["offset"][row])
             if self.store.index.get(key) == place and (record := self.record(key)):
                 closed = unpack_closed(record.payload)
                 if matches(search, closed):

@@ -19,7 +19,7 @@ from clippool.model.rows import Rows
 from clippool.storage import segment
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import PARTITIONS, Index, Keys, partitions_of
-from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Row
+from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record
 
 FORMAT = 2
 MAX_SEGMENT_RECORDS = 8192
@@ -61,7 +61,7 @@ class Store:
         self.spans: dict[int, Span] = {}  # of the segments that have records
         self.active = 0
         self._end = MARK_BYTES
-        self._rows: dict[int, list[Row]] = {}  # of the active segment
+        self._rows: dict[int, bytearray] = {}  # the table of the active segment
         self._void_before = np.zeros(PARTITIONS, np.uint64)
         sizes = folder.sizes()
         self._manifest = self._read_manifest(sizes)
@@ -83,7 +83,7 @@ class Store:
 
     @property
     def active_records(self) -> int:
-        return len(self._rows[self.active])
+        return len(self._rows[self.active]) // TABLE.itemsize
 
     def _save(self, **changes: object) -> None:
         manifest = msgspec.structs.replace(self._manifest, **changes)
@@ -125,7 +125,7 @@ class Store:
                 self.folder.truncate(name, end)  # a killed run may have left records in the page cache alone
                 self.folder.write(name, 0, segment.mark(end), sync=False)
                 if number == self.active:
-                    self._rows[number], self._end = rows, end
+                    self._rows[number], self._end = bytearray(table.tobytes()), end
                 else:
                     lengths[number] = end
                     self._write_table(number, table)
@@ -154,8 +154,8 @@ class Store:
 
     def table(self, number: int) -> Rows:
         """A row for each record of the segment, whether or not the index still points to it."""
-        if (rows := self._rows.get(number)) is not None:
-            return np.array(rows[:], TABLE)
+        if (growing := self._rows.get(number)) is not None:
+            return np.frombuffer(bytes(growing), TABLE)
         if (table := self._stored_table(number)) is not None:
             return table
         length = self._manifest.lengths.get(number, 0)
@@ -196,8 +196,9 @@ class Store:
         self.folder.write(name, self._end, b"".join(parts), sync=True)
         self.folder.write(name, 0, segment.mark(end), sync=False)
         self._end = end
-        self._rows[self.active] += rows
-        self._widen(self.active, np.array(rows, TABLE))
+        table = np.array(rows, TABLE)
+        self._rows[self.active] += table.tobytes()
+        self._widen(self.active, table)
         for key, _, _, offset, _ in rows:
             self.index.set(key, self.active << 32 | offset)
 
@@ -212,7 +213,7 @@ class Store:
         number = self.active + 1
         self.folder.replace(file_name(number), segment.mark(MARK_BYTES))
         self._save(lengths=lengths | {number: 0})
-        self._rows[number] = []
+        self._rows[number] = bytearray()
         self.active, self._end = number, MARK_BYTES
 
     def remove(self, number: int) -> Rows:
