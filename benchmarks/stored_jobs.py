@@ -30,7 +30,6 @@ import clippool
 from clippool.node.local import LocalCluster
 
 FEW_JOBS = 2000
-RESTARTS = 3
 CALLS = 300
 LONG_AGO_MS = 10**12
 CALM_S = 10
@@ -109,7 +108,7 @@ def calls(folder, asked):
     uvloop.run(write_archive(folder / "few", FEW_JOBS))
     with cluster_with(folder / "a", folder / "few") as few, cluster_with(folder / "b", asked.archive) as many:
         clusters, times_s = {FEW_JOBS: few, asked.jobs: many}, defaultdict(list)
-        for _ in range(RESTARTS):
+        for _ in range(asked.runs):
             for jobs, cluster in clusters.items():
                 for name, nodes in ("restart one node", ["n1"]), ("restart all nodes", cluster.names):
                     cluster.stop(*nodes)
@@ -126,7 +125,7 @@ def calls(folder, asked):
 
 def empty_disk(folder, asked):
     with cluster_with(folder / "a", asked.archive) as cluster:
-        for _ in range(RESTARTS):
+        for _ in range(asked.runs):
             cluster.wipe("n1")
             took_s, cpu = time_start(cluster, "n1"), psutil.Process(cluster.reducer_pids("n1")[0]).cpu_times()
             print(
@@ -176,6 +175,7 @@ def main():
     parser.add_argument("jobs", type=int, nargs="?", default=100_000)
     parser.add_argument("--archive", type=Path)
     parser.add_argument("--shards", type=int, default=20)
+    parser.add_argument("--runs", type=int, default=3, help="of each restart")
     asked = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         asked.archive = asked.archive or Path(folder, "archive")
