@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 STOP_TIMEOUT_S = 5
 ANSWER_TIMEOUT_S = 20
 RETRY_S = 0.05
+# On huge pages, a large job's reports copy far faster. With one arena, threads reuse freed memory.
+ALLOCATOR = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1"}
 
 
 class ReducerProcess:
@@ -70,7 +72,7 @@ class ReducerProcess:
 
     async def _run_once(self, voucher: str) -> int:
         command = [sys.executable, "-P", "-m", "clippool.server"]
-        env, lock_fd = os.environ | {"OPENBLAS_NUM_THREADS": "1"}, self._folder.lock_fd
+        env, lock_fd = ALLOCATOR | os.environ | {"OPENBLAS_NUM_THREADS": "1"}, self._folder.lock_fd
         ours, theirs = socket.socketpair()
         reader, writer = await asyncio.open_connection(sock=ours)
         with theirs, contextlib.closing(writer):

@@ -1,11 +1,11 @@
-"""One budget for the bytes that clients make a process hold: requests half sent, and answers not yet read."""
+"""A budget for bytes that clients make a process hold: for requests half sent, or answers not yet read."""
 
 import time
 from collections.abc import Callable
 
 from clippool.server.bodies import SLICE_BYTES
 
-MAX_BYTES = 96 * 2**20
+MAX_BYTES = 64 * 2**20
 
 Abort = Callable[[], None]
 
@@ -32,7 +32,7 @@ class Buffers:
             self.held_bytes -= held[0]
 
     def _drop_worst(self) -> None:
-        """By bytes times the length of the stall. By time alone, a flood pushes out honest readers."""
+        """By bytes times the length of the stall. By time alone, a flood pushes out small requests."""
         now, held = time.monotonic(), self._held
         self.release(abort := max(held, key=lambda one: held[one][0] * (now - held[one][1])))
         self.dropped += 1

@@ -19,7 +19,7 @@ KEEP_ALIVE_S = 75
 
 class Http:
     def __init__(self, router: Router) -> None:
-        self._router, self._buffers = router, router.buffers
+        self._router = router
         self.protocol = web.Server(self._serve, access_log=None, keepalive_timeout=KEEP_ALIVE_S)
 
     async def _serve(self, request: web.BaseRequest) -> web.StreamResponse:
@@ -47,13 +47,13 @@ class Http:
         try:
             await answer.prepare(request)
             for part, held_bytes in slices(b"" if request.method == "HEAD" else body):
-                self._buffers.hold(abort, held_bytes)
+                self._router.unread.hold(abort, held_bytes)
                 await answer.write(part)
                 await asyncio.sleep(0)
         except ConnectionError:
             pass
         finally:
-            self._buffers.release(abort)
+            self._router.unread.release(abort)
         return answer
 
     async def _read(self, request: web.BaseRequest) -> bytes:
@@ -71,14 +71,14 @@ class Http:
                     parts.append(part)
                     size += len(part)
                     _check_size(size)
-                    self._buffers.hold(abort, size)
+                    self._router.arriving.hold(abort, size)
             return b"".join(parts)
         except TimeoutError:
             raise Malformed(f"the body did not arrive within {BODY_TIMEOUT_S} s") from None
         except (ConnectionError, HttpProcessingError, web.RequestPayloadError) as error:
             raise Malformed(f"the body could not be read: {error}") from None
         finally:
-            self._buffers.release(abort)
+            self._router.arriving.release(abort)
             parts.clear()  # an error's traceback would keep them until the next collection
 
 

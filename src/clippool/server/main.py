@@ -80,7 +80,13 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router.add(jobs.routes(reducer))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
     router.add(Scheduling(ScheduledJobs(reducer), settings.secret).routes())
-    router.add([*metrics.routes(reducer, router.buffers), *openapi.routes(router), *dashboard.routes()])
+    router.add(
+        [
+            *metrics.routes(reducer, (router.arriving, router.unread)),
+            *openapi.routes(router),
+            *dashboard.routes(),
+        ]
+    )
     return router
 
 

@@ -4,7 +4,7 @@ A node's reducers share one port, so whichever gets the scrape asks the others, 
 """
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
 from typing import NamedTuple
@@ -34,18 +34,19 @@ class _Family(NamedTuple):
 
 
 class _State(Collector):
-    def __init__(self, reducer: Reducer, buffers: Buffers) -> None:
+    def __init__(self, reducer: Reducer, buffers: Sequence[Buffers]) -> None:
         self._reducer, self._buffers = reducer, buffers
 
     def collect(self) -> Iterator[Metric]:
         reducer = self._reducer
         ingest, admission, peers, log = reducer.ingest, reducer.admission, reducer.peers, reducer.ports.log
+        dropped, held_bytes = sum(b.dropped for b in self._buffers), sum(b.held_bytes for b in self._buffers)
         for name, value, meaning in (
             ("reports_received", ingest.reports_received, "Well-formed reports from clients, resends too"),
             ("reports_refused", ingest.reports_refused, "Of those, the ones refused"),
             ("jobs_admitted", admission.jobs_admitted, "New jobs let in"),
             ("jobs_refused", admission.jobs_refused, "New jobs refused as overload"),
-            ("clients_dropped", self._buffers.dropped, "Stalled connections ended to free memory"),
+            ("clients_dropped", dropped, "Stalled connections ended to free memory"),
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)
         for name, level, meaning in (
@@ -58,7 +59,7 @@ class _State(Collector):
             ("admission_limit", admission.limit, "The weight of open jobs that it allows now, in shards"),
             ("admission_weight", reducer.state.weight, "The weight of its open jobs, in shards"),
             ("map_version", reducer.maps.current.version, "The version of the partition map that it has"),
-            ("client_buffer_bytes", self._buffers.held_bytes, "Requests half sent, and answers not yet read"),
+            ("client_buffer_bytes", held_bytes, "Requests half sent, and answers not yet read"),
             ("save_backlog_bytes", ingest.backlog_bytes, "Reports that wait for a quorum"),
             ("log_backlog_bytes", log.backlog_bytes, "Records that wait for its disk"),
             ("loop_lag_seconds", reducer.delay_s, "How long work has lately waited for it"),
@@ -125,7 +126,7 @@ def _plain(metric: Metric) -> _Family:
     return _Family(metric.name, metric.documentation, metric.type, samples)
 
 
-def routes(reducer: Reducer, buffers: Buffers) -> list[Route]:
+def routes(reducer: Reducer, buffers: Sequence[Buffers]) -> list[Route]:
     peers, registry = reducer.peers, CollectorRegistry()
     registry.register(_State(reducer, buffers))
     ProcessCollector(registry=registry)

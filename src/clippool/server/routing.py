@@ -97,7 +97,7 @@ def _query(route: Route, text: str) -> tuple[dict[str, str], tuple[str, ...]]:
 class Router:
     def __init__(self, auth: Auth) -> None:
         self.routes: list[Route] = []
-        self.auth, self.buffers = auth, Buffers()
+        self.auth, self.arriving, self.unread = auth, Buffers(), Buffers()
         self._patterns: list[re.Pattern[str]] = []
 
     def add(self, routes: Iterable[Route]) -> None:

@@ -108,7 +108,8 @@ class Stream(Framed):
         self.transport.set_write_buffer_limits(SLICE_BYTES)
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._router.buffers.release(self._abort)
+        self._router.arriving.release(self._abort)
+        self._router.unread.release(self._abort)
         self._unsent.clear()
         self._parts.clear()
         if self._writer:
@@ -121,9 +122,7 @@ class Stream(Framed):
 
     def _note_progress(self) -> None:
         if not self.transport.is_closing():
-            self._router.buffers.hold(
-                self._abort, self.partial_bytes + self._unsent_bytes + self._writing_bytes
-            )
+            self._router.unread.hold(self._abort, self._unsent_bytes + self._writing_bytes)
 
     def data_received(self, data: bytes) -> None:
         had_part = self.partial_bytes
@@ -131,8 +130,8 @@ class Stream(Framed):
             self.frame_received(data[4:])
             return
         super().data_received(data)
-        if had_part or self.partial_bytes:
-            self._note_progress()
+        if (had_part or self.partial_bytes) and not self.transport.is_closing():
+            self._router.arriving.hold(self._abort, self.partial_bytes)
 
     def send_frame(self, frame: bytes) -> None:
         if self.transport.is_closing():
