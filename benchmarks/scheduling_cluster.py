@@ -57,8 +57,9 @@ def cost(cluster, shard_s=10, workers=1000, slots=16):
         time.sleep(15)
         start, end, cpu_s = measure(cluster, 30)
     shards = sum(start <= at < end for at, *_ in spent.starts)
+    repeats = len(spent.starts) - len({(job, shard) for _, job, shard in spent.starts})
     busy = shards * shard_s / (workers * slots * (end - start))
-    print(f"{shards / (end - start):.0f} shards a second, slots {busy:.1%} busy")
+    print(f"{shards / (end - start):.0f} shards a second, slots {busy:.1%} busy, {repeats} shards repeated")
     print(f"all reducers: {cpu_s / (end - start):.2f} cores, {1000 * cpu_s / shards:.3f} ms a shard")
 
 

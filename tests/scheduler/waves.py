@@ -56,7 +56,7 @@ class Wave:
     fault: str = "none"
     broken: int = 0
     slow: int = 0
-    slots: int = 1
+    first_slots: int = 1  # the others have one
     breaks_at: float = -math.inf
     mended_at: float = math.inf
     redundancy: str = "hedge"
@@ -64,7 +64,9 @@ class Wave:
 
     def start(self):
         self.rng = np.random.default_rng(self.seed)
-        self.fleet = Fleet([Machine(self.slots) for _ in range(self.workers)], self._plan, self.seed)
+        self.fleet = Fleet(
+            [Machine(self.first_slots), *(Machine() for _ in range(1, self.workers))], self._plan, self.seed
+        )
         self.rates, self._sds, self.finished_when_broken = {}, {}, {}
         spec = {"shards": self.shards, "deadline_s": 100_000, "redundancy": self.redundancy}
         if self.family == "groups":

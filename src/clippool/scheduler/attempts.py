@@ -70,9 +70,3 @@ class OpenShard:
     @property
     def failures(self) -> int:
         return sum(strike.counts for strike in self.strikes)
-
-    def attempt(self, number: int, worker: Worker) -> Attempt | None:
-        for attempt in self.live:
-            if attempt.number == number and attempt.worker is worker:
-                return attempt
-        return None

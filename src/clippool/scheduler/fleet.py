@@ -70,7 +70,7 @@ class Census(NamedTuple):
     workers: int
     slots: int
     failing: int
-    written_off: int
+    working: frozenset[str]  # neither silent, nor failing for long
     proven: int
     hasty: int
     zones: int
@@ -124,7 +124,7 @@ class Fleet:
                 workers=len(able),
                 slots=sum(info.slots for _, info in able),
                 failing=sum(worker.streak.is_wide for worker, _ in able),
-                written_off=sum(worker.is_written_off(now) for worker, _ in able),
+                working=frozenset(worker.name for worker, _ in able if not worker.is_written_off(now)),
                 proven=sum(worker.is_proven for worker, _ in able),
                 hasty=sum(worker.is_hasty for worker, _ in able),
                 zones=len({info.zone for _, info in able}),

@@ -15,10 +15,10 @@ from collections.abc import Iterator
 from itertools import islice
 
 from clippool.scheduler.job import Job
+from clippool.scheduler.shared import MAX_SCAN
 
 SMALLER = 4  # times fewer shards than the job whose turn it is
 ROUND_ROBIN_EVERY = 10
-MAX_SCAN = 64
 
 _Rank = tuple[int, int, int, str]
 
@@ -43,7 +43,7 @@ class _Queue:
         busy_at = None
         for priority, is_held, _, id in islice(self.by_age, MAX_SCAN):
             job = self.jobs[id]
-            if not is_held and job.undealt > 1:
+            if not is_held and job.shards.undealt > 1:
                 busy_at = priority
             yield job, bool(is_held) and busy_at != priority
         if len(self.jobs) > MAX_SCAN:  # the first may all be failing, or unfit for this worker
@@ -60,8 +60,8 @@ class Order:
         self._served_at: dict[str | None, int] = {}
         self._deals = 0
 
-    def __bool__(self) -> bool:
-        return bool(self._ranks)
+    def __len__(self) -> int:
+        return len(self._ranks)
 
     def file(self, job: Job, is_ready: bool, is_held: bool = False) -> bool:
         """Returns whether its place has changed."""

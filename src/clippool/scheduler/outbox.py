@@ -86,6 +86,15 @@ class Outbox:
             if len(self._code_of) > 1:
                 self.note.task_code.setdefault(code, []).append(worker)
 
+    def void(self, worker: str) -> list[int]:
+        """Have a worker's saved reports redone. Returns the shards of its unsaved ones, which are dropped."""
+        shards = [shard for shard, report in self.unsaved.items() if report.worker == worker]
+        for shard in shards:
+            del self.unsaved[shard]
+        self.to_redo.add(worker)
+        self.note.convicted_workers.append(worker)
+        return shards
+
     def next_step(self, now: float) -> Step | None:
         """Call `done` or `failed` before asking again."""
         if self._is_busy or now < self.retry_at:

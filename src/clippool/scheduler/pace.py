@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 MIN_SHARD_S = 0.002  # below this, timings are noise
 RECENT_SHARDS = 4
-MAX_STALE_S = 0.5
+MAX_STALE_S = 1.0
 
 
 @dataclass(slots=True)
@@ -22,6 +22,7 @@ class Member:
     shard_s: float | None = None
     failures_in_a_row: int = 0
     rest_until: float = 0
+    is_named: bool = False  # to the team, as unvouched
 
 
 class Paces:
@@ -46,11 +47,10 @@ class Paces:
         self._changes += 1
 
     def note_steps(self, member: Member, steps: int, elapsed_s: float) -> None:
-        if not member.finished:
-            member.shard_s = max(
-                elapsed_s / steps * max(self.steps_per_shard, self._planned_steps, steps), MIN_SHARD_S
-            )
-            self._changes += 1
+        """For a worker that has finished no shard of the job."""
+        self._changes += not member.shard_s
+        whole = max(self.steps_per_shard, self._planned_steps, steps)
+        member.shard_s = max(elapsed_s / steps * whole, MIN_SHARD_S)
 
     def note_finished(self, member: Member, steps: int, elapsed_s: float, pause_s: float) -> None:
         member.finished += 1
@@ -64,10 +64,8 @@ class Paces:
         self._changes += 1
 
     def refresh(self, now: float) -> None:
-        """Votes are recounted once an eighth of them may have changed, or any has for a while."""
-        if 8 * self._changes < len(self.members) and now - self._refreshed_at < MAX_STALE_S:
-            return
-        if not self._changes:
+        """Votes are recounted once a quarter of them may have changed, and in any case now and then."""
+        if 4 * self._changes < max(len(self.members), 1) and now - self._refreshed_at < MAX_STALE_S:
             return
         self._changes, self._refreshed_at = 0, now
         members = self.members.values()

@@ -21,7 +21,7 @@ from clippool.scheduler.blocks import MIN_WORKERS, Entry, comparable
 
 Floats = NDArray[np.float64]
 
-SHARDS_A_DAY, DAYS_PER_FALSE_CONVICTION = 16_000, 1_000
+SHARDS_A_DAY, DAYS_PER_FALSE_CONVICTION = 16_000, 3_000
 LIMIT = SHARDS_A_DAY * DAYS_PER_FALSE_CONVICTION
 
 TILTS = np.array([0.25, 0.5, 1, 2, 3, -0.25, -0.5, -1, -2, -3])  # bets on a shift

@@ -1,14 +1,17 @@
 """Where each of a job's shards stands: in the deck, open, spent (out of tries), or done."""
 
 import heapq
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Sequence
+from itertools import islice
 
 import numpy as np
 
 from clippool.model.spec import Spec
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.deck import Deck
+from clippool.scheduler.fleet import Worker
+from clippool.scheduler.shared import MAX_SCAN
 
 LOSSES_PER_FAILURE = 2  # a shard may take down its worker, but more often the worker is lost by itself
 
@@ -23,10 +26,34 @@ class Shards:
         self.wanting: dict[int, OpenShard] = {}  # open shards that want one more attempt, oldest first
         self.done: set[int] = set()
         self.void_before: dict[int, int] = {}  # by shard: a generation
-        self.attempts = 0
+        self.attempts: OrderedDict[Attempt, OpenShard] = OrderedDict()  # the longest silent first
         self._spec, self._copies = spec, spec.policy.copies
         self._owner, self._running = owner, running
         self._retries: list[tuple[float, int]] = []
+
+    @property
+    def undealt(self) -> int:
+        return self.deck.size if self.deck else 0
+
+    @property
+    def is_last_wave(self) -> bool:
+        """Until then a laggard holds nothing up, and may finish at no extra cost."""
+        return self.undealt <= len(self.attempts)
+
+    @property
+    def is_settled(self) -> bool:
+        return bool(self.deck) and not (self.undealt or self.open)
+
+    def longest_running_s(self) -> float:
+        """Roughly: shards are listed in the order of their first attempts."""
+        return next((each.live[0].elapsed_s for each in islice(self.open.values(), MAX_SCAN) if each.live), 0)
+
+    def attempt(self, index: int, number: int, worker: Worker) -> Attempt | None:
+        if shard := self.open.get(index):
+            for attempt in shard.live:
+                if attempt.number == number and attempt.worker is worker:
+                    return attempt
+        return None
 
     def opened(self, index: int) -> OpenShard:
         if index not in self.open:
@@ -41,17 +68,18 @@ class Shards:
     def start(self, shard: OpenShard, attempt: Attempt, now: float) -> None:
         shard.live.append(attempt)
         shard.next_attempt = max(shard.next_attempt, attempt.number + 1)
+        self.attempts[attempt] = shard
         self._count(attempt, 1)
-        self.review(shard, now)
+        self.review(shard.index, now)
 
-    def end(self, shard: OpenShard, attempt: Attempt) -> None:
-        """Call `review` next."""
+    def end(self, attempt: Attempt, now: float) -> None:
+        shard = self.attempts.pop(attempt)
         shard.live.remove(attempt)
         self._count(attempt, -1)
+        self.review(shard.index, now)
 
     def _count(self, attempt: Attempt, change: int) -> None:
         attempt.member.running += change
-        self.attempts += change
         self._running[self._owner] += change
 
     def is_out_of_tries(self, shard: OpenShard) -> bool:
@@ -60,9 +88,10 @@ class Shards:
         most = self._spec.max_attempts
         return shard.is_refused or shard.failures >= most or shard.losses >= LOSSES_PER_FAILURE * max(most, 3)
 
-    def review(self, shard: OpenShard, now: float) -> None:
+    def review(self, index: int, now: float) -> None:
         """File a shard after any change to its attempts, strikes or time of retry."""
-        index = shard.index
+        if not (shard := self.open.get(index) or self.spent.get(index)):
+            return
         if self.is_out_of_tries(shard):
             self.wanting.pop(index, None)
             if not shard.live and index in self.open:
@@ -81,13 +110,14 @@ class Shards:
         while self._retries and self._retries[0][0] <= now:
             shard = self.open.get(heapq.heappop(self._retries)[1])
             if shard and shard.retry_at <= now:
-                self.review(shard, now)
+                self.review(shard.index, now)
 
     def finish(self, index: int) -> None:
         self.done.add(index)
         self.wanting.pop(index, None)
         if shard := self.open.pop(index, None):
             for attempt in shard.live:
+                del self.attempts[attempt]
                 self._count(attempt, -1)
         elif not self.spent.pop(index, None) and self.deck:
             self.deck.remove(index)
@@ -114,4 +144,4 @@ class Shards:
         self.undo(spent)
 
     def close(self) -> None:
-        self._running[self._owner] -= self.attempts
+        self._running[self._owner] -= len(self.attempts)

@@ -5,21 +5,20 @@ from collections import OrderedDict
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from random import Random
 
-from msgspec import Raw
-
 from clippool.model import limits
-from clippool.model.codec import to_json
 from clippool.model.fleet import Verdict
-from clippool.model.report import Refusal, why_invalid
+from clippool.model.report import Refusal
 from clippool.model.spec import Spec
 from clippool.scheduler import tickets
 from clippool.scheduler.blocks import Entry, comparable
 from clippool.scheduler.fleet import Fleet, Worker
-from clippool.scheduler.job import MIN_BEAT_S, Job, Shared
+from clippool.scheduler.job import Job
+from clippool.scheduler.news import RESEND_S, hear, why_unfit
 from clippool.scheduler.order import Order as JobOrder
-from clippool.scheduler.outbox import Report, Save, Step
+from clippool.scheduler.outbox import Save, Step
 from clippool.scheduler.parity import Assemblies
 from clippool.scheduler.probation import FIRST_ATTEMPT
+from clippool.scheduler.shared import Shared
 from clippool.scheduler.standing import Standings
 from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Assignment, Fragment, News, Order, Tell, WorkerInfo
 
@@ -27,11 +26,12 @@ TICK_S = 0.025
 LISTEN_S = 1.2 * MAX_BEAT_S  # by then every running attempt has spoken
 STALL_S = 0.5
 REVIEW_S = 0.5
+FLUSH_S = 0.1  # no slot waits for a save, and a batch costs about as much as one report
 MATCH_S = 0.1
-RESEND_S = 0.25  # a record that is not yet saved
 FIRST_RECHECK_S, MAX_RECHECK_S = 2.0, 60.0
 MAX_HOLD_SHARDS = 300  # for each worker of the fleet
 MAX_HOLD = 0.5  # of the deadline
+BACKLOG_JOBS = 3
 MAX_CLOSED_JOBS = 10_000
 MAX_REFERENCES = 16
 
@@ -46,25 +46,22 @@ class TaskScheduler:
         self._order = JobOrder()
         self._shared = Shared(self.fleet, random, self._order.running)
         self._assemblies = Assemblies(secret)
-        self._params: dict[str, Raw] = {}
         self._closed: OrderedDict[str, None] = OrderedDict()
         self._unread: dict[str, Job] = {}  # no worker could run them yet, so they cost nothing
         self._active: dict[str, Job] = {}  # with something to time
         self._owing: dict[str, Job] = {}  # with a step to take, perhaps
+        self._urgent: dict[str, Job] = {}  # of those, the ones that should not wait for the next flush
         self._held: dict[str, tuple[Job, int]] = {}  # with the number of deals when the hold began
-        self._hold_until: dict[str, float] = {}
-        self._recheck: dict[
-            str, tuple[float, float]
-        ] = {}  # by job with every shard done: since, and when next
+        self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
         self._references: dict[str, list[Entry]] = {}  # by job: a scored block, for trials
         self._parked: dict[Hashable, tuple[WorkerInfo, float]] = {}
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
-        self._deals = 0
+        self._flush_at, self._deals = now, 0
 
     @property
     def is_idle(self) -> bool:
         """Nothing will happen until a worker comes, so ticks may be rare."""
-        return not (self.fleet.live or self._active or self._parked)
+        return not (self.fleet.live or self._active or self._owing or self._parked)
 
     @property
     def parked(self) -> list[Hashable]:
@@ -86,12 +83,11 @@ class TaskScheduler:
             return
         if job := self.jobs.get(id):
             if generation > job.generation:
-                job.outbox.must_read = True
-                self._changed(job, now)
+                self._read_again(job, now)
             return
         job = self.jobs[id] = Job(id, spec, accepted_ms, owner, self._shared, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
-        self._hold_until[id] = now - age_s + MAX_HOLD * spec.deadline_s
+        job.hold_until = now - age_s + MAX_HOLD * spec.deadline_s
         self._unread[id] = job
         if self.fleet.census(spec.task_version, now).workers:
             self._changed(job, now)
@@ -101,10 +97,8 @@ class TaskScheduler:
         if job := self.jobs.pop(id, None):
             job.shards.close()
             self._order.file(job, is_ready=False)
-        for by_job in (self._unread, self._active, self._owing, self._held, self._hold_until, self._recheck):
+        for by_job in (self._unread, self._active, self._owing, self._held, self._recheck, self._references):
             by_job.pop(id, None)
-        self._params.pop(id, None)
-        self._references.pop(id, None)
         self._closed[id] = None
         if len(self._closed) > MAX_CLOSED_JOBS:
             self._closed.popitem(last=False)
@@ -116,24 +110,27 @@ class TaskScheduler:
     def _changed(self, job: Job, now: float) -> None:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
+        self._score(job, now)
         job.check_end()
-        if job.shards.deck and not (job.undealt or job.shards.open):
+        if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
+            self._urgent[job.id] = job
+        if job.shards.is_settled:
             self._recheck.setdefault(job.id, (now, now + FIRST_RECHECK_S))
-        is_held = self._keeps_last(job, now) and job.undealt == 1 and not job.shards.wanting
+        is_held = self._keeps_last(job, now) and job.shards.undealt == 1 and not job.shards.wanting
         if is_held:
             self._held.setdefault(job.id, (job, self._deals))
         if self._order.file(job, job.is_ready(now), is_held):
             self._match_at = now
 
     def _keeps_last(self, job: Job, now: float) -> bool:
-        return self.standings.is_in_doubt and now < self._hold_until[job.id]
+        return self.standings.is_in_doubt and now < job.hold_until
 
     def _follow_up(self, now: float) -> None:
         """Spread to other jobs what one has learned of a worker."""
         while self._shared.excused:
             strike = self._shared.excused.pop()
             if job := self.jobs.get(strike.job):
-                job.reconsider(strike.shard, now)
+                job.shards.review(strike.shard, now)
                 self._changed(job, now)
         while self.standings.newly_out:
             worker = self.standings.newly_out.pop()
@@ -147,10 +144,8 @@ class TaskScheduler:
     def _greet(self, info: WorkerInfo, now: float) -> Worker:
         worker = self.fleet.named(info.name)
         if info.name not in self.fleet.live or worker.info != info:
-            if (
-                not self.fleet.live and now > self._opens_at
-            ):  # the first of a fleet must not take it for itself
-                self._opens_at = now + LISTEN_S
+            if not self.fleet.live and now > self._opens_at:
+                self._opens_at = now + LISTEN_S  # the first of a fleet must not take it for itself
             self._review_at = min(self._review_at, now + MATCH_S)
         self.fleet.greet(worker, info, now)
         return worker
@@ -211,7 +206,6 @@ class TaskScheduler:
         self._deals += 1
         self._order.note_deal(job)
         self.standings.probation.note_deal()
-        self._score(job, now)
         self._changed(job, now)
         return self._assignment(job, dealt[0], dealt[1].number, worker.name, dealt[1].beat_s)
 
@@ -222,7 +216,7 @@ class TaskScheduler:
         for id, block in reversed(self._references.items()):
             job = self.jobs[id]
             if (
-                job.undealt > 1
+                job.shards.undealt > 1
                 and job.spec.task_version in (None, info.task_version)
                 and (sound := comparable(block))
             ):
@@ -232,8 +226,6 @@ class TaskScheduler:
 
     def _assignment(self, job: Job, shard: int, attempt: int, worker: str, beat_s: float) -> Assignment:
         spec, policy = job.spec, job.policy
-        if job.id not in self._params:
-            self._params[job.id] = Raw(to_json(spec.params))
         return Assignment(
             job=job.id,
             shard=shard,
@@ -241,7 +233,7 @@ class TaskScheduler:
             ticket=tickets.sign(self._secret, job.key, shard, attempt, worker, job.generation),
             seed=spec.seed or 0,
             rollouts=spec.rollouts_per_shard or 1,
-            params=self._params[job.id],
+            params=job.params,
             beat_s=beat_s,
             parity=(policy.data, policy.parity) if policy.kind == "parity" else None,
             metrics=job.metrics,
@@ -258,53 +250,10 @@ class TaskScheduler:
             self.unknown_jobs[news.job] = now
             beat_s = RESEND_S if is_running or news.record else None
         elif news.shard < job.spec.shards:
-            beat_s = self._hear_attempt(worker, info, job, news, now)
+            beat_s = hear(job, worker, info.zone, news, now)
+            if not (is_running and beat_s) or job.shards.wanting or job.id not in self._active:
+                self._changed(job, now)
         return Order(news.job, news.shard, news.attempt, beat_s) if is_running or beat_s else None
-
-    def _hear_attempt(
-        self, worker: Worker, info: WorkerInfo, job: Job, news: News, now: float
-    ) -> float | None:
-        shard = job.shards.open.get(news.shard)
-        attempt = known = shard.attempt(news.attempt, worker) if shard else None
-        attempt = attempt or job.find(worker, info.zone, news, tickets.generation_of(news.ticket), now)
-        beat_s = None
-        if not attempt:
-            if not news.record or news.shard in job.outbox.unsaved:
-                return self._resend_s(job) if news.record else None
-            if not job.paces.member(worker.name).finished:
-                job.time(worker, None, news, now)
-            return None
-        if news.state == "running":
-            if (beat_s := job.hear_running(news.shard, attempt, news, now)) and known:
-                return beat_s
-        elif news.record:
-            values = news.record.values(job.metrics)
-            if shard and (news.attempt, worker.name) in shard.ended and _why_invalid(job.spec, values):
-                job.release(news.shard, attempt, now)
-            elif reason := _why_invalid(job.spec, values):
-                job.fail(news.shard, attempt, reason, now)
-            else:
-                job.time(worker, attempt, news, now)
-                report = Report(
-                    news.shard, news.attempt, attempt.generation, news.record.unscored, values, worker.name
-                )
-                job.accept(worker, attempt, report, now)
-                self._score(job, now)
-                beat_s = self._resend_s(job)
-        elif news.state == "released":
-            job.release(news.shard, attempt, now)
-        elif news.retry_s is None:
-            job.fail(news.shard, attempt, news.error, now)
-        else:
-            job.defer(news.shard, attempt, news.error, news.retry_s, now)
-        self._changed(job, now)
-        return beat_s
-
-    def _resend_s(self, job: Job) -> float:
-        """Parity peers pass a record on unless they soon hear that it is saved."""
-        if job.outbox.is_failing:
-            return MAX_BEAT_S
-        return MIN_BEAT_S if job.policy.kind == "parity" else RESEND_S
 
     def _hear_trial(self, worker: Worker, job: Job | None, news: News, now: float) -> float | None:
         if not (job and (trial := self.standings.probation.trial(worker.name, news.attempt))):
@@ -313,21 +262,16 @@ class TaskScheduler:
             trial.heard_at = now
             return MAX_BEAT_S
         values = news.record.values(job.metrics) if news.record else None
-        self.standings.end_trial(worker, None if values and _why_invalid(job.spec, values) else values, now)
+        self.standings.end_trial(worker, None if values and why_unfit(job.spec, values) else values, now)
         return None
 
     def _assemble(self, fragment: Fragment, now: float) -> None:
-        job = self.jobs.get(fragment.job)
-        if (
-            not job
-            or fragment.attempt >= FIRST_ATTEMPT
-            or not (report := self._assemblies.add(job, fragment))
-        ):
+        job = self.jobs.get(fragment.job) if fragment.attempt < FIRST_ATTEMPT else None
+        if not job or not (report := self._assemblies.add(job, fragment)):
             return
-        worker, shard = self.fleet.named(report.worker), job.shards.open.get(report.shard)
-        if not worker.verdict and not _why_invalid(job.spec, report.values):
-            job.accept(worker, shard.attempt(report.attempt, worker) if shard else None, report, now)
-            self._score(job, now)
+        worker = self.fleet.named(report.worker)
+        if not worker.verdict and not why_unfit(job.spec, report.values):
+            job.accept(worker, job.shards.attempt(report.shard, report.attempt, worker), report, now)
             self._changed(job, now)
 
     def _score(self, job: Job, now: float) -> None:
@@ -348,27 +292,29 @@ class TaskScheduler:
             return
         for worker in self.fleet.live.values():
             worker.heard_at += late_s
-        for job in list(self._active.values()):
-            for shard in job.shards.open.values():
-                for attempt in shard.live:
-                    attempt.heard_at += late_s
-                    attempt.stepped_at += late_s
-        self._opens_at = now + min(late_s, LISTEN_S)
-        for job in self.jobs.values():
-            if job.id not in self._unread:
-                job.outbox.must_read = True
-                self._changed(job, now)
+        for job in self._active.values():
+            for attempt in job.shards.attempts:
+                attempt.heard_at += late_s
+                attempt.stepped_at += late_s
+        if late_s > LISTEN_S:
+            self._opens_at = now + LISTEN_S
+            for job in [job for job in self.jobs.values() if job.id not in self._unread]:
+                self._read_again(job, now)
+
+    def _read_again(self, job: Job, now: float) -> None:
+        job.outbox.must_read = True
+        self._changed(job, now)
 
     def tick(self, now: float) -> None:
         """Call it every `TICK_S`, unless the scheduler is idle."""
         self._notice_stall(now)
+        self._shared.has_backlog = len(self._order) > BACKLOG_JOBS
         if now >= self._review_at:
             self._review(now)
         for job in list(self._active.values()):
             if now >= job.tick_at:
                 wanting = len(job.shards.wanting)
                 job.tick(now)
-                self._score(job, now)
                 self._changed(job, now)
                 if len(job.shards.wanting) > wanting:
                     self._match_at = now
@@ -381,19 +327,18 @@ class TaskScheduler:
         was_in_doubt = self.standings.is_in_doubt
         self.standings.review(now)
         if self.standings.is_in_doubt and not was_in_doubt:
-            for job in [job for job in self.jobs.values() if job.undealt == 1]:
+            for job in [job for job in self.jobs.values() if job.shards.undealt == 1]:
                 self._changed(job, now)
         for id, (job, deals) in list(self._held.items()):
             if self._deals - deals > MAX_HOLD_SHARDS * len(self.fleet.live):
-                self._hold_until[id] = now
+                job.hold_until = now
             if not self._keeps_last(job, now):
                 del self._held[id]
                 self._changed(job, now)
         for id, (since, at) in list(self._recheck.items()):
             if now >= at:  # it should have closed. A report that was read from one replica may be lost
                 self._recheck[id] = since, now + min(now - since, MAX_RECHECK_S)
-                self.jobs[id].outbox.must_read = True
-                self._changed(self.jobs[id], now)
+                self._read_again(self.jobs[id], now)
         if self.fleet.has_grown:
             self.fleet.has_grown = False
             for job in list(self._unread.values()):
@@ -403,8 +348,14 @@ class TaskScheduler:
     def steps(self, now: float) -> list[tuple[Job, Step]]:
         """What to ask of jobs' replicas now. Answer each with `done`, `saved`, `read` or `failed`."""
         self._follow_up(now)
-        owing, self._owing = self._owing, {}
-        return [(job, step) for job in owing.values() if (step := job.outbox.next_step(now)) is not None]
+        if now >= self._flush_at:
+            self._flush_at, owing = now + FLUSH_S, list(self._owing.values())
+        else:
+            owing = [job for job in self._urgent.values() if job.id in self._owing]
+        self._urgent = {}
+        for job in owing:
+            del self._owing[job.id]
+        return [(job, step) for job in owing if (step := job.outbox.next_step(now)) is not None]
 
     def done(self, job: Job, now: float) -> None:
         job.outbox.done()
@@ -435,16 +386,3 @@ class TaskScheduler:
             for name in sorted(self.standings.quarantined & job.paces.members.keys()):
                 job.drop(self.fleet.named(name), now)
         self.done(job, now)
-
-
-def _why_invalid(spec: Spec, values: Sequence[float]) -> str | None:
-    if not spec.metrics:
-        return why_invalid(values[0], values[1], values[2], spec.value_range)
-    headline = next(iter(spec.metrics))
-    for at, name in enumerate(spec.metric_names):
-        estimate, precision, n = values[3 * at : 3 * at + 3]
-        if (n or name == headline) and (
-            reason := why_invalid(estimate, precision, n, spec.metrics[name].value_range)
-        ):
-            return f"metric {name!r}: {reason}"
-    return None

@@ -22,6 +22,7 @@ from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
 
 UPKEEP_S = 0.1
 RETIRE_AFTER_S = 60.0
+MAX_AWAY_S = 3.0  # a task often comes straight back to a busy reducer, and rebuilding would add to its load
 RECORDS_EVERY_S, RECORDS_A_SECOND = 1.0, 50
 MAX_WAITERS = 100_000
 MAX_STEPS_AT_ONCE = 256
@@ -36,6 +37,7 @@ class _Task:
     scheduler: TaskScheduler
     busy_at: float
     records_at: float = math.inf  # until the stored ones have been read
+    away_since: float | None = None
     stored_shards: int = 0
 
 
@@ -95,6 +97,7 @@ class Schedulers:
             for job in self._jobs.get(name, {}).values():
                 self._open(task, job)
             self._port.spawn(self._restore(task))
+        task.away_since = None
         self._stir(task)
         return task
 
@@ -154,7 +157,7 @@ class Schedulers:
     def _act(self) -> None:
         stirred, self._stirred, now = self._stirred, {}, self._port.now()
         for task in stirred.values():
-            if self._tasks.get(task.name) is not task:
+            if self._tasks.get(task.name) is not task or task.away_since is not None:
                 continue
             scheduler = task.scheduler
             for answer, given in scheduler.match(now):
@@ -167,7 +170,7 @@ class Schedulers:
     async def _tick(self) -> None:
         while busy := [task for task in self._tasks.values() if not task.scheduler.is_idle]:
             now = self._port.now()
-            for task in busy:
+            for task in (task for task in busy if task.away_since is None):
                 task.busy_at = now
                 task.scheduler.tick(now)
                 self._stir(task)
@@ -236,7 +239,7 @@ class Schedulers:
             now = self._port.now()
             self._notice_moves(now)
             for task in list(self._tasks.values()):
-                if now >= task.records_at:
+                if now >= task.records_at and task.away_since is None:
                     self._store_records(task, now)
                 if now - task.busy_at > RETIRE_AFTER_S and not task.scheduler.jobs:
                     self._retire(task)
@@ -259,14 +262,24 @@ class Schedulers:
                 if port.scheduler_of(name) not in (port.name, None):
                     self._away_since.setdefault(name, now)
         for task in list(self._tasks.values()):
-            if port.scheduler_of(task.name) != port.name:
+            if port.scheduler_of(task.name) == port.name:
+                task.away_since = None
+            elif task.away_since is None:
+                task.away_since = now
+                _release_takes(task)
+            elif now - task.away_since > MAX_AWAY_S:
                 logger.info("the scheduler of task %s has left this reducer", task.name)
                 self._retire(task)
 
     def _retire(self, task: _Task) -> None:
         del self._tasks[task.name]
-        for answer in task.scheduler.parked:
-            _answer(answer, None)
+        _release_takes(task)
+
+
+def _release_takes(task: _Task) -> None:
+    for answer in task.scheduler.parked:
+        task.scheduler.unpark(answer)
+        _answer(answer, None)
 
 
 def _answer(answer: object, given: Assignment | None) -> None:

@@ -25,6 +25,10 @@ FLEET_TIMEOUT_S = 0.25
 MOVE_S = 1.0  # how long a call waits for a scheduler that is moving
 SAVE_TIMEOUT_S = 3.0
 RETRY_S = 0.02
+GATHER_S_PER_TELL, MAX_GATHER_S = 0.002, 0.01
+MAX_TURN_S = 0.005
+MAX_BATCH_TELLS = 100
+TELLS_TIMEOUT_S = 5.0  # a dead reducer is noticed sooner, and a repeat would be dealt shards twice
 MAX_QUEUED_BYTES = 8 * 2**20
 LOOK_BACK_MS = 7 * 86_400_000  # before a verdict, for closed jobs that counted the worker
 
@@ -128,7 +132,13 @@ class Scheduling:
     async def on_ask(self, body: bytes) -> bytes:
         message = _message(body)
         if isinstance(message, _Tells):
-            return _pack(list(map(self._hear, message.bodies)))
+            answers, turn_ends_at = [], self._port.now() + MAX_TURN_S
+            for tell in message.bodies:
+                answers.append(self._hear(tell))
+                if self._port.now() > turn_ends_at:  # or this reducer's heartbeats would be late
+                    await asyncio.sleep(0)
+                    turn_ends_at = self._port.now() + MAX_TURN_S
+            return _pack(answers)
         try:
             return _pack([_Answer(await self._serve(message))])
         except ClippoolError as error:
@@ -211,17 +221,24 @@ class Scheduling:
         return (await answer).unwrap()
 
     async def _send(self, reducer: str) -> None:
-        """One batch is in flight at a time, so batches grow with the load."""
-        while batch := self._queues[reducer]:
-            self._queues[reducer], bodies = [], [body for body, _ in batch]
+        """One batch is in flight at a time, and a pause follows a large one, so they grow with the load."""
+        queue = self._queues[reducer]
+        while batch := queue[:MAX_BATCH_TELLS]:
+            del queue[:MAX_BATCH_TELLS]
+            bodies = [body for body, _ in batch]
             try:
-                answers = _answers(await self._port.ask(reducer, _pack(_Tells(bodies)), ASK_TIMEOUT_S))
+                answers = _answers(await self._port.ask(reducer, _pack(_Tells(bodies)), TELLS_TIMEOUT_S))
             except Unavailable as error:
+                batch += queue
+                bodies += [body for body, _ in queue]
+                queue.clear()
                 answers = [_Answer(b"", Unavailable.code, str(error))] * len(batch)
             self._queued_bytes -= sum(map(len, bodies))
             for (_, future), answer in zip(batch, answers, strict=True):
                 if not future.done():
                     future.set_result(answer)
+            if 1 < len(batch) < MAX_BATCH_TELLS:
+                await asyncio.sleep(min(len(batch) * GATHER_S_PER_TELL, MAX_GATHER_S))
         del self._queues[reducer]
 
     async def _list(self, _request: Request) -> Response:

@@ -71,6 +71,7 @@ class _LastWord:
 
     news: News
     due_at: float
+    slack_s: float = 0  # how long past that it may wait for another message to carry it
     holders: list[Mailbox] = field(default_factory=list)
 
 
@@ -149,10 +150,7 @@ class Uplink:
             self._timer.cancel()
         self._timer_at = math.inf
         beats = [attempt.spoke_at + attempt.beat_s for attempt in self._attempts]
-        words = [
-            word.due_at + (RETRY_S if word.news.record and not word.holders else 0)
-            for word in self._last_words
-        ]
+        words = [word.due_at + word.slack_s for word in self._last_words]
         self._speak_by(min([*beats, *words, self._spoke_at + 2 * MAX_BEAT_S]))
 
     def _on_timer(self) -> None:
@@ -170,7 +168,7 @@ class Uplink:
     async def tell(self, wants: int = 0, timeout_s: float = CALL_TIMEOUT_S) -> list[Assignment]:
         """Returns the new shards. Attempts speak together, so that a busy worker sends few messages."""
         now = _now()
-        is_beat = any(now >= attempt.spoke_at + 0.75 * attempt.beat_s for attempt in self._attempts)
+        is_beat = any(now >= attempt.spoke_at + 0.9 * attempt.beat_s for attempt in self._attempts)
         attempts = list(self._attempts) if is_beat else []
         words = [word for word in self._last_words if word.due_at <= now + GATHER_S][: MAX_ITEMS - MAX_SLOTS]
         for attempt in attempts:
@@ -202,6 +200,7 @@ class Uplink:
         for word in words:
             if beat_s := beats.get((word.news.job, word.news.shard, word.news.attempt)):
                 word.due_at = _now() + beat_s
+                word.slack_s = 0 if word.holders or self.is_leaving else MAX_BEAT_S
             elif word in self._last_words:
                 del self._last_words[word]
                 self._peers.recall(self.info, word.news, word.holders)

@@ -1,0 +1,111 @@
+"""One job's failures: which of them count, who rests, and when and where a shard is tried again."""
+
+import math
+
+from clippool.model.spec import Spec
+from clippool.scheduler import failures
+from clippool.scheduler.attempts import Attempt, OpenShard
+from clippool.scheduler.failures import Streak, Strike
+from clippool.scheduler.fleet import Census, Worker
+from clippool.scheduler.pace import Member, Paces
+from clippool.scheduler.shards import Shards
+from clippool.scheduler.shared import PATIENCE, Shared
+
+MIN_HANG_S = 10.0
+HANG_SHARDS = 20
+OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
+LAST_OUTAGE_S = 10.0  # how long a job that could close without them waits for its last shards
+MAX_REST_FROM_ALL_S = 1.0
+
+
+class Retries:
+    def __init__(self, job: str, spec: Spec, shards: Shards, paces: Paces, shared: Shared) -> None:
+        self._job, self._spec, self._shards, self._paces, self._shared = job, spec, shards, paces, shared
+        self._patience_s = PATIENCE * spec.deadline_s
+        self._streak = Streak()
+        self._recovered_at = -math.inf  # from an outage
+
+    def allows(self, shard: OpenShard, worker: Worker, fleet: Census, now: float) -> bool:
+        """A worker that may be broken must not use up a shard's tries."""
+        is_out_of_patience = now - shard.retry_at > self._patience_s
+        is_last_try = shard.failures and shard.failures + len(shard.live) >= self._spec.max_attempts - 1
+        if (is_last_try or shard.hangs) and fleet.proven and not worker.is_proven:
+            return is_out_of_patience
+        own = [strike for strike in shard.strikes if strike.worker == worker.name]
+        if not own or len({strike.worker for strike in shard.strikes}) >= fleet.workers:
+            return True
+        if shard.live or now < shard.retry_at + OTHERS_FIRST_S:
+            return False
+        has_succeeded = self._paces.member(worker.name).finished > 0
+        return has_succeeded or is_out_of_patience or not any(strike.counts for strike in own)
+
+    def hang_s(self, shard: OpenShard, attempt: Attempt) -> float:
+        """The shard may just be long. So the limit doubles with each try, and the last one is patient."""
+        if not self._shards.done:
+            return math.inf
+        known_s = [
+            each for each in (attempt.member.shard_s, self._paces.slower_shard_s) if each and each < math.inf
+        ]
+        limit_s = max(HANG_SHARDS * max(known_s) if known_s else self._patience_s, MIN_HANG_S)
+        limit_s *= 2**attempt.hangs_before
+        if shard.failures >= self._spec.max_attempts - 1:
+            return max(limit_s, self._patience_s)
+        return min(limit_s, self._patience_s)
+
+    def rest(self, member: Member, now: float) -> None:
+        """A worker's slots fail together, and should not double its rest once each."""
+        if now >= member.rest_until:
+            member.failures_in_a_row += 1
+            member.rest_until = now + failures.rest_s(member.failures_in_a_row)
+
+    def note_success(self, worker: Worker, member: Member, fleet: Census, now: float) -> None:
+        if self._is_outage(fleet, now):
+            self._recovered_at = now
+            for each in self._paces.members.values():
+                each.failures_in_a_row, each.rest_until = 0, 0
+        self._streak.end()
+        if worker.streak.is_wide:
+            self._shared.fleet.recount()
+        worker.streak.end()
+        member.failures_in_a_row, member.rest_until, worker.rest_until = 0, 0, 0
+
+    def note_failure(self, shard: OpenShard, attempt: Attempt, now: float) -> None:
+        worker, deadline_s = attempt.worker, self._spec.deadline_s
+        # Copies that ran together are one try, and so is whatever an outage left running.
+        counts = attempt.started_at >= max(shard.failed_at, self._recovered_at)
+        strike = Strike(self._job, shard.index, worker.name, not shard.strikes, counts)
+        shard.strikes = [each for each in shard.strikes if each.counts or each.worker != worker.name]
+        shard.strikes.append(strike)
+        self._streak.add(strike, now)
+        self._blame(worker, strike, now)
+        self.rest(attempt.member, now)
+        fleet = self._shared.fleet.census(self._spec.task_version, now)
+        if self._is_outage(fleet, now):
+            self._shared.excused += self._streak.excuse()
+            shard.retry_at = max(shard.retry_at, now + failures.probe_s(now - self._streak.since, deadline_s))
+        elif worker.streak.is_wide and fleet.failing < fleet.workers:
+            self._shared.excused += worker.streak.excuse()
+        elif counts:
+            shard.failed_at, shard.retry_at = now, now + failures.retry_s(shard.failures, deadline_s)
+
+    def _blame(self, worker: Worker, strike: Strike, now: float) -> None:
+        """It rests from all jobs only if it fails in several: one bad job must not keep it from the rest."""
+        worker.streak.add(strike, now)
+        worker.failures += 1
+        if strike.is_first_try and worker.streak.first_tries == failures.STREAK:
+            self._shared.fleet.recount()
+        if worker.streak.is_wide and worker.failed_job != self._job:
+            worker.rest_until = now + min(failures.rest_s(worker.streak.length), MAX_REST_FROM_ALL_S)
+        worker.failed_job = self._job
+
+    def _is_outage(self, fleet: Census, now: float) -> bool:
+        """Nothing succeeds, and more shards have failed than are still running.
+
+        The last few bad shards look the same, so a job that can close without them does not wait long.
+        """
+        streak, shards = self._streak, self._shards
+        is_shared = streak.is_wide and streak.first_tries >= len(shards.attempts)
+        if not streak.length or not (is_shared or fleet.failing == fleet.workers):
+            return False
+        is_needed = shards.undealt > 0 or len(shards.done) < self._spec.min_shards
+        return is_needed or now - streak.since < LAST_OUTAGE_S
