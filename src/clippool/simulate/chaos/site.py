@@ -11,7 +11,7 @@ from typing import Any
 from clippool.client import Client
 from clippool.model.errors import ClippoolError
 from clippool.simulate.chaos import copies, damage
-from clippool.simulate.chaos.stage import RECOVERY_TIMEOUT_S, Stage
+from clippool.simulate.chaos.stage import POLL_S, RECOVERY_TIMEOUT_S, Stage
 from clippool.simulate.checker.rules.registry import some
 from clippool.simulate.run import Tell
 
@@ -86,6 +86,16 @@ class Site:
         self.operate("add")
         self.cluster.start(self.cluster.names[-1])
         self.cluster.wait_healthy(self.cluster.names[-1])
+
+    def accept_loss_if_asked(self) -> bool:
+        """Waits for health."""
+        asked, give_up_at = False, time.monotonic() + RECOVERY_TIMEOUT_S
+        while any(troubles := [self.cluster.trouble(name) or "" for name in self.cluster.names]):
+            require(time.monotonic() < give_up_at, f"the cluster is not healthy: {troubles}")
+            if any("accept-loss" in trouble for trouble in troubles):
+                asked = bool(self.operate("accept-loss"))
+            time.sleep(POLL_S)
+        return asked
 
     def must_hold_all(self, *names: str) -> None:
         """These disks, as they are now, must each be enough to serve every job. That is tried at the end."""

@@ -9,7 +9,7 @@ from typing import get_args
 
 from clippool.client import Undelivered
 from clippool.model.errors import ClippoolError, Unavailable
-from clippool.simulate.chaos import damage
+from clippool.simulate.chaos import copies, damage
 from clippool.simulate.chaos.faults import NOTICE_S
 from clippool.simulate.chaos.site import Site, require
 from clippool.simulate.chaos.stage import Stage
@@ -20,7 +20,6 @@ Trial = Callable[[Site], None]
 
 TRIALS: dict[str, Trial] = {}
 FIRST_PAGES = 6  # where a file's header and the roots of its trees lie
-MAX_JOBS_IN_A_PAGE = 30
 
 
 def trial(function: Trial) -> Trial:
@@ -76,7 +75,7 @@ def first_pages_rot(site: Site) -> None:
 
 @trial
 def the_same_page_rots_on_every_node(site: Site) -> None:
-    """No answer is wrong. What is lost, the backup names, and a restore brings back."""
+    """No answer is wrong, and no loss is silent: the backup names it, or an operator must accept it."""
     first = site.back_up()
     for share in 0.2, 0.5, 0.8:
         site.cluster.stop(*site.cluster.names)
@@ -84,15 +83,17 @@ def the_same_page_rots_on_every_node(site: Site) -> None:
         for name in "n2", "n3":
             damage.delete(path := site.archive(name))
             (shutil.copytree if site.archive("n1").is_dir() else shutil.copy)(site.archive("n1"), path)
-        site.while_stopped(site.cluster.names, lambda _: None)
+        site.cluster.start(*site.cluster.names)
+        accepted = site.accept_loss_if_asked()
         done = site.operate("backup", site.folder / f"short-{share}.db", "--json", code=None)
-        site.stage.wait_healthy()
-        bare, lost = set(json.loads(done.stdout)["without_reports"]), site.lost("n2")
-        require(
-            lost == bare and done.returncode == bool(bare),
-            f"{len(lost)} jobs are lost, and the backup names {len(bare)}",
-        )
-        require(len(lost) < MAX_JOBS_IN_A_PAGE, f"one page took {len(lost)} jobs with it")
+        told, held = json.loads(done.stdout), copies.held_by(site.cluster, "n2")
+        bare, gone = set(told["without_reports"]), site.held.keys() - held.keys()
+        for job, (result, reports) in held.items():
+            owed = site.held[job][0], None if job in bare else site.held[job][1]
+            require((result, reports) == owed, f"{job} is not served as before, or as the backup says")
+        require(accepted or len(gone) == told["damaged"], f"{len(gone)} jobs are gone without a word")
+        require(done.returncode == bool(bare or told["damaged"]), "the backup's exit code hides a loss")
+        require(0 < len(bare | gone) < len(site.held) / 2, f"a page took {len(bare | gone)} jobs with it")
         site.operate("restore", first)
         site.is_whole()
 
