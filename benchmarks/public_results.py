@@ -3,7 +3,7 @@
     python benchmarks/public_results.py FOLDER [--misses]
 
 `docs/public-results.md` says which files the folder may hold, and where they come from. Each model's results
-are pooled as the command would pool them, as a file of rollouts, of reports, and of reports from named workers.
+go through the command as a file of rollouts, of reports, and of reports from named workers.
 """
 
 import contextlib
