@@ -15,6 +15,7 @@ from tests.seeded.story import require
 from tests.seeded.world import Machine
 
 MAX_MACHINES = 6
+MAX_FAULTS = 40  # faults that strike at activity cause more of it
 WATCH_S = 0.05
 KINDS = (
     *("crash", "power_loss", "blackout", "pause", "isolate", "cut_links", "no_ledger", "ledger_outage"),
@@ -139,7 +140,8 @@ class Faults:
                 await getattr(self, kind)(machine)
 
         kind = self._random.choice(self._kinds)
-        self._tasks.append(self._world.spawn(strike()))
+        if len(self._tasks) < MAX_FAULTS:
+            self._tasks.append(self._world.spawn(strike()))
 
     def _begin(self, kind, where):
         self._world.counts[f"fault: {kind}"] += 1

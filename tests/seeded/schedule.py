@@ -6,7 +6,7 @@ import logging
 import warnings
 
 from clippool.model.errors import ClippoolError
-from clippool.protocol.layout import reducers_of
+from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.values import Closed
 from tests.seeded.faults import Faults
@@ -18,6 +18,7 @@ from tests.seeded.world import World, describe
 
 MAX_STEPS = 5_000_000
 OPERATOR_AFTER_S = 3
+RETRY_FOR_S = 10
 SETTLE_S = 45  # a lost frame can cost a repair's time-out, twice
 MAX_INFERENCE_S = 400  # after one lone report, the rule waits for many times as long as that took
 POLL_S = 0.1
@@ -48,12 +49,14 @@ class Schedule:
         for machine in world.machines.values():
             world.boot(machine)
         world.spawn(self._watch())
-        await asyncio.gather(self._teams.run(length_s), self._faults.run(length_s))
+        teams = world.spawn(self._teams.run(length_s))
+        await self._faults.run(length_s)
         world.trace("CALM")
         self._teams.fleet.mishaps = 0
         await self._recover()
+        await teams
         await self._finish_jobs()
-        await self._teams.run_one_more()
+        await self._eventually(self._teams.run_one_more, "a new job does not finish")
         await self._read_everything()
 
     async def _watch(self):
@@ -68,6 +71,14 @@ class Schedule:
             await asyncio.sleep(POLL_S)
         return pending()
 
+    async def _eventually(self, succeeds, otherwise):
+        """A shortage is gossiped, and a late change of plan moves slots, so the first try may fail."""
+        give_up_at = self._world.now + RETRY_FOR_S
+        while not await succeeds():
+            if self._world.now > give_up_at:
+                raise Violation(f"stuck: {otherwise} after the faults")
+            await asyncio.sleep(5 * POLL_S)
+
     def _unwell(self):
         world = self._world
         if waiting := world.waiting():
@@ -77,6 +88,8 @@ class Schedule:
         if world.map.planned_for != sorted(reducers_of(world.membership.nodes)):
             return {"the map": "a plan with every node"}
         for placement in world.map.placements:
+            if len(placement.target) != replicas_for(world.membership.nodes):
+                return {describe(placement): "a plan with the right number of replicas"}
             if placement.reducers[0] != placement.target[0] or set(placement.reducers) != set(
                 placement.target
             ):
@@ -181,5 +194,4 @@ class Schedule:
             if not story.may_lose_counted:
                 counted = await self._teams.counted(story)
                 require(not isinstance(counted, ClippoolError), "lost counted reports", story, counted)
-        if not await self._teams.list_jobs():
-            raise Violation("stuck: a listing is partial after the faults")
+        await self._eventually(self._teams.list_jobs, "listings stay partial")

@@ -13,7 +13,6 @@ from clippool.model.submission import Submission
 from clippool.protocol.values import Search
 from tests.seeded import answers
 from tests.seeded.fleet import TASK, Fleet
-from tests.seeded.loop import Violation
 from tests.seeded.story import Report, require
 
 NEVER_S = 1e6
@@ -60,7 +59,9 @@ class Teams:
 
     def _draw_job(self, job_id, length_s):
         random = self._random
-        closed = [s for s in self._oracle.stories.values() if s.closed and not s.may_lose_counted]
+        closed = [
+            s for s in self._oracle.stories.values() if s.closed and not (s.may_lose_counted or s.is_forfeit)
+        ]
         old = random.choice(closed) if closed and random.random() < 0.4 else None
         spec = {
             "shards": old.spec.shards if old else random.choice((1, 2, 5, 8, 12, 20)),
@@ -234,14 +235,15 @@ class Teams:
         return not is_partial
 
     async def run_one_more(self):
-        """A whole job, on a cluster that has healed."""
+        """A whole job, on a cluster that has healed. Gives whether it finished."""
         spec = {"shards": 2, "deadline_s": NEVER_S, "value_range": [0, 1], "labels": {}}
-        story = self._oracle.add(f"last-{self._world.seed}", Submission.parse(to_json(spec)))
+        story = self._oracle.add(
+            f"last{len(self._oracle.stories)}-{self._world.seed}", Submission.parse(to_json(spec))
+        )
         await self.submit(story)
         await self._send([self._report(story, shard, 0, 0.5) for shard in (0, 1)])
         await self.insist(lambda reducer: reducer.jobs.wait(story.id, 2))
-        if not story.closed:
-            raise Violation("stuck: a new job did not finish after the faults")
+        return bool(story.closed)
 
     # Reports
 

@@ -2,18 +2,26 @@ import re
 
 import pytest
 
+from tests.seeded import faults
 from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
 
 MAX_SEEDS_TO_FIND = 300
-TOO_RARE = set()  # for a quick test; find them with `--plant`
+QUICKEST_WITH = {
+    "trusts_an_old_disk": "_aim_at_disks",
+    "goes_on_with_two_disks_lost": "_aim_at_disks",
+    "counts_votes_across_epochs": "_aim_at_votes",
+    "answers_before_the_disk": "_aim_at_votes",
+}
 
 
 @pytest.mark.timeout(900)
-@pytest.mark.parametrize("bug", [bug for bug in BUGS if bug not in TOO_RARE])
-def test_a_planted_bug_is_found(bug):
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_is_found(bug, monkeypatch):
     """The search goes on past other harm that the bug does, which would not prove the check in question."""
+    if bug in QUICKEST_WITH:
+        monkeypatch.setattr(faults, "AIMS", [QUICKEST_WITH[bug]])
     with plant(bug), pytest.raises(Violation, match=BUGS[bug].breaks):
         for seed in range(MAX_SEEDS_TO_FIND):
             try:
