@@ -103,3 +103,15 @@ def test_replaying_the_log_rebuilds_the_table_the_redos_and_the_seal():
     rebuilt = state.jobs[KEY].copy(state.names, 0, whole=True)
     assert rebuilt == cluster.job(B).copy(replica.state.names, 0, whole=True)
     assert rebuilt.register.accepted and rebuilt.reports.array["shard"].tolist() == [1, 2]
+
+
+def test_a_record_whose_forerunners_were_dropped_is_no_damage_if_the_job_was_written_again():
+    cluster = Cluster.with_job()
+    replica, job = cluster.replicas[B], cluster.job(B)
+    cluster.report(NAMES, 0)
+    cluster.report(NAMES, 1)
+    replica.out.records[:] = [job.copy(replica.state.names, 0, but=b"\x80")]
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.run(lose=[Decide])
+    kept, again = replica.out.records, job.copy(replica.state.names, 0, whole=True)
+    assert [replay(State(lambda key: None), log, 0)[1] for log in (kept, [*kept, again])] == [False, True]

@@ -1,5 +1,6 @@
 """The ports of a reducer, as unreliable as their contracts allow. A dead process's calls do nothing."""
 
+import asyncio
 from dataclasses import dataclass, field
 from typing import get_args
 
@@ -94,7 +95,8 @@ class Network:
     def _deliver(self, reducer, frame, kind):
         receiver = self._world.process_at(reducer)
         if receiver and receiver.network.on_frame and self._world.reaches(self._process, receiver):
-            receiver.loop.call_soon(receiver.network.on_frame, self._process.name, memoryview(frame))
+            arguments = self._process.name, memoryview(frame)
+            receiver.loop.run_now(asyncio.Handle(receiver.network.on_frame, arguments, receiver.loop))
         else:
             self._lose(reducer, kind)
 

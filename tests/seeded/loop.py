@@ -78,7 +78,7 @@ class Loop(asyncio.AbstractEventLoop):
     def call_later(self, delay, callback, *args, context=None):
         handle = Timer(self.time() + delay, callback, args, self, context)
         # Real time passes while a timer is set, so that a rounding error cannot make a loop spin.
-        self.scheduler.after(max(delay, 0) + 1e-6, self._make_ready, handle)
+        self.scheduler.after(max(delay, 0) + 1e-6, self.run_now, handle)
         return handle
 
     def call_at(self, when, callback, *args, context=None):
@@ -129,6 +129,13 @@ class Loop(asyncio.AbstractEventLoop):
         for task in list(self._tasks):
             with contextlib.suppress(Exception):
                 task.get_coro().close()
+
+    def run_now(self, handle):
+        """For the scheduler's own actions. It saves a trip through the queue if this loop is idle."""
+        if self.alive and not handle._cancelled:
+            self._ready.append(handle)
+            if not self._woken:
+                self._run_ready()
 
     def _make_ready(self, handle):
         if self.alive and not handle._cancelled:

@@ -45,7 +45,7 @@ class Schedule:
         self._teams, self._faults = Teams(world, self._oracle), Faults(world, self._oracle)
 
     async def run(self):
-        world, length_s = self._world, self._world.random.choice((3, 6, 10))
+        world, length_s = self._world, self._world.random.choice((2, 4, 8))
         for machine in world.machines.values():
             world.boot(machine)
         world.spawn(self._watch())

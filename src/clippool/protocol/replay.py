@@ -20,6 +20,7 @@ from clippool.protocol.messages import (
     Prepare,
     Record,
 )
+from clippool.protocol.partitions import partition_of
 from clippool.protocol.recovery import History
 from clippool.protocol.state import State
 from clippool.protocol.values import Unreadable
@@ -27,7 +28,7 @@ from clippool.protocol.values import Unreadable
 
 def replay(state: State, records: Iterable[Record], now: float) -> tuple[History, bool]:
     """The latest history, and whether every record fitted."""
-    history, fitted = History(), True
+    history, misfits = History(), set[int]()
     for record in records:
         match record:
             case Append():
@@ -39,12 +40,16 @@ def replay(state: State, records: Iterable[Record], now: float) -> tuple[History
                     if (job := state.jobs.get(key)) and job.entry:
                         job.take_age(age_s, now)
             case Forget():
-                state.forget(set(record.partitions))
+                state.forget(partitions := set(record.partitions))
+                misfits = {key for key in misfits if partition_of(key) not in partitions}
             case Checkpoint():
                 history = record.history
             case _:
-                fitted &= _is_closed(state, record.key) or _apply(state, record, now)
-    return history, fitted
+                if not _is_closed(state, record.key) and not _apply(state, record, now):
+                    misfits.add(record.key)
+                elif isinstance(record, Copy) and record.register:  # what came before it may be gone
+                    misfits.discard(record.key)
+    return history, not misfits
 
 
 def _is_closed(state: State, key: int) -> bool:
