@@ -72,6 +72,9 @@ class Cluster:
     def is_live(self, reducer):
         return reducer not in self.dead
 
+    def lag_s(self, reducer):
+        return 0
+
     def delay_s(self, reducer):
         return 0
 

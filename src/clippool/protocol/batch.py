@@ -193,11 +193,11 @@ class Batch:
         """Make the rows that are stuck `unsent` again, or give them up."""
         doubts = []
         for part in list(self._parts):
-            delay_s = max(map(health.delay_s, part.reducers))
+            lag_s = max(map(health.lag_s, part.reducers))
             is_hopeless = sum(not health.is_lost(name) for name in part.reducers) < part.quorum
-            if is_hopeless or part.is_stuck(health) or now - part.sent_at > 2 * TAKEOVER_S + 4 * delay_s:
+            if is_hopeless or part.is_stuck(health) or now - part.sent_at > 2 * TAKEOVER_S + 4 * lag_s:
                 places = self._conclude(part)
-                if is_hopeless or now - self.started_at > CALL_TIMEOUT_S + 8 * delay_s:
+                if is_hopeless or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:
                     detail = f"fewer than {part.quorum} of its job's replicas can take it now"
                     for place in places.tolist():
                         self._refuse(place, "unavailable", detail)

@@ -12,5 +12,8 @@ class Health(Protocol):
     def is_lost(self, reducer: str) -> bool:
         """It has not been live for a good while."""
 
+    def lag_s(self, reducer: str) -> float:
+        """How long a message waits for it."""
+
     def delay_s(self, reducer: str) -> float:
-        """How long work waits in its queues."""
+        """How long a job waits for it, which includes that lag."""

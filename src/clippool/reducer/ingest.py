@@ -170,7 +170,7 @@ class Ingest:
         """Requests whose replicas have voted must not wait for those of a slow or dead set."""
         for batch, sent_at in list(self._window.items()):  # one sick replica must not set the pace
             if self._now() - sent_at > FAILURE_TIMEOUT_S + 4 * max(
-                map(self._peers.delay_s, batch.awaited), default=0
+                map(self._peers.lag_s, batch.awaited), default=0
             ):
                 self._leave_window(batch)
         old = self._now() - TICK_S

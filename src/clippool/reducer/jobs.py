@@ -189,7 +189,7 @@ class Jobs:
             ):
                 wait_s = FAILURE_TIMEOUT_S
                 if left:
-                    wait_s += size_s + 3 * max(map(self._peers.delay_s, placement.reducers))
+                    wait_s += size_s + 3 * max(map(self._peers.lag_s, placement.reducers))
                     poll.ask(left.pop(0), Submit(version, key, proposal))
                 while await poll.wait(wait_s):
                     answer = await anext(poll)

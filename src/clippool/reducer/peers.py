@@ -171,6 +171,10 @@ class Peers:
     def silent_for_s(self, reducer: str) -> float:
         return 0 if reducer in self._live else self._now() - self._live_at.get(reducer, -math.inf)
 
+    def lag_s(self, reducer: str) -> float:
+        heartbeat = self.heartbeats.get(reducer)
+        return heartbeat.lag_s if heartbeat else 0
+
     def delay_s(self, reducer: str) -> float:
         heartbeat = self.heartbeats.get(reducer)
         return heartbeat.delay_s if heartbeat else 0
@@ -183,7 +187,7 @@ class Peers:
             if lag_s > FAILURE_TIMEOUT_S / 2:
                 self._heard_at[reducer] = min(self._heard_at[reducer] + lag_s, now)
             is_watched = reducer in self.siblings and now - self._watched_since[reducer] > 2 * SLOW_TICK_S
-            timeout_s = (FAILURE_TIMEOUT_S if is_watched else 3 * SLOW_TICK_S) + 2 * self.delay_s(reducer)
+            timeout_s = (FAILURE_TIMEOUT_S if is_watched else 3 * SLOW_TICK_S) + 2 * self.lag_s(reducer)
             if now - self._heard_at[reducer] > timeout_s + lag_s:
                 self._heard.remove(reducer)
                 self._set_live(reducer, False)

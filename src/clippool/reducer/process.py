@@ -37,7 +37,7 @@ TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
 LEDGER_SILENT_AFTER_S = 6 * SLOW_TICK_S
 UPKEEP_S = 10 * SLOW_TICK_S
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
-DELAY_FADES_IN_S = SLOW_TICK_S
+LAG_FADES_IN_S = SLOW_TICK_S
 
 logger = logging.getLogger(__name__)
 
@@ -85,7 +85,7 @@ class Reducer:
         self._repair = Repair(ports.archive, self._ask_for_repair)
         self._rejoin = Rejoin(driver, history, voucher, archiver, self._repair, maps, peers, ports, tasks)
         self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
-        self.delay_s = 0.0  # how long work has lately waited for this process
+        self.lag_s = 0.0  # how late its timers have fired lately
         self._ticks, self._ticked_at = 0, self._now()
         self._heartbeat, self._disk_is_low = Heartbeat(waiting_for="its own start"), False
         self._lost: set[str] = set()
@@ -203,9 +203,8 @@ class Reducer:
         now = self._now()
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         lag_s, self._ticks = max(elapsed_s - TICK_S, 0), self._ticks + 1
-        waited_s = min(lag_s, 2 * SLOW_TICK_S + 2 * self.delay_s)  # one long pause is no queue
-        waited_s += max(self.driver.pooler.delay_s, self.ingest.delay_s)
-        self.delay_s += (waited_s - self.delay_s) * min(elapsed_s / DELAY_FADES_IN_S, 0.3)
+        waited_s = min(lag_s, SLOW_TICK_S + 2 * self.lag_s)  # one long pause is no queue
+        self.lag_s += (waited_s - self.lag_s) * min(elapsed_s / LAG_FADES_IN_S, 0.3)
         busy_s, self._busy_s = (total_s := self.ports.clock.busy_s()) - self._busy_s, total_s
         self._idle_share += (1 - busy_s / max(elapsed_s, TICK_S) - self._idle_share) / TICKS_PER_SLOW_TICK
         self.admission.observe(self.delay_s, self._idle_share, min(elapsed_s, SLOW_TICK_S))
@@ -226,6 +225,11 @@ class Reducer:
         wait_s = 2 * TICK_S + 4 * self._worst_delay_s()
         self.driver.gaps.tell(self.driver.proposer.overdue(now - wait_s), now, 0, again=is_slow)
         self.driver.flush()
+
+    @property
+    def delay_s(self) -> float:
+        """What its queues add to a job's time."""
+        return self.lag_s + self.driver.pooler.delay_s + self.ingest.delay_s
 
     def _worst_delay_s(self) -> float:
         return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
@@ -267,7 +271,8 @@ class Reducer:
         self._heartbeat = Heartbeat(
             run_id=replica.run_id if replica.has_claimed else 0,
             abstains=replica.abstains.to_bytes((replica.abstains.bit_length() + 7) // 8, "little"),
-            delay_s=self.delay_s,
+            lag_s=self.lag_s,
+            delay_s=self.lag_s + self.driver.pooler.delay_s,
             waiting_for=waiting_for,
             short_of=self._short_of() if to_everyone else last.short_of,
             open_jobs=len(self.state.jobs),

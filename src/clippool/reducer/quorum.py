@@ -29,7 +29,7 @@ class Quorum:
         return self._maps.current.placement_of(key)
 
     def patience_s(self, placement: Placement) -> float:
-        return CALL_TIMEOUT_S + 8 * max(map(self._peers.delay_s, placement.reducers))
+        return CALL_TIMEOUT_S + 8 * max(map(self._peers.lag_s, placement.reducers))
 
     def is_hopeless(self, placement: Placement) -> bool:
         return sum(not self._peers.is_lost(name) for name in placement.reducers) < placement.quorum
