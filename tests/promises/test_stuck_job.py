@@ -12,7 +12,7 @@ from clippool.model.spec import key_of
 from clippool.node.local import LocalCluster
 from tests.plain_http import Api, report
 
-RECORDS, OLD_REPORTS, SAVED, ANSWER = 6, 1, 4, 5
+RECORDS, OLD_REPORTS, CALL, SAVED, ANSWER = 6, 1, 2, 4, 5
 
 
 @pytest.fixture(scope="module")
@@ -75,3 +75,15 @@ def test_a_client_that_knows_no_retryable_refusal_gets_a_503(split):
     rows = [struct.pack("<QIIddd", key_of(job), 60, 0, 0.5, 9, 9) for job in (healthy, stuck)]
     assert exchange(api, [OLD_REPORTS, 1, "w", rows[0]]) == [SAVED, 1, []]
     assert exchange(api, [OLD_REPORTS, 2, "w", b"".join(rows)])[:3] == [ANSWER, 2, 503]
+
+
+def test_an_sdk_of_the_first_release_is_sent_nothing_that_it_cannot_decode(api, client):
+    plain, grouped = api.submit(), api.submit(groups={"all": [[0, 9]]})
+    assert exchange(api, [CALL, 1, "GET", f"/v1/jobs/{plain}", b""])[2] == 200
+    _, _, status, body, _ = exchange(api, [CALL, 1, "GET", f"/v1/jobs/{grouped}", b""])
+    assert status == 422 and b"upgrade clippool" in body
+    assert client.job(grouped).status().spec.groups == {"all": [[0, 9]]}
+    api.save(plain, [0])
+    api("POST", f"/v1/jobs/{plain}/redo", {"shards": [0]})
+    void = struct.pack("<QIIddd", key_of(plain), 0, 0, 0.5, 9, 9)
+    assert codes(exchange(api, [OLD_REPORTS, 1, "w", void])[2]) == [(0, "invalid")]

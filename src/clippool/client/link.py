@@ -17,12 +17,12 @@ from clippool.client.plain import GATEWAY_STATUSES, PlainHttp
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
 from clippool.wire.frames import Framed
-from clippool.wire.stream import Answer, Call, Ping, Records, Saved, decode_answer, encode
+from clippool.wire.stream import FORMAT_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
 PING_ID = 0
 MAX_UPGRADE_BYTES = 64 * 1024
 
-_UPGRADE = [("Connection", "Upgrade"), ("Upgrade", "clippool.1")]
+_UPGRADE = [("Connection", "Upgrade"), ("Upgrade", "clippool.1"), FORMAT_HEADER]
 _PING = Ping(PING_ID)
 
 

@@ -16,12 +16,14 @@ from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.model.report import PACKED, Refusal, all_or_nothing
 from clippool.model.rows import from_version_1
 from clippool.reducer.process import Reducer
+from clippool.server import first_sdk
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.reports import check_packed, check_records
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.stream import (
+    FORMAT_HEADER,
     REQUEST_LINE,
     SWITCHED,
     Answer,
@@ -71,7 +73,8 @@ class Opening(asyncio.Protocol):
             self._refuse(problem(error))
         else:
             self._transport.write(SWITCHED)
-            self._hand_over(Stream(self._reducer, self._router, credential), rest)
+            is_first_sdk = FORMAT_HEADER[0].lower().encode() not in head.lower()
+            self._hand_over(Stream(self._reducer, self._router, credential, is_first_sdk), rest)
 
     def _hand_over(self, protocol: asyncio.Protocol, data: bytes) -> None:
         self._timer.cancel()
@@ -92,9 +95,10 @@ class Opening(asyncio.Protocol):
 class Stream(Framed):
     max_frame_bytes = limits.MAX_BODY_BYTES + 2**16
 
-    def __init__(self, reducer: Reducer, router: Router, credential: bytes) -> None:
+    def __init__(self, reducer: Reducer, router: Router, credential: bytes, is_first_sdk: bool) -> None:
         super().__init__()
         self._reducer, self._router, self._credential = reducer, router, credential
+        self._is_first_sdk = is_first_sdk
         self._unsent: deque[Body] = deque()  # what the client has not made room for
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
@@ -213,7 +217,7 @@ class Stream(Framed):
     def _save_version_1(self, batch: Reports) -> None:
         def done(refused: list[Refusal]) -> None:
             if isinstance(outcome := all_or_nothing(refused), list):
-                self._saved(batch.id, outcome)
+                self._saved(batch.id, first_sdk.refusals(outcome))
             else:
                 self._answer(batch.id, problem(outcome))
 
@@ -222,10 +226,8 @@ class Stream(Framed):
         self._reducer.ingest.submit(batch.worker, from_version_1(batch.rows).tobytes(), (), done)
 
     async def _serve(self, call: Call) -> None:
-        self._answer(
-            call.id,
-            await self._router.serve(self._credential, call.method, call.target, call.body, self._turn),
-        )
+        response = await self._router.serve(self._credential, call.method, call.target, call.body, self._turn)
+        self._answer(call.id, first_sdk.answer(call.method, response) if self._is_first_sdk else response)
 
     def _answer(self, request_id: int, response: Response) -> None:
         body = response.body

@@ -9,13 +9,14 @@ import msgspec
 
 from clippool.model.report import Refusal
 
+FORMAT_HEADER = "Clippool-Format", "2"  # the latest spec format that the client can read
 REQUEST_LINE = b"GET /v1/stream HTTP/1.1\r\n"
 SWITCHED = b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: clippool.1\r\n\r\n"
 
 
 def upgrade_request(host: str, token: str) -> bytes:
     headers = f"Host: {host}\r\nConnection: Upgrade\r\nUpgrade: clippool.1\r\nAuthorization: Bearer {token}"
-    return REQUEST_LINE + headers.encode() + b"\r\n\r\n"
+    return REQUEST_LINE + f"{headers}\r\n{': '.join(FORMAT_HEADER)}\r\n\r\n".encode()
 
 
 class Reports(msgspec.Struct, array_like=True, tag=1, gc=False):
