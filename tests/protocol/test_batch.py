@@ -16,7 +16,7 @@ from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.timing import CALL_TIMEOUT_S
 from tests.protocol.cluster import first_map
 
-HEALTHY = SimpleNamespace(is_live=lambda name: True, is_lost=lambda name: False, delay_s=lambda name: 0)
+HEALTHY = SimpleNamespace(is_live=lambda name: True, is_lost=lambda name: False, lag_s=lambda name: 0)
 ROUTES = Routes(first_map())
 
 

@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.report import packed, why_invalid
-from clippool.model.rows import Rows, report_dtype
+from clippool.model.rows import report_dtype
 from clippool.model.spec import Spec
 from clippool.protocol.job import headline_column
 from clippool.protocol.messages import Ack, Append, Late, Nothing, Vote
+from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of, ranges_of
-from clippool.protocol.values import Closed, Reports, Unreadable
+from clippool.protocol.values import Reports, Unreadable
 
 Verdict = tuple[Vote, str]
 Row = tuple[float, ...]  # as `model.report.packed` unpacks it
@@ -109,15 +110,15 @@ class _Exceptions:
 
     def __init__(self, replica: Replica, frame: Append, now: float) -> None:
         self._replica, self._state, self._frame, self._now = replica, replica.state, frame, now
-        self._judges: dict[int, Callable[[Row], Verdict]] = {}
 
     def judge(self, places: list[int]) -> Ack:
         frame, ack = self._frame, Ack([], [], [])
         layout = packed(len(frame.metrics) or 1)
         kept: dict[tuple[int, Vote], list[int]] = defaultdict(list)
+        judges: dict[int, Callable[[Row], Verdict]] = {}
         for place in places:
             row = layout.unpack_from(frame.rows, place * layout.size)
-            judge = self._judges.get(row[0]) or self._judges.setdefault(row[0], self._judge_for(row[0]))
+            judge = judges.get(row[0]) or judges.setdefault(row[0], self._judge_for(row[0]))
             vote, detail = judge(row)
             if vote in (Vote.SAVED, Vote.LATE):
                 kept[row[0], vote].append(place)
@@ -134,7 +135,7 @@ class _Exceptions:
         if not replica.votes_on(key, self._frame.version):
             return lambda _: _RETRY
         try:
-            closed = self._state.closed(key)
+            closed = None if job else self._state.outlines.get(key)
         except Unreadable:
             return lambda _: _RETRY
         if closed:
@@ -159,14 +160,14 @@ class _Exceptions:
 
         return judge
 
-    def _judge_late(self, closed: Closed, row: Row) -> Verdict:
-        job, shard = closed.outline, row[_SHARD]
+    def _judge_late(self, job: Outline, row: Row) -> Verdict:
+        shard = int(row[_SHARD])
         if verdict := self._refusal(job.id, job.spec, row):
             return verdict
-        for redone in reversed(job.result.redone):
+        for redone in reversed(job.redone):
             if row[_GENERATION] < redone.generation and shard in redone.shards:
                 return _void(job.id, row, redone.generation)
-        if shard not in job.result.missing:
+        if not job.is_missing(shard):
             return Vote.COUNTED, ""
         return Vote.LATE, f"job {job.id} closed without shard {shard}"
 
@@ -179,17 +180,17 @@ class _Exceptions:
 
     def _keep(self, kept: dict[tuple[int, Vote], list[int]]) -> None:
         frame, state, late = self._frame, self._state, []
-        rows = np.frombuffer(frame.rows, report_dtype(len(frame.metrics) or 1))
-        workers = np.frombuffer(frame.workers, np.uint64)
+        size = packed(len(frame.metrics) or 1).size
         state.names.learn(frame.names)
         for (key, vote), places in kept.items():
-            closed = state.closed(key)
-            names = (closed.outline.spec if closed else state.jobs[key].spec).metric_names
-            some = _widened(rows.take(places), frame.metrics, names)
-            if vote == Vote.LATE:
-                late.append((key, _late_reports(some, workers.take(places), state.names.by_key)))
+            closed = state.outlines.get(key) if vote == Vote.LATE else None
+            names = (closed or state.jobs[key]).spec.metric_names
+            rows = [_widened(frame.rows[at * size : (at + 1) * size], frame.metrics, names) for at in places]
+            workers = [frame.workers[at * 8 : (at + 1) * 8] for at in places]
+            if closed:
+                late.append((key, _late_reports(rows, workers, state.names.by_key, len(names) or 1)))
             else:  # it named only some of the job's metrics
-                wide = replace(frame, metrics=names, rows=some.tobytes(), workers=workers[places].tobytes())
+                wide = replace(frame, metrics=names, rows=b"".join(rows), workers=b"".join(workers))
                 if len(merge_frames(state, [wide], self._now, replaying=False)):
                     raise RuntimeError(f"rows judged fit for job key {key} were not taken")
                 self._replica.out.records.append(wide)
@@ -227,20 +228,22 @@ def _why_unfit(spec: Spec, metrics: tuple[str, ...], row: Row) -> str:
     return ""
 
 
-def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:
+def _widened(row: bytes, given: tuple[str, ...], names: tuple[str, ...]) -> bytes:
     """With a column for each of the job's metrics."""
     if given == names:
-        return rows
-    wide = np.zeros(len(rows), report_dtype(len(names)))
-    for field in rows.dtype.names or ():
-        wide[field] = _NO_SCORE if field == "values" else rows[field]
-    wide["values"][:, [names.index(name) for name in given]] = rows["values"]
-    return wide
+        return row
+    fields = packed(len(given)).unpack(row)
+    values = {name: fields[_FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(given)}
+    columns = [value for name in names for value in values.get(name, _NO_SCORE)]
+    return packed(len(names)).pack(*fields[:_FIRST_VALUE], *columns)
 
 
-def _late_reports(rows: Rows, workers: NDArray[np.uint64], names: dict[int, str]) -> Reports:
-    rows["job"] = workers
-    if len(rows) > 1:
-        rows = rows.take(np.unique(rows["shard"], return_index=True)[1])
-    present = {key: names[key] for key in rows["job"].tolist()}
-    return Reports(rows.tobytes(), present, rows.dtype["values"].shape[0])
+def _late_reports(rows: list[bytes], workers: list[bytes], names: dict[int, str], metrics: int) -> Reports:
+    """The first for each shard, with its worker's key in place of its job's."""
+    first: dict[int, bytes] = {}
+    for row, worker in zip(rows, workers, strict=True):
+        first.setdefault(int.from_bytes(row[8:12], "little"), worker + row[8:])
+    keys = [int.from_bytes(worker, "little") for worker in workers]
+    return Reports(
+        b"".join(map(first.__getitem__, sorted(first))), {key: names[key] for key in keys}, metrics
+    )

@@ -10,11 +10,12 @@ from clippool.model.spec import Spec, key_of
 from clippool.protocol.job import Disturbance, JobReplica, headline_column
 from clippool.protocol.messages import Accept, Copy, Decide, Late, Prepare
 from clippool.protocol.names import Names
+from clippool.protocol.outlines import Outlines
 from clippool.protocol.register import Proposal
 from clippool.protocol.tables import Tables
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Redo, Reports
 
-MAX_CACHED_BYTES = 16 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
+MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
 MAX_WEIGHT, JOB_WEIGHT = 20_000, 200
 
 
@@ -60,6 +61,7 @@ class State:
         self.weight_by_owner: Counter[str | None] = Counter()
         self.weight = 0
         self.on_closed: Callable[[int, float], None] = lambda weight, age_s: None
+        self.outlines = Outlines(self.closed)
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
         self._cached_bytes = 0

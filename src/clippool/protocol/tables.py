@@ -337,8 +337,8 @@ class Table:
         tables.changed_at[self.handle] = now
 
     def _rows_in(self, cells: Cells) -> Rows:
-        words = cells.view(np.uint64).reshape(-1, cells.itemsize // 8)
-        return np.frombuffer(words[:, :-1].tobytes(), self.tables.dtype)
+        split = np.dtype([("row", np.void, self.tables.dtype.itemsize), ("stamp", "<u8")])
+        return np.frombuffer(cells.view(split)["row"].tobytes(), self.tables.dtype)
 
     def copy(self, names: Names, wanted: NDArray[np.bool_] | None = None) -> Reports:
         """With stamps, for another replica to merge."""

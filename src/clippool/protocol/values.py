@@ -11,7 +11,6 @@ import numpy as np
 
 from clippool.model.codec import decode_extra
 from clippool.model.job import Job, JobSummary
-from clippool.model.result import Redone
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, Spec, StoredSpec
@@ -68,17 +67,8 @@ class Redo(msgspec.Struct, frozen=True, tag=2):
     workers: list[str] = []  # whose reports those were
 
 
-class _Fates(msgspec.Struct, frozen=True, gc=False):
-    missing: ShardSet
-    redone: list[Redone] = []
-
-
-class Outline(msgspec.Struct, frozen=True, gc=False):
-    """What a late report needs of a closed job. It decodes into far fewer objects than the whole."""
-
-    id: str
+class _WithSpec(msgspec.Struct):
     spec: Spec
-    result: _Fates
 
 
 class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
@@ -103,12 +93,12 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
         return msgspec.json.decode(self.summary_json, type=JobSummary)
 
     @cached_property
-    def outline(self) -> Outline:
-        return msgspec.json.decode(self.body, type=Outline, dec_hook=decode_extra)
+    def spec(self) -> Spec:
+        return msgspec.json.decode(self.body, type=_WithSpec).spec
 
     @property
     def counted(self) -> ShardSet:
-        return self.outline.result.missing.complement(self.outline.spec.shards)
+        return result.counted if (result := self.job.result) else ShardSet()
 
 
 Decision = Entry | Redo | Closed

@@ -41,7 +41,7 @@ class _SurelyNew(Overloaded):
 
 
 def spec_of(job: Entry | Closed) -> Spec:
-    return job.outline.spec if isinstance(job, Closed) else job.spec
+    return job.spec
 
 
 def id_of(job: Entry | Closed) -> str:
@@ -154,7 +154,7 @@ class Jobs:
         counted, late = await self.counted(old), await self.late(old)
         names = counted.names | late.names
         workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
-        spec = spec_taking_over(asked, old.outline.spec, [names[key] for key in workers])
+        spec = spec_taking_over(asked, old.spec, [names[key] for key in workers])
         taken = [
             rows.compress(are_taken_over(spec, rows["shard"], rows["worker"]))
             for rows in (counted.array, late.array)

@@ -115,9 +115,9 @@ def routes(reducer: Reducer) -> list[Route]:
         closed = await reading.with_reports(job_id := request.params["id"])
 
         async def render() -> LargeBody:
-            return await LargeBody.of(rendering.reports(closed.outline.spec, await jobs.counted(closed)))
+            return await LargeBody.of(rendering.reports(closed.spec, await jobs.counted(closed)))
 
-        return Response(await (turns.once(job_id, render) if _is_large(closed.outline.spec) else render()))
+        return Response(await (turns.once(job_id, render) if _is_large(closed.spec) else render()))
 
     async def peek(request: Request) -> Response:
         async with await turn_for(request):
