@@ -41,7 +41,7 @@ How much one reducer grew in `tests/promises/test_slow_clients.py`, in MiB; stre
 | Answers in parts, shared | 3 | 1,096 to 1,119 | 43 to 51 | 0.53 to 2.5 |
 | And huge pages | 2 | 1,064, 1,177 | 39, 41 | 1.0, 1.1 |
 | And one malloc arena | 2 | 940, 976 | 35, 40 | 0.64, 0.94 |
-| And two budgets | 1 | 865 | 66 | 0.71 |
+| And two budgets | 2 | 865, 893 | 66, 67 | 0.71, 0.79 |
 
 In three of these runs at least one small job did not finish in time; we did not find out why. The targets were 500 MB beside the
 tables, and 0.1 s. A profile shows the rest of the delay in steps that handle a whole million-shard table at once: copying and

@@ -123,7 +123,12 @@ def ledger(
 ) -> None:
     """Choose which nodes hold the ledger's members."""
     members = [name.strip() for name in names.split(",")]
-    _run(folder, lambda operator: operator.seat(members), timeout_s)
+
+    async def steps(operator: "Operator") -> None:
+        await operator.seat(members)
+        await operator.wait_for_replicas()
+
+    _run(folder, steps, timeout_s)
     print(f"The ledger's members are {', '.join(members)}.")
 
 

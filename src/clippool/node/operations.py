@@ -17,7 +17,7 @@ from clippool.model.errors import Conflict, Invalid, NotFound, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.config import MIN_NODES, Config, check_node
 from clippool.node.link import Link, Waive
-from clippool.protocol.layout import reducers_of
+from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap, node_of
 
 POLL_EVERY_S = 0.2
@@ -141,6 +141,23 @@ class Operator:
 
         await self._until(seated)
         await self._unseat([node for node in leaving if node.name in running])
+
+    async def wait_for_replicas(self) -> None:
+        """Until each partition has as many as the ledger's size calls for, with all of its jobs."""
+
+        async def replicated() -> str | None:
+            partition_map = await read_map(self.ledger)
+            if not partition_map:
+                return "a reducer to start"
+            wanted = replicas_for(await self.nodes(), len(partition_map.placements[0].target))
+            left = sum(
+                len(partitions)
+                for placement, partitions in partition_map.grouped
+                if len(placement.slots) != wanted or not all(slot.settled for slot in placement.slots)
+            )
+            return f"{left} partitions to have {wanted} replicas" if left else None
+
+        await self._until(replicated)
 
     async def accept_loss(self) -> None:
         nodes = await self.nodes()
