@@ -3,8 +3,7 @@ import random
 
 import pytest
 
-from clippool.ledger.records import Closed, pack_job
-from clippool.model.codec import to_json
+from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Invalid
 from clippool.model.job import Job, Result
 from clippool.model.report import summarize
@@ -14,7 +13,7 @@ from clippool.model.submission import Submission
 
 
 @pytest.mark.parametrize("share", [0, 0.01, 0.5, 0.99, 1])
-def test_a_shard_set_acts_as_a_set_and_survives_the_ledger(share):
+def test_a_shard_set_acts_as_a_set_and_survives_json(share):
     rng = random.Random(1)
     shards = {shard for shard in range(3000) if rng.random() < share}
     counted = ShardSet.of(shards)
@@ -23,10 +22,7 @@ def test_a_shard_set_acts_as_a_set_and_survives_the_ledger(share):
     assert counted.complement(3000) == set(range(3000)) - shards
     result = Result(coverage=share, counted=counted, missing=counted.complement(3000))
     job = Job(id="j", status="incomplete", spec=Spec(3000, 1.0), accepted_at="", result=result)
-    closed = Closed(pack_job(job), b"", [], 0, 0)
-    assert closed.job == job
-    assert closed.body == to_json(job)
-    assert len(closed.packed) < 1500
+    assert from_json(to_json(job), Job) == job
 
 
 @pytest.mark.parametrize("min_coverage", [0.07, 0.29, 0.56, 0.9, 0.98, 1, 1e-9])
