@@ -14,6 +14,8 @@ if sys.version_info >= (3, 14):
 else:
     from backports import zstd
 
+MAX_PLAIN_RESULT_BYTES = 4000  # below this, a decompressor costs more to set up than all the rest of a read
+ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 RESULT_LEVEL = 1
 REPORTS_LEVEL = -5  # the fastest that still finds the repeats
 
@@ -28,25 +30,26 @@ class _Compressors(threading.local):
     def __init__(self) -> None:
         self.by_level = {level: zstd.ZstdCompressor(level) for level in (RESULT_LEVEL, REPORTS_LEVEL)}
 
-    def compress(self, value: Closed | Reports, level: int) -> bytes:
-        return self.by_level[level].compress(_encode(value), zstd.ZstdCompressor.FLUSH_FRAME)
+    def compress(self, data: bytes, level: int) -> bytes:
+        return self.by_level[level].compress(data, zstd.ZstdCompressor.FLUSH_FRAME)
 
 
 _compress = _Compressors().compress
 
 
 def pack_closed(closed: Closed) -> bytes:
-    return _compress(closed, RESULT_LEVEL)
+    plain = _encode(closed)
+    return _compress(plain, RESULT_LEVEL) if len(plain) > MAX_PLAIN_RESULT_BYTES else plain
 
 
 def unpack_closed(packed: bytes) -> Closed:
-    return _decode_closed(zstd.decompress(packed))
+    return _decode_closed(zstd.decompress(packed) if packed.startswith(ZSTD_MAGIC) else packed)
 
 
 def pack_reports(reports: Reports) -> bytes:
     """Column by column, since most columns are constant and compress at almost no cost."""
     words = np.frombuffer(reports.rows, np.uint64).reshape(-1, row_dtype(reports.metrics).itemsize // 8)
-    return _compress(Reports(words.T.tobytes(), reports.names, reports.metrics), REPORTS_LEVEL)
+    return _compress(_encode(Reports(words.T.tobytes(), reports.names, reports.metrics)), REPORTS_LEVEL)
 
 
 def unpack_reports(packed: bytes) -> Reports:

@@ -191,7 +191,7 @@ class Repair:
         keys, places = (np.concatenate(column) for column in zip(*found, strict=True))
         keys, refused = keys[places.argsort()], 0
         for at in range(0, len(keys), MAX_COMPARED_KEYS):
-            page = [key for key in keys[at : at + MAX_COMPARED_KEYS].tolist() if key not in self._archive]
+            page = keys[at : at + MAX_COMPARED_KEYS].tolist()
             refused += sum(key not in self._archive for key in await self._copy(donor, "results", page))
         return refused
 

@@ -38,8 +38,11 @@ def matches(search: Search, closed: Closed) -> bool:
 
 def _terms(status: str | None, owner: str | None, labels: dict[str, str] | None) -> list[int]:
     texts = [f"label {name}={value}" for name, value in (labels or {}).items()]
-    texts += [f"{field} {value}" for field, value in (("status", status), ("owner", owner)) if value]
-    return [zlib.crc32(text.encode()) for text in texts]
+    if status:
+        texts.append(f"status {status}")
+    if owner:
+        texts.append(f"owner {owner}")
+    return list(map(zlib.crc32, map(str.encode, texts)))
 
 
 def _column(data: bytes) -> NDArray[np.uint32]:
