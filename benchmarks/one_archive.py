@@ -99,6 +99,13 @@ async def time_puts(folder, smooth):
         f"{cpu_s / jobs * 1e6:.0f} µs of CPU and {size_of(folder) / jobs / 1e3:.1f} kB a job, "
         f"loop lag p99 {np.quantile(lags_s, 0.99) * 1e3:.1f} ms"
     )
+    row_bytes, reports = row_dtype(1).itemsize, samples[0][1]
+    ones = [Reports(reports.rows[n * row_bytes : (n + 1) * row_bytes], {1: "gpu-node-1"}) for n in range(20)]
+    late = [(key, 0, one) for one in ones for batch in batches for key, _, _ in batch]
+    cpu_s = time.process_time()
+    for at in range(0, len(late), 1000):
+        await archive.put_late(late[at : at + 1000])
+    print(f"  late reports, one at a time: {(time.process_time() - cpu_s) / len(late) * 1e6:.1f} µs each")
     await archive.expire(1)
     print(f"  after expiry: {size_of(folder) / jobs / 1e3:.2f} kB a job")
     archive.close()

@@ -56,7 +56,7 @@ def test_a_process_stops_voting_once_another_has_claimed_its_name():
 def test_a_closed_job_confirms_a_counted_shard_and_keeps_a_late_one():
     cluster = closed_with_shard_0()
     assert cluster.report([B], 0) + cluster.report([B], 1) == [Vote.COUNTED, Vote.LATE]
-    assert [reports.array["shard"].tolist() for _, reports in cluster.replicas[B].state.late] == [[1]]
+    assert [reports.array["shard"].tolist() for *_, reports in cluster.replicas[B].state.late] == [[1]]
 
 
 def test_a_job_with_a_task_wants_a_ticket_open_or_closed():

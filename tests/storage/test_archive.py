@@ -46,8 +46,8 @@ def test_the_first_late_report_of_a_shard_stays():
         archive, key = MemoryArchive(), key_of(0)
         await fill(archive, [0, 1])
         first, second = reports_of(1, [7, 900_000]), reports_of(2, [6, 7, 300])
-        await archive.put_late([(key, first)])
-        await archive.put_late([(key, second), (key, reports_of(3, [6]))])
+        await archive.put_late([(key, 2000, first)])
+        await archive.put_late([(key, 2000, second), (key, 2000, reports_of(3, [6]))])
         late = await MemoryArchive(archive.disk).late(key)
         assert (
             late.rows
@@ -107,7 +107,7 @@ def test_expiry_frees_the_disk_and_keeps_results(tmp_path):
     async def run():
         archive = on_disk(tmp_path)
         await fill(archive, range(100))
-        await archive.put_late([(key_of(3), reports_of(3, [9]))])
+        await archive.put_late([(key_of(3), 2000 + 3, reports_of(3, [9]))])
         full = size_of(tmp_path / "counted")
         await archive.expire(2050)
         assert size_of(tmp_path / "counted") < 0.7 * full
@@ -124,7 +124,7 @@ def test_a_dropped_partition_stays_dropped_and_can_return():
     async def run():
         archive = MemoryArchive()
         await fill(archive, range(60))
-        await archive.put_late([(key_of(n), reports_of(n, [9])) for n in range(60)])
+        await archive.put_late([(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(60)])
         await archive.drop(range(512))
         await fill(archive, [1])
         kept = [n for n in range(60) if key_of(n) >> 54 >= 512]
@@ -143,7 +143,7 @@ async def small_disk():
     archive = MemoryArchive(segment_records=2)
     for number in range(3):
         await archive.put([job(number)])
-        await archive.put_late([(key_of(number), reports_of(number, [9]))])
+        await archive.put_late([(key_of(number), 2000 + number, reports_of(number, [9]))])
     return archive.disk
 
 
@@ -282,3 +282,33 @@ def test_a_later_format_is_refused():
     )
     with pytest.raises(LaterFormat, match="later release"):
         MemoryArchive(disk)
+
+
+def test_late_reports_that_trickle_in_are_kept_once_in_any_order_of_arrival():
+    async def run():
+        one, other, key = MemoryArchive(), MemoryArchive(), key_of(0)
+        for shard in [*range(150), 3, 4]:
+            await one.put_late([(key, 2000, reports_of(shard, [shard]))])
+        size, one = sum(one.disk.folders["late"].sizes().values()), MemoryArchive(one.disk)
+        await one.put_late([(key, 2000, reports_of(99, [5]))])
+        assert sum(one.disk.folders["late"].sizes().values()) == size
+        await other.put_late([(key, 2000, reports_of(shard, [shard])) for shard in reversed(range(150))])
+        assert await one.late(key) == await other.late(key)
+        assert one.index("late").digests(range(1024)) == other.index("late").digests(range(1024))
+
+    asyncio.run(run())
+
+
+def test_rot_in_the_newest_jobs_is_found_and_told_by_the_first_repair():
+    async def run():
+        disk, told = await small_disk(), []
+        for folder in disk.folders.values():
+            name = max(name for name in folder.files if name.endswith(".data"))
+            folder.replace(name, folder.files[name][:-1] + b"?")
+        archive = MemoryArchive(disk)
+        archive.on_rot = lambda: told.append(1)
+        async for _ in archive.lacking(0):
+            pass
+        assert archive.rotten() == [key_of(2)] and len(told) == 3
+
+    asyncio.run(run())

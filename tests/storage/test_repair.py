@@ -99,8 +99,8 @@ def test_reports_are_awaited_from_a_silent_holder_and_not_when_lost(caplog):
         await fill(a, range(40), with_reports=False)
         await fill(b, range(20))
         await fill(c, range(10, 38))
-        await a.put_late([(key_of(7), reports_of(7, [8]))])
-        await b.put_late([(key_of(7), reports_of(7, [9, 500]))])
+        await a.put_late([(key_of(7), 2000 + 7, reports_of(7, [8]))])
+        await b.put_late([(key_of(7), 2000 + 7, reports_of(7, [9, 500]))])
         replicas.down = {"c"}
         assert await replicas.copy_reports("a", 2005) > 0 and "no replica" not in caplog.text
         replicas.down = set()
@@ -117,7 +117,7 @@ def test_the_scrub_finds_rot_that_nobody_reads_and_repair_mends_it(seed):
         replicas, rng = Replicas(), random.Random(seed)
         for archive in replicas.archives.values():
             await fill(archive, range(40))
-            await archive.put_late([(key_of(n), reports_of(n, [9])) for n in range(40)])
+            await archive.put_late([(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(40)])
         a = replicas.archives["a"]
         await replicas.copy_reports("a")
         for _ in range(8):

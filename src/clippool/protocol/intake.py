@@ -188,7 +188,9 @@ class _Exceptions:
             rows = [_widened(frame.rows[at * size : (at + 1) * size], frame.metrics, names) for at in places]
             workers = [frame.workers[at * 8 : (at + 1) * 8] for at in places]
             if closed:
-                late.append((key, _late_reports(rows, workers, state.names.by_key, len(names) or 1)))
+                late.append(
+                    (key, closed.closed_ms, _late_reports(rows, workers, state.names.by_key, len(names) or 1))
+                )
             else:  # it named only some of the job's metrics
                 wide = replace(frame, metrics=names, rows=b"".join(rows), workers=b"".join(workers))
                 if len(merge_frames(state, [wide], self._now, replaying=False)):

@@ -58,9 +58,9 @@ class Ack(Message, tag=2):
 
 
 class Late(Message, tag=3):
-    """Logged: reports that met their job closed."""
+    """Logged: reports that met their job closed, each after its key and when it closed."""
 
-    reports: list[tuple[int, Reports]]
+    reports: list[tuple[int, int, Reports]]
 
 
 class AddNote(Message, tag=4):
@@ -245,7 +245,7 @@ class Donation(Message, tag=25):
     copies: list[Copy] = []
     closed: list[Decide] = []  # the jobs that its archive does not have yet
     next: int | None = None
-    late: list[tuple[int, Reports]] = []  # not in its archive yet either
+    late: list[tuple[int, int, Reports]] = []  # not in its archive yet either
 
 
 # The cluster

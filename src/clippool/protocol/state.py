@@ -54,7 +54,7 @@ class State:
         self.tables: dict[int, Tables] = {}  # by their number of metrics
         self.names, self.disturbance = Names(), Disturbance()
         self.unarchived: dict[int, Unarchived] = {}
-        self.late: list[tuple[int, Reports]] = []  # also not archived yet
+        self.late: list[tuple[int, int, Reports]] = []  # also not archived yet
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
         self.open_shards = 0

@@ -97,7 +97,7 @@ class Answers:
                 unarchived = self._state.unarchived.get(key)
                 return Fetched((unarchived and unarchived.reports) or await self._archive.counted(key))
             if self._replica.votes_on(key, fetch.version):
-                late = [reports for late_key, reports in self._state.late if late_key == key]
+                late = [reports for late_key, _, reports in self._state.late if late_key == key]
                 stored = await self._archive.late(key)
                 return Fetched(merged([stored, *late] if stored else late))
         return None

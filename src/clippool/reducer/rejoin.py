@@ -83,7 +83,7 @@ class Rejoin:
             return donation
         wanted, size = set(recover.partitions), 0
         if recover.after < 0:
-            donation.late = [pair for pair in state.late if partition_of(pair[0]) in wanted]
+            donation.late = [one for one in state.late if partition_of(one[0]) in wanted]
         for key in sorted(
             k for k in (*state.jobs, *state.unarchived) if k > recover.after and partition_of(k) in wanted
         ):

@@ -145,6 +145,6 @@ async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
         outcome = "mended"
     if job.late:
         await archive.put([(key, standing, reports if standing.digest == closed.digest else None)])
-        await archive.put_late([(key, unpack_reports(job.late))])
+        await archive.put_late([(key, closed.closed_ms, unpack_reports(job.late))])
         outcome = "mended"
     return outcome

@@ -9,23 +9,26 @@ import logging
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
-import numpy as np
-
 from clippool.protocol.values import NO_REPORTS, Closed, Listed, Reports, Search, Unreadable
+from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
-from clippool.storage.late import LateReports, chunks_of
+from clippool.storage.late import Late, LateReports
 from clippool.storage.results import Results
 from clippool.storage.segment import MARK_BYTES, Record
-from clippool.storage.store import MAX_SEGMENT_RECORDS, Store, places
+from clippool.storage.store import MAX_SEGMENT_RECORDS, Store
 
 READER_THREADS = 3
+LATE_SEGMENT_FACTOR = 4  # their records are small and many
+CHECKED_AT_START_BYTES = 8 * 2**20  # at the end of each store's last two segments
+CHECK_FILES_EVERY_S = 0.5
 SCRUB_STEP_PAUSE_S = 0.05  # 5 MB a second
-SCRUB_FIRST_PAUSE_S = 5.0
+SCRUB_FIRST_PAUSE_S = 2.0
 SCRUB_PAUSE_S = 60.0
 
 Kind = Literal["results", "counted", "late"]
@@ -54,11 +57,16 @@ class Archive:
         segment_records: int = MAX_SEGMENT_RECORDS,
     ) -> None:
         self._on_damage, self._reader, self._writer = on_damage, read, write
-        self._results = Results(Store(folder_of("results"), segment_records))
-        self._counted = Store(folder_of("counted"), segment_records)
-        self._late = LateReports(Store(folder_of("late"), segment_records))
+        self.on_rot: Callable[[], None] = lambda: None  # from any thread, once for each bad copy that is met
+        self._results = Results(Store(folder_of("results"), segment_records), lambda: self.on_rot())
+        self._counted = Counted(
+            Store(folder_of("counted"), segment_records), self._results, lambda: self.on_rot()
+        )
+        self._late = LateReports(
+            Store(folder_of("late"), LATE_SEGMENT_FACTOR * segment_records), lambda: self.on_rot()
+        )
+        self._parts = self._results, self._late, self._counted
         self._expired_before_ms = 0
-        self._unchecked: set[int] = set()  # segments whose jobs may lack their reports
         self._has_surveyed = False
         self.sequence = self._sequence()  # grows with each new result, so the log can tell an older archive
 
@@ -120,38 +128,23 @@ class Archive:
                 for key, closed, reports in jobs
                 if reports and reports.rows and self._lacks_reports(key, closed.closed_ms)
             }
-            self._counted.append(list(counted.values()))
+            self._counted.store.append(list(counted.values()))
             new = {key: closed for key, closed, _ in jobs if self._results.needs(key)}
             self._add_results([(key, closed, pack_closed(closed)) for key, closed in new.items()])
 
         await self._write(put)
 
     def _lacks_reports(self, key: int, closed_ms: int) -> bool:
-        return closed_ms >= self._expired_before_ms and self._counted.index.get(key) is None
+        return closed_ms >= self._expired_before_ms and self._counted.store.index.get(key) is None
 
     def _add_results(self, jobs: list[tuple[int, Closed, bytes]]) -> None:
         self._results.add(jobs)
         if any(c.digest != NO_REPORTS and self._lacks_reports(key, c.closed_ms) for key, c, _ in jobs):
-            self._unchecked.add(self._results.store.active)
+            self._counted.unchecked.add(self._results.store.active)
 
-    async def put_late(self, late: Sequence[tuple[int, Reports]]) -> None:
+    async def put_late(self, late: Sequence[Late]) -> None:
         """Durably. For each shard the first one stays. They expire with the counted reports."""
-
-        def put() -> None:
-            chunks = []
-            for key, reports in late:
-                closed_ms = self._closed_ms(key)
-                chunks += [(chunk, closed_ms, part) for chunk, part in chunks_of(key, reports)]
-            self._late.add(chunks)
-
-        await self._write(put)
-
-    def _closed_ms(self, key: int) -> int:
-        """For a job that cannot be read, the newest time known."""
-        with suppress(Unreadable):
-            if closed := self.lookup(key):
-                return closed.closed_ms
-        return max([self._expired_before_ms, *(s.newest_ms for s in self._results.store.spans.values())])
+        await self._write(lambda: self._late.add(late))
 
     async def counted(self, key: int) -> Reports | None:
         """Only if they match the job's digest."""
@@ -161,28 +154,21 @@ class Archive:
                 if (closed := self.lookup(key)) and closed.closed_ms >= self._expired_before_ms:
                     if closed.digest == NO_REPORTS:
                         return Reports()
-                    if record := self._counted_record(key):
+                    if record := self._counted.record(key):
                         if (reports := unpack_reports(record.payload)).digest() == closed.digest:
                             return reports
-                        self._forget_counted(key, self._counted.index.get(key) or 0)
+                        self._counted.note_rot(key, self._counted.store.index.get(key) or 0)
             return None
 
         return await self._read(read)
 
-    def _counted_record(self, key: int) -> Record | None:
-        if (place := self._counted.index.get(key)) is None:
-            return None
-        if not (record := self._counted.read(key, place)):
-            self._forget_counted(key, place)
-        return record
-
-    def _forget_counted(self, key: int, place: int) -> None:
-        if self._counted.index.discard(key, place) and (at := self._results.store.index.get(key)):
-            logger.error("the reports of job %016x are damaged, and will be copied from another replica", key)
-            self._unchecked.add(at >> 32)
-
     async def late(self, key: int) -> Reports | None:
-        return await self._read(lambda: self._late.of_job(key, self._expired_before_ms))
+        found = await self._read(lambda: self._late.read(key))
+        return found[1] if found and found[0].closed_ms >= self._expired_before_ms else None
+
+    def _packed_late(self, key: int) -> Record | None:
+        found = self._late.read(key)
+        return found[0]._replace(payload=pack_reports(found[1])) if found else None
 
     async def search(self, search: Search) -> list[Listed]:
         try:
@@ -205,7 +191,7 @@ class Archive:
 
         while await self._write(
             lambda: (
-                expire_one(self._counted, self._counted.remove)
+                expire_one(self._counted.store, self._counted.store.remove)
                 or expire_one(self._late.store, self._late.remove)
             )
         ):
@@ -213,7 +199,7 @@ class Archive:
 
     async def drop(self, partitions: Sequence[int]) -> None:
         def drop() -> None:
-            for store in (self._results.store, self._counted, self._late):
+            for store in (self._results.store, self._counted.store, self._late):
                 store.drop(partitions)
             self._results.rotten.difference_update([key for key in self.rotten() if key not in self])
 
@@ -229,7 +215,7 @@ class Archive:
         """To read only. The values are places, but those of late reports are digests."""
         if kind == "late":
             return self._late.digests
-        return self._counted.index if kind == "counted" else self._results.store.index
+        return self._counted.store.index if kind == "counted" else self._results.store.index
 
     def rotten(self) -> list[int]:
         """The jobs whose `Closed` is known to be unreadable."""
@@ -238,61 +224,42 @@ class Archive:
     async def lacking(self, expired_before_ms: int) -> AsyncIterator[list[int]]:
         """The jobs whose counted reports should be here and are not, a segment at a time."""
 
-        def check(number: int) -> list[int]:
-            self._unchecked.discard(number)  # first, so that a put beside this call is not missed
-            span = self._results.store.spans.get(number)
-            if not span or span.newest_ms < expired_before_ms:
-                return []
-            try:
-                keys = self._lacking_in(number, expired_before_ms)
-            except OSError:
-                self._unchecked.add(number)
-                raise
-            if keys:
-                self._unchecked.add(number)
-            return keys
-
         if not self._has_surveyed:
-            self._unchecked.update(await self._read(self._segments_without_reports))
+            await self._read(self._check_newest)
+            await self._read(self._counted.survey)
             self._has_surveyed = True
-        for number in sorted(self._unchecked.copy(), reverse=True):
-            if keys := await self._read(lambda: check(number)):  # noqa: B023
+        since_ms = max(expired_before_ms, self._expired_before_ms)
+        for number in sorted(self._counted.unchecked.copy(), reverse=True):
+            if keys := await self._read(partial(self._counted.lacking_in, number, since_ms)):
                 yield keys
 
-    def _segments_without_reports(self) -> set[int]:
-        """From the indexes alone, so that a start does not go through every job."""
-        numbers: set[int] = set()
-        for partition in self.partitions():
-            keys, places = self._results.store.index.entries(partition)
-            lacking = ~np.isin(keys, self._counted.index.entries(partition)[0], assume_unique=True)
-            numbers.update(np.flatnonzero(np.bincount((places[lacking] >> 32).astype(np.intp))).tolist())
-        return numbers
-
-    def _lacking_in(self, number: int, expired_before_ms: int) -> list[int]:
-        table, keys = self._results.store.table(number), []
-        table = table[table["closed_ms"] >= max(expired_before_ms, self._expired_before_ms)]
-        for key, place in zip(table["key"].tolist(), places(number, table).tolist(), strict=True):
-            if self._counted.index.get(key) is None and self._results.store.index.get(key) == place:
-                with suppress(Unreadable):
-                    if (closed := self.lookup(key)) and closed.digest != NO_REPORTS:
-                        keys.append(key)
-        return keys
+    def _check_newest(self) -> None:
+        """The newest jobs may have only two copies yet, so neither should wait for the scrub."""
+        for part in self._parts:
+            for number in sorted(part.store.spans.copy())[-2:]:
+                for bad in part.store.find_rot(number, CHECKED_AT_START_BYTES):
+                    for key, place in bad:
+                        part.note_rot(key, place)
 
     async def export(self, kind: Kind, keys: Sequence[int], max_bytes: int) -> tuple[list[Item], int]:
         """The readable values of the first keys, until they pass `max_bytes`, and how many keys that took."""
-        stores = {"results": self._results.store, "counted": self._counted, "late": self._late.store}
-        noting_rot = {
-            "results": self._readable_result,
-            "counted": self._counted_record,
-            "late": self._late.chunk,
-        }
+
+        def records() -> Iterator[Record | None]:
+            if kind == "late":
+                return map(self._packed_late, keys)
+            part, again = (
+                (self._counted, self._counted.record)
+                if kind == "counted"
+                else (self._results, self._readable_result)
+            )
+            return (found or again(key) for key, found in zip(keys, part.store.read_many(keys), strict=True))
 
         def export() -> tuple[list[Item], int]:
             items: list[Item] = []
             size = 0
-            for done, (key, found) in enumerate(zip(keys, stores[kind].read_many(keys), strict=True), 1):
-                if record := found or noting_rot[kind](key):
-                    items.append((key, record.closed_ms, record.payload))
+            for done, record in enumerate(records(), 1):
+                if record:
+                    items.append((record.key, record.closed_ms, record.payload))
                     if (size := size + len(record.payload)) >= max_bytes:
                         return items, done
             return items, len(keys)
@@ -304,7 +271,7 @@ class Archive:
 
         def export() -> list[PackedJob | None]:
             jobs: list[PackedJob | None] = []
-            size, records = 0, (self._results.store.read_many(keys), self._counted.read_many(keys))
+            size, records = 0, (self._results.store.read_many(keys), self._counted.store.read_many(keys))
             for key, result, counted in zip(keys, *records, strict=True):
                 jobs.append(job := self._packed(key, result or self._readable_result(key), counted))
                 if (size := size + sum(len(value or b"") for value in job or ())) >= max_bytes:
@@ -316,10 +283,8 @@ class Archive:
     def _packed(self, key: int, result: Record | None, counted: Record | None) -> PackedJob | None:
         if not result or result.closed_ms < self._expired_before_ms:
             return PackedJob(result.payload, None, None) if result else None
-        counted, late = counted or self._counted_record(key), self._late.of_job(key, self._expired_before_ms)
-        return PackedJob(
-            result.payload, counted.payload if counted else None, pack_reports(late) if late else None
-        )
+        counted, late = counted or self._counted.record(key), self._packed_late(key)
+        return PackedJob(result.payload, counted.payload if counted else None, late.payload if late else None)
 
     def _readable_result(self, key: int) -> Record | None:
         with suppress(Unreadable):
@@ -335,7 +300,7 @@ class Archive:
                 self._add_results([(key, unpack_closed(packed), packed) for key, packed in new])
             elif kind == "counted":
                 lacking = [item for item in items if self._lacks_reports(item[0], item[1])]
-                self._counted.append([Record(key, at_ms, 0, packed) for key, at_ms, packed in lacking])
+                self._counted.store.append([Record(key, at_ms, 0, packed) for key, at_ms, packed in lacking])
             else:
                 kept = [item for item in items if item[1] >= self._expired_before_ms]
                 self._late.add([(key, at_ms, unpack_reports(packed)) for key, at_ms, packed in kept])
@@ -344,18 +309,28 @@ class Archive:
 
     async def scrub(self) -> AsyncIterator[None]:
         """Read everything once, so that rot is found while other copies are good. Yields after each step."""
-        for store, on_rot in (
-            (self._results.store, self._results.note_rot),
-            (self._late.store, self._late.forget),
-            (self._counted, self._forget_counted),
-        ):
-            for number in sorted({store.active, *store.spans.copy()}):
-                await self._write(lambda: store.mend(number))  # noqa: B023
-                steps: Iterator[list[tuple[int, int]]] = store.find_rot(number)
-                while (bad := await self._read(lambda: next(steps, None))) is not None:  # noqa: B023
-                    for key, place in bad:
-                        on_rot(key, place)
+        for part in self._parts:
+            for number in sorted({part.store.active, *part.store.spans.copy()}):
+                await self._write(partial(part.store.mend, number))
+                steps = part.store.find_rot(number)
+
+                def step() -> bool:
+                    bad = next(steps, None)  # noqa: B023
+                    for key, place in bad or ():
+                        part.note_rot(key, place)  # noqa: B023
+                    return bad is not None
+
+                while await self._read(step):
                     yield
+
+    async def check_files(self) -> None:
+        """Notice a deleted folder, which an idle reducer would otherwise not touch."""
+
+        def check() -> None:
+            for part in self._parts:
+                part.store.check_files()
+
+        await self._write(check)
 
 
 def _threads(count: int, name: str) -> tuple[ThreadPoolExecutor, Runner]:
@@ -370,9 +345,16 @@ class DiskArchive(Archive):
         self._readers, read = _threads(READER_THREADS, "archive-read")
         self._writers, write = _threads(1, "archive-write")
         super().__init__(lambda kind: DiskFolder(folder / kind), on_damage, read, write, **sizes)
-        self._scrubbing: asyncio.Task[None] | None = None
+        self._tasks: list[asyncio.Task[None]] = []
         with suppress(RuntimeError):
-            self._scrubbing = asyncio.get_running_loop().create_task(self._keep_scrubbing())
+            loop = asyncio.get_running_loop()
+            self._tasks = [loop.create_task(self._keep_scrubbing()), loop.create_task(self._keep_checking())]
+
+    async def _keep_checking(self) -> None:
+        while True:
+            await asyncio.sleep(CHECK_FILES_EVERY_S)
+            with suppress(OSError):
+                await self.check_files()
 
     async def _keep_scrubbing(self) -> None:
         await asyncio.sleep(SCRUB_FIRST_PAUSE_S)
@@ -385,7 +367,7 @@ class DiskArchive(Archive):
             await asyncio.sleep(SCRUB_PAUSE_S)
 
     def close(self) -> None:
-        if self._scrubbing:
-            self._scrubbing.cancel()
+        for task in self._tasks:
+            task.cancel()
         self._readers.shutdown()
         self._writers.shutdown()

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from clippool.protocol.values import Closed, Reports, row_dtype
 
@@ -16,6 +17,7 @@ else:
 
 MAX_PLAIN_RESULT_BYTES = 4000  # below this, a decompressor costs more to set up than all the rest of a read
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
+LONG_COPY_BYTES = 2**20
 RESULT_LEVEL = 1
 REPORTS_LEVEL = -5  # the fastest that still finds the repeats
 
@@ -46,16 +48,21 @@ def unpack_closed(packed: bytes) -> Closed:
     return _decode_closed(zstd.decompress(packed) if packed.startswith(ZSTD_MAGIC) else packed)
 
 
+def _transposed(words: NDArray[np.uint64]) -> bytes:
+    """Only the first way lets go of the GIL, and taking it back costs more than a small copy."""
+    return np.ascontiguousarray(words.T).tobytes() if words.nbytes > LONG_COPY_BYTES else words.T.tobytes()
+
+
 def pack_reports(reports: Reports) -> bytes:
     """Column by column, since most columns are constant and compress at almost no cost."""
     words = np.frombuffer(reports.rows, np.uint64).reshape(-1, row_dtype(reports.metrics).itemsize // 8)
-    return _compress(_encode(Reports(words.T.tobytes(), reports.names, reports.metrics)), REPORTS_LEVEL)
+    return _compress(_encode(Reports(_transposed(words), reports.names, reports.metrics)), REPORTS_LEVEL)
 
 
 def unpack_reports(packed: bytes) -> Reports:
     stored = _decode_reports(zstd.decompress(packed))
     columns = np.frombuffer(stored.rows, np.uint64).reshape(row_dtype(stored.metrics).itemsize // 8, -1)
-    return Reports(columns.T.tobytes(), stored.names, stored.metrics)
+    return Reports(_transposed(columns), stored.names, stored.metrics)
 
 
 class PackedJob(NamedTuple):

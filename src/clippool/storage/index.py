@@ -23,7 +23,7 @@ def partitions_of(keys: Keys) -> NDArray[np.intp]:
     return (keys >> PARTITION_SHIFT).astype(np.intp)
 
 
-def _mixed(number: Any) -> Any:
+def mixed(number: Any) -> Any:
     """SplitMix64's hash, of an int or of an array of them."""
     number = number + 0x9E3779B97F4A7C15 & MASK
     number = (number ^ number >> 30) * 0xBF58476D1CE4E5B9 & MASK
@@ -41,7 +41,7 @@ class Index:
         self._lock = threading.Lock()
 
     def hashes(self, keys: N, values: N) -> N:
-        hashed: N = _mixed(keys ^ values if self.shares_values else keys)
+        hashed: N = mixed(keys ^ values if self.shares_values else keys)
         return hashed
 
     def digests(self, partitions: Iterable[int]) -> list[int]:
@@ -107,8 +107,10 @@ class Index:
             keys, values = self._part(key >> PARTITION_SHIFT)
             at = bisect_left(keys, key)
             if at < len(keys) and keys[at] == key:
-                self._digests[key >> PARTITION_SHIFT] -= self.hashes(key, values[at])
-                values[at] = value
+                earlier, values[at] = values[at], value
+                if not self.shares_values:
+                    return
+                self._digests[key >> PARTITION_SHIFT] -= self.hashes(key, earlier)
             else:
                 keys.insert(at, key)
                 values.insert(at, value)

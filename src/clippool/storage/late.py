@@ -1,102 +1,123 @@
 """Reports that came after their job closed.
 
-They trickle in, so a job's are kept in chunks of neighbouring shards, and a new one rewrites only its chunk.
-A chunk's tag is a digest of its shards, by which two replicas see whether they hold the same.
+They trickle in one at a time, so nothing is rewritten: each record has a job's new ones, and the place of its
+record before. The tag is a digest of all its shards so far, by which two replicas see if they hold the same.
 """
 
-import hashlib
-from collections.abc import Iterator, Sequence
+import struct
+from array import array
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
-from clippool.model import limits
-from clippool.model.rows import Rows
-from clippool.protocol.values import Reports
-from clippool.storage.encoding import pack_reports, unpack_reports
-from clippool.storage.index import PARTITION_SHIFT, Index
+from clippool.protocol.values import Reports, row_dtype
+from clippool.storage.index import MASK, Index, mixed
 from clippool.storage.segment import Record
 from clippool.storage.store import Store
 
-CHUNK_SHARDS = 128
-MAX_CHUNKS = limits.MAX_SHARDS // CHUNK_SHARDS + 1
+MAX_CACHED_SHARDS = 3_000_000  # in each of two generations
+JOB_WEIGHT_SHARDS = 70  # what a cached job takes beside its shards
+
+Late = tuple[int, int, Reports]  # a job's key, when it closed, and reports
 
 
-def _hash(data: bytes) -> int:
-    return int.from_bytes(hashlib.blake2b(data, digest_size=8).digest(), "little")
+class Link(msgspec.Struct, array_like=True, gc=False):
+    previous: int  # a place, or 0
+    rows: bytes  # in any order
+    names: dict[int, str]
+    metrics: int
 
 
-def _first_chunk(job: int) -> int:
-    """The key of the job's chunk 0. All of its chunks fall in its own partition."""
-    within = _hash(job.to_bytes(8, "little")) % ((1 << PARTITION_SHIFT) - MAX_CHUNKS)
-    return job >> PARTITION_SHIFT << PARTITION_SHIFT | within
+class Chain(NamedTuple):
+    place: int
+    digest: int
+    shards: "array[int]"
 
 
-def _with_names(rows: Rows, names: dict[int, str], metrics: int) -> Reports:
-    used = {worker: names[worker] for worker in np.unique(rows["worker"]).tolist() if worker in names}
-    return Reports(rows.tobytes(), used, metrics)
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Link).decode
 
 
-def _merged(parts: Sequence[Reports]) -> Reports:
-    """For each shard, the first."""
-    rows = np.concatenate([part.array for part in parts])
-    names = {worker: name for part in parts for worker, name in part.names.items()}
-    return _with_names(rows[np.unique(rows["shard"], return_index=True)[1]], names, parts[0].metrics)
-
-
-def chunks_of(job: int, reports: Reports) -> Iterator[tuple[int, Reports]]:
-    rows, first = _merged([reports]).array, _first_chunk(job)
-    numbers, starts = np.unique(rows["shard"] // CHUNK_SHARDS, return_index=True)
-    for number, part in zip(numbers.tolist(), np.split(rows, starts[1:]), strict=False):
-        yield first + number, _with_names(part, reports.names, reports.metrics)
+@cache
+def _shard_of_row(metrics: int) -> struct.Struct:
+    row = row_dtype(metrics)
+    offset = row["worker"].itemsize  # the shard comes next
+    return struct.Struct(f"<{offset}xI{row.itemsize - offset - 4}x")
 
 
 class LateReports:
-    def __init__(self, store: Store) -> None:
-        self.store = store
-        self.digests = Index(shares_values=True)  # by chunk
+    def __init__(self, store: Store, on_rot: Callable[[], None]) -> None:
+        self.store, self._on_rot = store, on_rot
+        self.digests = Index(shares_values=True)
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
         for partition in self.digests.partitions():
             keys, digests = self.digests.entries(partition)
             void = ~np.isin(keys, store.index.entries(partition)[0])
             for key, digest in zip(keys[void].tolist(), digests[void].tolist(), strict=True):
                 self.digests.discard(key, digest)
+        self._recent: dict[int, Chain] = {}  # so that a repeat is told from a new report with no read
+        self._older: dict[int, Chain] = {}
+        self._recent_shards = 0
 
-    def chunk(self, key: int) -> Record | None:
-        if (place := self.store.index.get(key)) is None:
+    def read(self, key: int) -> tuple[Record, Reports] | None:
+        """The job's last record, and all its reports. With any record bad, it has none until repair."""
+        if not (head := self.store.index.get(key)):
             return None
-        if not (record := self.store.read(key, place)):
-            self.forget(key, place)
-        return record
+        place, records, links = head, [], []
+        while place:
+            if not (record := self.store.read(key, place)):
+                if self.store.index.discard(key, head):
+                    self.digests.discard(key, self.digests.get(key) or 0)
+                    self._on_rot()
+                return None
+            records.append(record)
+            links.append(_decode(record.payload))
+            place = links[-1].previous
+        rows = np.frombuffer(b"".join(link.rows for link in links), row_dtype(links[0].metrics))
+        names = {worker: name for link in links for worker, name in link.names.items()}
+        used = {worker: names[worker] for worker in np.unique(rows["worker"]).tolist() if worker in names}
+        return records[0], Reports(rows.take(rows["shard"].argsort()).tobytes(), used, links[0].metrics)
 
-    def forget(self, key: int, place: int) -> None:
-        if self.store.index.discard(key, place):
-            self.digests.discard(key, self.digests.get(key) or 0)
+    def note_rot(self, key: int, _place: int) -> None:
+        """Reading tells whether that record is still in the job's chain."""
+        self.read(key)
 
-    def add(self, chunks: Sequence[tuple[int, int, Reports]]) -> None:
-        """Each is a chunk's key, when its job closed, and reports of its shards."""
-        changed: dict[int, tuple[int, Reports]] = {}
-        for key, closed_ms, reports in chunks:
-            if key in changed:
-                changed[key] = closed_ms, _merged([changed[key][1], reports])
-            elif not (record := self.chunk(key)):
-                changed[key] = closed_ms, reports
-            else:
-                held = unpack_reports(record.payload)
-                if len((both := _merged([held, reports])).rows) > len(held.rows):
-                    changed[key] = closed_ms, both
-        records = [
-            Record(key, closed_ms, _hash(reports.array["shard"].tobytes()), pack_reports(reports))
-            for key, (closed_ms, reports) in changed.items()
-        ]
-        self.store.append(records)
-        for record in records:
+    def _chain(self, key: int) -> Chain:
+        if place := self.store.index.get(key):
+            if (chain := self._recent.get(key) or self._older.get(key)) and chain.place == place:
+                return chain
+            if found := self.read(key):
+                chain = Chain(place, found[0].tag, array("I", found[1].array["shard"].tobytes()))
+                self._remember(key, chain)
+                return chain
+        return Chain(0, 0, array("I"))
+
+    def _remember(self, key: int, chain: Chain) -> None:
+        if key not in self._recent:
+            self._recent_shards += JOB_WEIGHT_SHARDS + len(chain.shards)
+            if self._recent_shards > MAX_CACHED_SHARDS:
+                self._recent, self._older, self._recent_shards = {}, self._recent, len(chain.shards)
+        self._recent[key] = chain
+
+    def add(self, late: Iterable[Late]) -> None:
+        """For each shard the first one stays."""
+        by_job: dict[int, list[Late]] = {}
+        for one in late:
+            by_job.setdefault(one[0], []).append(one)
+        records, shards = [], []
+        for key, parts in by_job.items():
+            chain = self._chain(key)
+            new, link = _new_in(parts, chain)
+            if new:
+                records.append(
+                    Record(key, parts[0][1], sum(map(mixed, new), chain.digest) & MASK, _encode(link))
+                )
+                shards.append(chain.shards + array("I", new))
+        for record, place, held in zip(records, self.store.append(records), shards, strict=True):
             self.digests.set(record.key, record.tag)
-
-    def of_job(self, job: int, expired_before_ms: int) -> Reports | None:
-        first = _first_chunk(job)
-        records = map(self.chunk, self.store.index.keys_between(first, first + MAX_CHUNKS))
-        parts = [unpack_reports(r.payload) for r in records if r and r.closed_ms >= expired_before_ms]
-        return _merged(parts) if parts else None
+            self._remember(record.key, Chain(place, record.tag, held))
 
     def remove(self, number: int) -> None:
         for key, _, digest, _, _ in self.store.remove(number).tolist():
@@ -106,3 +127,21 @@ class LateReports:
         self.store.drop(partitions)
         for partition in partitions:
             self.digests.drop(partition)
+
+
+def _new_in(parts: list[Late], chain: Chain) -> tuple[Sequence[int], Link]:
+    first = parts[0][2]
+    row = _shard_of_row(first.metrics)
+    if len(parts) == 1 and len(first.rows) == row.size:  # the usual case
+        shard = row.unpack(first.rows)
+        return () if shard[0] in chain.shards else shard, Link(
+            chain.place, first.rows, first.names, first.metrics
+        )
+    held, names = set(chain.shards), dict[int, str]()
+    new: dict[int, bytes] = {}
+    for _, _, reports in parts:
+        names |= reports.names
+        for at, (one,) in enumerate(row.iter_unpack(reports.rows)):
+            if one not in held and one not in new:
+                new[one] = reports.rows[at * row.size : (at + 1) * row.size]
+    return list(new), Link(chain.place, b"".join(new.values()), names, first.metrics)

@@ -2,7 +2,7 @@
 
 import logging
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -33,8 +33,8 @@ def _newest_first(rows: NDArray[np.intp], times: Keys, keys: Keys, likely: int) 
 
 
 class Results:
-    def __init__(self, store: Store) -> None:
-        self.store = store
+    def __init__(self, store: Store, on_rot: Callable[[], None]) -> None:
+        self.store, self._on_rot = store, on_rot
         self.rotten: set[int] = set()  # keys whose record is known to be bad
         self._terms_lock = threading.Lock()
         self._building = store.active, TermsBuilder()  # may lag behind its segment
@@ -51,6 +51,7 @@ class Results:
         if self.store.index.get(key) == place and key not in self.rotten:
             logger.error("the result of job %016x is damaged, and will be copied from another replica", key)
             self.rotten.add(key)
+            self._on_rot()
 
     def needs(self, key: int) -> bool:
         return key in self.rotten or self.store.index.get(key) is None

@@ -181,10 +181,10 @@ class Store:
                 start, data = place, self.folder.read(file_name(place >> 32), place & 0xFFFFFFFF, size)
             yield segment.parse(data, key, place - start) or self.read(key, place)
 
-    def append(self, records: Sequence[Record]) -> None:
-        """Durably, and all in one segment. A record replaces any earlier one of its key."""
+    def append(self, records: Sequence[Record]) -> list[int]:
+        """Durably, and all in one segment. A record replaces any earlier one of its key. Gives places."""
         if not records:
-            return
+            return []
         if self.active_records >= self._segment_records or self._end >= MAX_SEGMENT_BYTES:
             self.seal()
         parts: list[bytes] = []
@@ -199,8 +199,10 @@ class Store:
         table = np.array(rows, TABLE)
         self._rows[self.active] += table.tobytes()
         self._widen(self.active, table)
-        for key, _, _, offset, _ in rows:
-            self.index.set(key, self.active << 32 | offset)
+        written = places(self.active, table).tolist()
+        for record, place in zip(records, written, strict=True):
+            self.index.set(record.key, place)
+        return list(written)
 
     def seal(self) -> None:
         number = self.active
@@ -245,10 +247,11 @@ class Store:
             if (places(number, table) < self._void_before[partitions_of(table["key"])]).all():
                 self.remove(number)
 
-    def find_rot(self, number: int) -> Iterator[list[tuple[int, int]]]:
+    def find_rot(self, number: int, last_bytes: int = 2**32) -> Iterator[list[tuple[int, int]]]:
         """Reads a segment in small steps, and gives the key and place of each bad record in the step."""
-        table, start = self.table(number), 0
+        table = self.table(number)
         ends = table["offset"].astype(np.int64) + HEADER_BYTES + table["size"]
+        start = int(ends.searchsorted(ends.max(initial=0) - last_bytes))
         while start < len(table):
             first = int(table["offset"][start])
             stop = max(start + 1, int(ends.searchsorted(first + READ_AHEAD_BYTES)))
@@ -259,6 +262,10 @@ class Store:
                 if not segment.parse(data, key, at - first)
             ]
             start = stop
+
+    def check_files(self) -> None:
+        if not self.folder.read(name := file_name(self.active), 0, 1):
+            raise FileNotFoundError(f"{self.folder}/{name}")
 
     def mend(self, number: int) -> None:
         """Write again whatever describes the segment and has gone bad."""

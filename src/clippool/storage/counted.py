@@ -1,0 +1,66 @@
+"""The counted reports of closed jobs, and which jobs lack theirs."""
+
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+
+import numpy as np
+
+from clippool.protocol.values import NO_REPORTS, Unreadable
+from clippool.storage.encoding import unpack_closed
+from clippool.storage.results import Results
+from clippool.storage.segment import Record
+from clippool.storage.store import Store, places
+
+logger = logging.getLogger(__name__)
+
+
+class Counted:
+    def __init__(self, store: Store, results: Results, on_rot: Callable[[], None]) -> None:
+        self.store, self._results, self._on_rot = store, results, on_rot
+        self.unchecked: set[int] = set()  # segments of results whose jobs may lack their reports
+
+    def record(self, key: int) -> Record | None:
+        if (place := self.store.index.get(key)) is None:
+            return None
+        if not (record := self.store.read(key, place)):
+            self.note_rot(key, place)
+        return record
+
+    def note_rot(self, key: int, place: int) -> None:
+        if self.store.index.discard(key, place) and (at := self._results.store.index.get(key)):
+            logger.error("the reports of job %016x are damaged, and will be copied from another replica", key)
+            self.unchecked.add(at >> 32)
+            self._on_rot()
+
+    def survey(self) -> None:
+        """Fills `unchecked` from the indexes alone, so that a start does not go through every job."""
+        for partition in self._results.store.index.partitions():
+            keys, at = self._results.store.index.entries(partition)
+            lacking = ~np.isin(keys, self.store.index.entries(partition)[0], assume_unique=True)
+            self.unchecked.update(np.flatnonzero(np.bincount((at[lacking] >> 32).astype(np.intp))).tolist())
+
+    def lacking_in(self, number: int, expired_before_ms: int) -> list[int]:
+        """Of the jobs in this segment of results."""
+        self.unchecked.discard(number)  # first, so that a put beside this call is not missed
+        span = self._results.store.spans.get(number)
+        if not span or span.newest_ms < expired_before_ms:
+            return []
+        try:
+            table = self._results.store.table(number)
+            table = table[table["closed_ms"] >= expired_before_ms]
+            entries = zip(table["key"].tolist(), places(number, table).tolist(), strict=True)
+            keys = [key for key, place in entries if self._lacks(key, place)]
+        except OSError:
+            self.unchecked.add(number)
+            raise
+        if keys:
+            self.unchecked.add(number)
+        return keys
+
+    def _lacks(self, key: int, place: int) -> bool:
+        if self.store.index.get(key) is None and self._results.store.index.get(key) == place:
+            with suppress(Unreadable):
+                record = self._results.record(key)
+                return record is not None and unpack_closed(record.payload).digest != NO_REPORTS
+        return False
