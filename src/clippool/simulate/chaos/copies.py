@@ -22,7 +22,7 @@ Held = dict[str, tuple[str, str | None]]
 
 READS_AT_ONCE = 32
 READ_TIMEOUT_S = 20
-RECOVER_TIMEOUT_S = 90
+RECOVER_TIMEOUT_S = 180
 SIGNAL_S = 0.1  # a signal takes a moment to land
 
 
@@ -95,7 +95,9 @@ def held_by_lone_disk(folder: Path, **placed: Any) -> Held:
         while (done := operate(folder, "recover")).returncode:
             if time.monotonic() > give_up_at:
                 raise Unavailable(f"{folder} does not recover: {done.stderr[-300:]}")
-        while any(map(cluster.trouble, cluster.names)) and time.monotonic() < give_up_at:
+        while trouble := next(filter(None, map(cluster.trouble, cluster.names)), None):
+            if time.monotonic() > give_up_at:
+                raise Unavailable(f"a cluster on this disk alone does not recover: {trouble}")
             operate(folder, "accept-loss")
         held = held_by(cluster)
     shutil.rmtree(folder / "data")

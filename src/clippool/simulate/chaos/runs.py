@@ -111,14 +111,18 @@ class MixedRun:
                 self._tell("letting the jobs finish")
             if self._samples and not self._back_up():
                 self._found.append(Violation("backup_is_whole", "", "the last backup failed"))
+        self._write_notes("faults.gz")
         self._try_samples()
-        with contextlib.closing(Record(self._plan.folder / "faults.gz")) as record:
-            for note in self._notes:
-                record.write(note)
+        self._write_notes("copies.gz")
         logs = (stage.cluster.log_path(name).read_bytes() for name in stage.names)
         tracebacks = sum(log.count(b"Traceback (most recent call last)") for log in logs)
         self._tell("checking the records")
         return check(self._plan.folder, forge=forge, found=self._found) | {"tracebacks_in_logs": tracebacks}
+
+    def _write_notes(self, name: str) -> None:
+        with contextlib.closing(Record(self._plan.folder / name)) as record:
+            while self._notes:
+                record.write(self._notes.pop(0))
 
     def _schedule(
         self, faults: list[str], count: int, upgrade: Upgrade | None
@@ -209,6 +213,6 @@ class MixedRun:
                     note.sent["held"] = copies.held_by_backup(path)
                 else:
                     note.sent["held"] = copies.held_by_lone_disk(path, prefix=self._stage.prefix)
-                    self._notes.append(note)
+                self._notes.append(note)
             except ClippoolError as error:
                 self._found.append(Violation("recovers", "", f"on {path.name}: {error}"))

@@ -71,7 +71,7 @@ def _describe(history: History) -> Json:
         "taken over": sum(bool(job.spec["from_job"]) for job in closed),
         "whole listings": sum(not walk.sent["partial"] for walk in history.noted("walk")),
         "partial listings": sum(walk.sent["partial"] for walk in history.noted("walk")),
-        "backups": len(history.noted("backup")),
+        "backups": sum(backup.sent["held"] is None for backup in history.noted("backup")),
         "restores": sum(backup.sent["held"] is not None for backup in history.noted("backup")),
         "lone disks": len(history.noted("disk")),
         "spools": len(history.noted("spool")),

@@ -40,8 +40,10 @@ def figures_follow_from_reports(job: Story, _: History) -> Findings:
     typed, rows = _typed(job)
     if _can_pool(job) and typed.result and (why := why_not_pooled(typed.result, typed.spec, rows)):
         yield why
+    sizes = [one["n"] + one.get("unscored", 0) for one in reports]
     expected = {
-        "plain_mean": sum(one["estimate"] * one["n"] for one in reports) / sum(one["n"] for one in reports),
+        "plain_mean": sum(one["estimate"] * size for one, size in zip(reports, sizes, strict=True))
+        / sum(sizes),
         "rollouts": sum(min(one["n"], planned) for one in reports),
     }
     for name, value in expected.items():
