@@ -23,6 +23,7 @@ from clippool.model.errors import ClippoolError, Overloaded, Unauthorized, Unava
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
 OVERDUE_S = 0.06  # a request unanswered for this long gets its node pinged
+USUAL_MARGIN, MAX_USUAL_S = 1.5, 0.15  # but not within the time that its receipts have lately taken
 MAX_PING_GAP_S = 0.15  # pings thin out to this while a request is held
 PATIENCE_S = 0.04  # the least, for a ping's answer; doubles each time that silence moves the same request
 MAX_BUSY_S = 0.5  # a ping that takes longer met a node that had stopped, and says nothing about load
@@ -108,6 +109,7 @@ class Channel:
         self._returning = False
         self._home_at = time.monotonic()  # when it last used or tried its first node
         self._slow_ping_s, self._slow_ping_at = 0.0, 0.0
+        self._usual_s = 0.0
         self.due = 0.0
         self.closed = False
 
@@ -231,6 +233,8 @@ class Channel:
                 self._ping_answered(link)
         elif isinstance(answer, Saved) or answer.status not in (Unavailable.status, Overloaded.status):
             del self._requests[answer.id]
+            if isinstance(answer, Saved):
+                self._usual_s += (min(self._ticker.now - request.sent_at, MAX_USUAL_S) - self._usual_s) / 4
             request.link = link
             request.done(answer)
         elif request.link is link:
@@ -293,7 +297,10 @@ class Channel:
 
     def _check_on(self, link: Link, overdue: list[Request]) -> None:
         now = self._ticker.now
-        if link.transport:
+        if (
+            link.transport
+            and now - min(request.sent_at for request in overdue) >= USUAL_MARGIN * self._usual_s
+        ):
             # The gap between pings doubles for as long as no new request falls overdue.
             waited_s = link.pinged_at - max(request.sent_at for request in overdue)
             if now - link.pinged_at >= max(
