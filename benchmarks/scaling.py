@@ -1,59 +1,100 @@
-"""Runs `tenfold`'s load at given rates on a cluster whose nodes have one core each.
+"""Compares one large cluster with separate three-node clusters on the same cores, under the same load.
 
-python benchmarks/scaling.py --nodes 12 --first-core 0 --load-cores 12-31 300 400
+python benchmarks/scaling.py --nodes 12 --first-core 0 --load-cores 12-31 100 130
 
-A cluster's throughput is the highest rate at which the checks pass with a p99 of 1 s. Cores share memory and
-a disk, so keep as many busy for each size: run four clusters of 3 nodes at once, to compare with one of 12.
+Each three nodes bring one `tenfold` load of their own, with 250 workers, at each of the given rates. The
+loads go to a cluster each, and then all to one cluster. The share of linear growth is the highest rate that
+the one cluster holds, over the highest that all the separate ones hold. On several machines, start the same
+loads by hand: `--show` prints the command.
 """
 
 import argparse
+import contextlib
 import json
+import math
 import os
 import subprocess
 import sys
 import tempfile
+import time
 
-from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
+from clippool.simulate.capacity import MAX_LATE_S, MAX_P99_S
+from clippool.simulate.meter import Meter
+from clippool.simulate.run import percentiles
+from clippool.simulate.workload import Workload
 
-MAP_S, DURATION_S = 10, 24
-JOBS_PER_S_PER_PROCESS = 50
+NODES_PER_LOAD, WORKERS_PER_LOAD = 3, 250
+PREPARE_S = 20
 
 
-def run(options, rate):
+def load_command(rate, hold_s):
+    jobs = round(rate * Workload.map_s)
+    shape = f"--rate {rate} --jobs {jobs} --duration {hold_s} --workers {WORKERS_PER_LOAD}"
+    return f"clippool simulate tenfold {shape} --audit-share 0.02 --json --per-job"
+
+
+def start_cluster(stack, nodes, first_core):
     def pinned(name):
-        return ["taskset", "-c", str(options.first_core + int(name.removeprefix("n")) - 1)]
+        return ["taskset", "-c", str(first_core + int(name.removeprefix("n")) - 1)]
 
-    processes = max(rate // JOBS_PER_S_PER_PROCESS, 2)
-    load = f"--rate {rate} --jobs {rate * MAP_S} --duration {DURATION_S} --processes {processes}"
-    command = f"-m clippool simulate tenfold {load} --teams {processes // 2} --json"
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LocalCluster(folder, options.nodes, 1, Tuning(max_open_jobs=50_000), prefix=pinned) as cluster,
-    ):
-        done = subprocess.run(
-            ["taskset", "-c", options.load_cores, sys.executable, *command.split()],
-            env=os.environ | cluster.env(),
-            capture_output=True,
-            text=True,
-        )
-    if not done.stdout:
-        sys.exit(done.stderr)
-    summary = json.loads(done.stdout)
-    failed = [gate["detail"] for gate in summary["gates"] if not gate["passed"]]
-    figures = ", ".join(
-        f"{name[:3]} {value or float('inf'):.2f} s" for name, value in summary["latency"].items()
+    folder = stack.enter_context(tempfile.TemporaryDirectory())
+    return stack.enter_context(LocalCluster(folder, nodes, 1, prefix=pinned))
+
+
+def run(options, size, rate):
+    """Gives each load's summary, and the processor seconds that the clusters took."""
+    with contextlib.ExitStack() as stack:
+        clusters = [
+            start_cluster(stack, size, options.first_core + at) for at in range(0, options.nodes, size)
+        ]
+        meters = list(map(Meter, clusters))
+        command = f"{load_command(rate, options.hold_s)} --processes 2 --start-at {time.time() + PREPARE_S}"
+        loads = [
+            subprocess.Popen(
+                ["taskset", "-c", options.load_cores, sys.executable, "-m", *command.split()],
+                env=os.environ | clusters[at // size].env(),
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                text=True,
+            )
+            for at in range(0, options.nodes, NODES_PER_LOAD)
+        ]
+        outputs = [load.communicate() for load in loads]
+        for meter in meters:
+            meter.sample()
+    summaries = [json.loads(out) if out else sys.exit(errors) for out, errors in outputs]
+    return summaries, sum(meter.cpu_s() for meter in meters)
+
+
+def describe(summaries, cpu_s):
+    latencies_s = [job["latency_s"] for summary in summaries for job in summary["per_job"]]
+    latency = percentiles([math.inf if s is None else s for s in latencies_s])
+    late_s = max(summary["lateness"]["p99_s"] for summary in summaries)
+    failed = sorted(
+        {gate["name"] for summary in summaries for gate in summary["gates"] if not gate["passed"]}
     )
-    late_ms = summary["lateness"]["p99_s"] * 1000
-    print(f"{options.nodes} nodes, {rate} jobs/s: {figures}; sent {late_ms:.0f} ms late", *failed, flush=True)
+    is_held = latency["p99_s"] < MAX_P99_S and late_s <= MAX_LATE_S and not failed
+    return (
+        f"{'held' if is_held else 'NOT held'}, p50 {latency['p50_s']:.2f} s, p99 {latency['p99_s']:.2f} s, "
+        f"{cpu_s / len(latencies_s) * 1000:.1f} CPU ms a job, sent {late_s * 1000:.0f} ms late"
+        + "".join(f", failed {name}" for name in failed)
+    )
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--nodes", type=int, required=True)
+    parser.add_argument("--nodes", type=int, choices=(6, 9, 12), default=12, help="with one core each")
     parser.add_argument("--first-core", type=int, default=0)
-    parser.add_argument("--load-cores", required=True, help="as for taskset")
-    parser.add_argument("rates", type=int, nargs="+", help="jobs a second")
+    parser.add_argument("--load-cores", default="12-31", help="as for taskset")
+    parser.add_argument("--hold-s", type=int, default=180, help="shorter holds flatter it")
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--show", action="store_true", help="only print each load's command")
+    parser.add_argument("rates", type=int, nargs="+", help="jobs a second for each three nodes")
     options = parser.parse_args()
     for rate in options.rates:
-        run(options, rate)
+        print(load_command(rate, options.hold_s), flush=True)
+        for size in [] if options.show else [NODES_PER_LOAD, options.nodes] * options.runs:
+            print(
+                f"  {options.nodes // size} x {size} nodes: {describe(*run(options, size, rate))}", flush=True
+            )
