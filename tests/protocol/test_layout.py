@@ -29,13 +29,13 @@ def test_a_restart_starts_an_epoch_only_where_the_reducer_has_a_slot():
     assert before.claim(B, 2).epoch(before.placement(0)) == before.version + 1
 
 
-@pytest.mark.parametrize(("count", "reducers", "replicas"), [(3, 1, 3), (3, 4, 3), (12, 1, 3), (7, 2, 5)])
+@pytest.mark.parametrize(("count", "reducers", "replicas"), [(3, 1, 3), (3, 4, 3), (48, 3, 3), (7, 2, 5)])
 def test_reducers_get_equal_shares_and_a_partition_is_on_distinct_nodes(count, reducers, replicas):
     targets = plan(nodes_of(count, reducers), replicas)
     assert all(len(set(map(node_of, target))) == replicas for target in targets)
     for shares in Counter(name for one in targets for name in one), Counter(one[0] for one in targets):
         assert shares.keys() == reducers_of(nodes_of(count, reducers)).keys()
-        assert max(shares.values()) - min(shares.values()) <= replicas
+        assert max(shares.values()) - min(shares.values()) <= 1
 
 
 def test_a_new_node_moves_a_small_share_of_the_slots():

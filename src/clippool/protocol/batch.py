@@ -6,8 +6,8 @@ busy peer that got everything twice would be the busier.
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import accumulate
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import accumulate, chain, compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,9 +17,9 @@ from clippool.model.report import Refusal, RefusalCode, why_invalid
 from clippool.model.rows import Rows, are_valid, report_dtype
 from clippool.model.spec import key_of
 from clippool.protocol.health import Health
-from clippool.protocol.messages import Ack, Append, Doubt, Vote
+from clippool.protocol.messages import Ack, Append, Doubt, Forward, Vote
 from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap, majority
-from clippool.protocol.timing import CALL_TIMEOUT_S, TAKEOVER_S
+from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, TAKEOVER_S
 
 Places = NDArray[np.int64]  # of rows in their batch
 
@@ -31,16 +31,24 @@ REFUSALS: dict[int, RefusalCode] = {
     Vote.INVALID: "invalid",
     Vote.NOT_ASSIGNED: "not_assigned",
 }
+VOTES = {code: vote for vote, code in REFUSALS.items()}
 DOUBT_FROM_TRY = 3
+RELAY_SILENT_S = 2 * FAILURE_TIMEOUT_S
 
 
 class Routes:
-    """The distinct replica sets of one map, whatever the order of their slots."""
+    """The distinct replica sets of one map, whatever the order of their slots.
 
-    def __init__(self, partition_map: PartitionMap) -> None:
-        self.version = partition_map.version
+    With `relays`, a partition's rows go to the one reducer that is named there for its first slot.
+    """
+
+    def __init__(self, partition_map: PartitionMap, relays: Mapping[str, str] | None = None) -> None:
+        self.version, self.are_relayed = partition_map.version, bool(relays)
         numbers: dict[tuple[str, ...], int] = {}
         sets = [tuple(sorted(placement.reducers)) for placement in partition_map.placements]
+        if relays:
+            firsts = (placement.reducers[0] for placement in partition_map.placements)
+            sets = [(relays.get(first, first),) for first in firsts]
         by_placement = [numbers.setdefault(reducers, len(numbers)) for reducers in sets]
         self.sets = list(numbers)
         self._set_of_partition = np.array(by_placement, np.uint16)[partition_map.index]
@@ -81,8 +89,23 @@ class Part:
         return has_no and (not expected or self.acks + expected < self.quorum)
 
 
+class RelayedPart(Part):
+    """The rows that go to one relay. What it does not settle goes straight to the replicas."""
+
+    __slots__ = ()
+
+    def is_overdue(self, health: Health, now: float) -> bool:
+        (relay,), waited_s = self.reducers, now - self.sent_at
+        lag_s = health.lag_s(relay)
+        is_silent = min(waited_s, health.unheard_s(relay)) > RELAY_SILENT_S + 2 * lag_s
+        return is_silent or waited_s > CALL_TIMEOUT_S + 8 * lag_s
+
+
 class Batch:
-    """Requests with the same metrics, all assigned or all not. A request is known by its number here."""
+    """Requests with the same metrics, all assigned or all not. A request is known by its number here.
+
+    `names` has each request's worker, unless `name_counts` says how many rows in turn have each name.
+    """
 
     def __init__(
         self,
@@ -92,6 +115,7 @@ class Batch:
         names: list[str],
         stamp: int,
         now: float,
+        name_counts: Sequence[int] = (),
     ) -> None:
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
         self.started_at, self.tries = now, 0
@@ -102,7 +126,8 @@ class Batch:
         counts = [len(chunk) // dtype.itemsize for chunk in chunks]
         self._ends, self._numbers = list(accumulate(counts)), np.arange(len(counts)).repeat(counts)
         keys = [key_of(name) if name else 0 for name in names]
-        self._workers = np.array(keys, np.uint64).take(self._numbers)
+        self._name_numbers = np.arange(len(names)).repeat(name_counts) if name_counts else self._numbers
+        self._workers = np.array(keys, np.uint64).take(self._name_numbers)
         self._refused: dict[int, list[Refusal]] = {}
         self._unanswered: Sequence[int] = range(len(chunks))
         self._parts: dict[Part, None] = {}  # those that wait for votes
@@ -120,10 +145,13 @@ class Batch:
 
     def frames(
         self, routes: Routes, now: float, is_trickle: bool = False
-    ) -> Iterator[tuple[str, list[Part], Append]]:
+    ) -> Iterator[tuple[str, list[Part], Append | Forward]]:
         """Route the unsent rows. Each reducer gets one frame, with its parts in turn."""
         places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
         self.unsent, self.tries = [], self.tries + 1
+        if routes.are_relayed:
+            yield from self._forwards(routes, places, now)
+            return
         cuts, rows, workers = [0, len(places)], self._bytes, self._workers
         if len(routes.sets) > 1:
             order, cuts = routes.split(self.rows["job"].take(places))
@@ -133,7 +161,9 @@ class Batch:
         keys, size = workers.tobytes(), self.rows.itemsize
         # Every frame may name all of the batch's workers, unless that would outweigh its rows.
         is_thin = len(self._names) * len(routes.sets) > 4 * len(places)
-        named = list(map(self._names.__getitem__, self._numbers.take(places).tolist())) if is_thin else []
+        named = (
+            list(map(self._names.__getitem__, self._name_numbers.take(places).tolist())) if is_thin else []
+        )
         shares: dict[str, list[tuple[Part, bytes, bytes, list[str]]]] = defaultdict(list)
         for reducers, start, end in zip(routes.sets, cuts, cuts[1:], strict=False):
             if start < end:
@@ -143,13 +173,34 @@ class Batch:
                     shares[reducer].append(share)
         for reducer, some in shares.items():
             parts, row_runs, key_runs, name_runs = zip(*some, strict=True)
-            names = [name for run in name_runs for name in run] if is_thin else self._names
+            names = list(dict.fromkeys(chain(*name_runs))) if is_thin else self._names
             head = routes.version, self._stamp, self._metrics, self._assigned
             yield (
                 reducer,
                 list(parts),
                 Append(*head, b"".join(row_runs), b"".join(key_runs), names, is_trickle),
             )
+
+    def _forwards(
+        self, routes: Routes, places: Places, now: float
+    ) -> Iterator[tuple[str, list[Part], Forward]]:
+        order, cuts = routes.split(self.rows["job"].take(places))
+        places = places.take(order)
+        rows, size, numbers = (
+            self.rows.take(places).tobytes(),
+            self.rows.itemsize,
+            self._name_numbers.take(places),
+        )
+        for relay, start, end in zip(routes.sets, cuts, cuts[1:], strict=False):
+            if start < end:
+                self._parts[part := RelayedPart(relay, places[start:end], now)] = None
+                counts = np.bincount(numbers[start:end]).tolist()
+                workers = list(compress(self._names, counts)), list(filter(None, counts))
+                yield (
+                    relay[0],
+                    [part],
+                    Forward(self._metrics, self._assigned, rows[start * size : end * size], *workers),
+                )
 
     def on_answer(self, reducer: str, parts: list[Part], answer: object, health: Health) -> bool:
         """Count one reducer's answer to its frame. True if some rows are now stuck."""
@@ -193,6 +244,10 @@ class Batch:
         """Make the rows that are stuck `unsent` again, or give them up."""
         doubts = []
         for part in list(self._parts):
+            if isinstance(part, RelayedPart):
+                if part.is_stuck(health) or part.is_overdue(health, now):
+                    self.unsent += filter(len, [self._conclude(part)])
+                continue
             lag_s = max(map(health.lag_s, part.reducers))
             is_hopeless = sum(not health.is_lost(name) for name in part.reducers) < part.quorum
             if is_hopeless or part.is_stuck(health) or now - part.sent_at > 2 * TAKEOVER_S + 4 * lag_s:
@@ -207,6 +262,13 @@ class Batch:
                         doubt = Doubt(np.unique(self.rows["job"].take(places)).tolist())
                         doubts += [(reducer, doubt) for reducer in part.reducers]
         return doubts
+
+    def hand_back(self) -> None:
+        """A relay does not retry: its other rows would wait. The sender of these rows tries them itself."""
+        for places in self.unsent:
+            for place in places.tolist():
+                self._refuse(place, "unavailable", "")
+        self.unsent = []
 
     @property
     def is_settled(self) -> bool:

@@ -9,6 +9,9 @@ class Health(Protocol):
     def is_able(self, reducer: str, partition: int) -> bool:
         """It is live, and votes there."""
 
+    def unheard_s(self, reducer: str) -> float:
+        """For how long no frame has come from it."""
+
     def is_lost(self, reducer: str) -> bool:
         """It has not been live for a good while."""
 

@@ -4,7 +4,8 @@ Reducers stand in a ring, and each is first in one replica set, with its nearest
 a reducer shares partitions with only a few others, however large the cluster is.
 """
 
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
@@ -25,10 +26,19 @@ def replicas_for(nodes: Sequence[Node], current: int = 3) -> int:
     return current if members == 4 else 5 if members > 4 else 3
 
 
-def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
+def ring_of(nodes: Iterable[Node]) -> list[str]:
     places = {name: (index + 0.5) / node.reducers for name, (node, index) in reducers_of(nodes).items()}
-    ring = sorted(places, key=places.__getitem__)
-    sets = []
+    return sorted(places, key=places.__getitem__)
+
+
+def arcs_of(ring: Sequence[str]) -> list[Sequence[str]]:
+    """The ring, cut into as many stretches as each has reducers."""
+    count = math.isqrt(len(ring))
+    return [ring[len(ring) * at // count : len(ring) * (at + 1) // count] for at in range(count)]
+
+
+def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
+    ring, sets = ring_of(nodes), []
     for at in range(len(ring)):
         by_node: dict[str, str] = {}
         for reducer in ring[at:] + ring[:at]:
@@ -42,9 +52,12 @@ def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
 def plan(nodes: Sequence[Node], replicas: int, current: Sequence[Target] = ()) -> list[Target]:
     """A target for each partition: equal shares, as near to `current` as they allow."""
     sets = replica_sets(nodes, replicas)
+    # Neighbouring sets share reducers, so those that get one partition more stand far apart.
+    each, spare = divmod(PARTITIONS, len(sets))
+    dealt = sets * each + [sets[at * len(sets) // spare] for at in range(spare)]
     if not current:
-        return [sets[partition % len(sets)] for partition in range(PARTITIONS)]
-    room = {target: len(range(at, PARTITIONS, len(sets))) for at, target in enumerate(sets)}
+        return dealt
+    room = Counter(dealt)
     waiting: dict[Target, list[int]] = defaultdict(list)
     for partition, held in enumerate(current):
         waiting[held].append(partition)

@@ -35,6 +35,16 @@ class Append(Message, tag=1):
     is_trickle: bool = False  # other reducers' frames are on their way, so it may wait a moment for them
 
 
+class Forward(Message, tag=35):
+    """Packed reports for a relay to get saved. Its `Ack` has the verdicts of their replicas."""
+
+    metrics: tuple[str, ...]
+    assigned: bool
+    rows: bytes
+    names: list[str]  # the workers, in the order of their rows
+    counts: list[int]  # how many rows each has
+
+
 class Vote(IntEnum):
     """One replica's word on one report. The first four count only from a quorum."""
 
@@ -308,7 +318,7 @@ Record = Append | Late | AddNote | Prepare | Accept | Decide | Copy | Ages | For
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | Look | Standing | Watch | Fetch | Fetched | Find | Found | Copy | Holding | Doubt | Pull | Recover
-    | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing
+    | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

@@ -30,9 +30,10 @@ Done = Callable[[list[Refusal]], None]
 
 
 @dataclass
-class _Gathered:
+class Gathered:
     chunks: list[bytes] = field(default_factory=list)
     names: list[str] = field(default_factory=list)
+    name_counts: list[int] = field(default_factory=list)  # empty if each chunk has one name
     callbacks: list[Done] = field(default_factory=list)
     size_bytes: int = 0
 
@@ -42,7 +43,7 @@ class Ingest:
         self.backlog_bytes = self.reports_received = self.reports_refused = 0
         self._peers, self._clock, self._now, self._loop = peers, clock, clock.now, asyncio.get_running_loop()
         self._routes: Routes | None = None
-        self._gathered: dict[tuple[tuple[str, ...], bool], _Gathered] = {}
+        self._gathered: dict[tuple[tuple[str, ...], bool], Gathered] = {}
         self._batches: dict[Batch, list[Done]] = {}
         self._queued: deque[tuple[Batch, list[Done], bool]] = deque()
         self._window: dict[Batch, float] = {}  # those that a live replica has yet to answer, and since when
@@ -50,7 +51,7 @@ class Ingest:
         self._retrying: set[Batch] = set()
         self._is_send_due = self._is_trickle = False
         self._gather_s = GATHER_S
-        self._sent_at = self._busy_since = -math.inf
+        self._sent_at = self._settled_at = self._busy_since = -math.inf
         self.on_trickle: Callable[[float], None] = lambda lasts_s: None
         self._stamp = 1
 
@@ -78,7 +79,7 @@ class Ingest:
         self.submit(worker, rows, metrics, partial(resolve, future), assigned)
         return await future
 
-    def _gather(self, metrics: tuple[str, ...], assigned: bool) -> _Gathered:
+    def _gather(self, metrics: tuple[str, ...], assigned: bool) -> Gathered:
         if not self._routes:
             raise Unavailable("this node is waiting for the partition map")
         if self.backlog_bytes > MAX_BACKLOG_BYTES:
@@ -89,11 +90,15 @@ class Ingest:
                 self._loop.call_later(wait_s, self._send_gathered)
             else:
                 self._loop.call_soon(self._send_gathered)
-        return self._gathered.setdefault((metrics, assigned), _Gathered())
+        return self._gathered.setdefault((metrics, assigned), Gathered())
 
     def _wait_s(self) -> float:
         now = self._now()
-        if now - self._sent_at > self._gather_s * (1 if self._is_trickle else LULL_SHARE):
+        if self._is_trickle:  # a stall is no lull, and clients that wait for receipts send nothing
+            is_lull = not self._batches and now - self._settled_at > self._gather_s
+        else:
+            is_lull = now - self._sent_at > self._gather_s * LULL_SHARE
+        if is_lull:
             self._busy_since = now
         self._is_trickle = now - self._busy_since > TRICKLE_AFTER_S
         if not self._is_trickle:
@@ -112,7 +117,9 @@ class Ingest:
     def _start(self, metrics: tuple[str, ...], assigned: bool, is_trickle: bool = False) -> None:
         gathered = self._gathered.pop((metrics, assigned))
         self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
-        batch = Batch(metrics, assigned, gathered.chunks, gathered.names, self._stamp, self._now())
+        batch = Batch(
+            metrics, assigned, gathered.chunks, gathered.names, self._stamp, self._now(), gathered.name_counts
+        )
         self.backlog_bytes += batch.rows.nbytes
         self.reports_received += len(batch.rows)
         self._queued.append((batch, gathered.callbacks, is_trickle))
@@ -134,10 +141,12 @@ class Ingest:
     def delay_s(self) -> float:
         return self._now() - self._queued[0][0].started_at if self._queued else 0
 
+    def _routes_for(self, is_trickle: bool) -> Routes | None:
+        return self._routes
+
     def _send(self, batch: Batch, is_trickle: bool = False) -> None:
-        frames = (
-            list(batch.frames(self._routes, self._now(), is_trickle)) if self._routes and batch.unsent else []
-        )
+        routes = self._routes_for(is_trickle)
+        frames = list(batch.frames(routes, self._now(), is_trickle)) if routes and batch.unsent else []
         batch.awaited.update(reducer for reducer, _, _ in frames)
         for reducer, parts, frame in frames:
             self._peers.ask(reducer, frame, partial(self._on_answer, batch, reducer, parts))
@@ -182,6 +191,7 @@ class Ingest:
             return
         if batch.is_settled:
             del self._batches[batch]
+            self._settled_at = self._now()
             self.backlog_bytes -= batch.rows.nbytes
         for number, refused in batch.answers():
             self.reports_refused += len(refused)

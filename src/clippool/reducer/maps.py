@@ -1,25 +1,32 @@
 """This process's view of the membership and the partition map. Only changes need the ledger."""
 
+import asyncio
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from clippool.ledger.membership import read_membership
 from clippool.ledger.partitions import read_stored_map, swap_map, unpack_map
 from clippool.ledger.store import Stored
 from clippool.model.cluster import Membership, Node
+from clippool.model.errors import Unavailable
 from clippool.protocol.layout import plan, replicas_for
 from clippool.protocol.messages import GetMap, Map
 from clippool.protocol.partitions import PartitionMap
-from clippool.protocol.timing import FAILURE_TIMEOUT_S, RETRY_S
+from clippool.protocol.timing import FAILURE_TIMEOUT_S, RETRY_S, SLOW_TICK_S
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
+
+MIN_POLL_S = 2 * SLOW_TICK_S
+MAX_POLLS_PER_S = 24  # of all reducers together, since the ledger does not grow with the cluster
+SILENT_AFTER_POLLS = 3
 
 
 class Maps:
     def __init__(self, nodes: Sequence[Node], peers: Peers, ports: Ports) -> None:
         self.current = PartitionMap(0, [], [], [])
         self.membership = Membership(nodes=list(nodes))
-        self.ledger_heard_at = -math.inf
+        self._ledger_heard_at = -math.inf
         self.on_map: list[Callable[[PartitionMap], None]] = []
         self.on_membership: Callable[[list[Node]], None] = lambda nodes: None
         self._peers, self._store, self._now = peers, ports.store, ports.clock.now
@@ -45,6 +52,20 @@ class Maps:
             for listener in self.on_map:
                 listener(partition_map)
 
+    @property
+    def _poll_s(self) -> float:
+        return max(MIN_POLL_S, len(self._peers.everyone) / MAX_POLLS_PER_S)
+
+    @property
+    def is_ledger_silent(self) -> bool:
+        return self._now() - self._ledger_heard_at > SILENT_AFTER_POLLS * self._poll_s
+
+    async def follow_ledger(self) -> None:
+        while True:
+            with suppress(Unavailable):
+                await self.hear_ledger()
+            await asyncio.sleep(self._poll_s)
+
     async def hear_ledger(self) -> None:
         stored = await read_membership(self._store, fresh=False)
         if stored and stored[1] != self._membership_revision:
@@ -54,7 +75,7 @@ class Maps:
         stored_map = await read_stored_map(self._store, fresh=False)
         if stored_map and stored_map.revision != self._map_revision:
             self._take(stored_map)
-        self.ledger_heard_at = self._now()
+        self._ledger_heard_at = self._now()
 
     def _take(self, stored: Stored | None) -> PartitionMap | None:
         if (partition_map := unpack_map(stored)) and stored:

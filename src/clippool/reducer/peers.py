@@ -22,6 +22,7 @@ from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TIC
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
+MAX_BEATS_PER_SLOW_TICK = 48  # to those that are not siblings, unless there is news
 FORGET_CALL_AFTER_S = 30 * CALL_TIMEOUT_S
 
 Reply = Callable[[Any], None]
@@ -56,6 +57,8 @@ class Peers:
         self._live_at: dict[str, float] = {}
         self._watched_since: dict[str, float] = {}
         self._heard, self._live = {name}, {name}
+        self._slow_beats = 0
+        self._told_everyone: object = None
         self._abstains: dict[str, int] = {}
         self._handlers: dict[type, Handler] = {Heartbeat: self._on_heartbeat}
         self._extensions: dict[str, Callable[[bytes], Awaitable[bytes]]] = {}
@@ -168,6 +171,9 @@ class Peers:
         """Silent for long enough to fail a call over it, which a short stall must not do."""
         return self.silent_for_s(reducer) > SLOW_TICK_S
 
+    def unheard_s(self, reducer: str) -> float:
+        return 0 if reducer == self.name else self._now() - self._heard_at.get(reducer, -math.inf)
+
     def silent_for_s(self, reducer: str) -> float:
         return 0 if reducer in self._live else self._now() - self._live_at.get(reducer, -math.inf)
 
@@ -183,22 +189,34 @@ class Peers:
         """`lag_s`: for so long this process has not been listening, so others' silence means nothing."""
         now = self._now()
         self._on_heartbeat(self.name, heartbeat, _ignore)
+        turns = math.ceil(len(self.everyone) / MAX_BEATS_PER_SLOW_TICK)
         for reducer in sorted(self._heard - {self.name} if to_everyone else self._heard & self.siblings):
             if lag_s > FAILURE_TIMEOUT_S / 2:
                 self._heard_at[reducer] = min(self._heard_at[reducer] + lag_s, now)
             is_watched = reducer in self.siblings and now - self._watched_since[reducer] > 2 * SLOW_TICK_S
-            timeout_s = (FAILURE_TIMEOUT_S if is_watched else 3 * SLOW_TICK_S) + 2 * self.lag_s(reducer)
+            timeout_s = (FAILURE_TIMEOUT_S if is_watched else 3 * turns * SLOW_TICK_S) + 2 * self.lag_s(
+                reducer
+            )
             if now - self._heard_at[reducer] > timeout_s + lag_s:
                 self._heard.remove(reducer)
                 self._set_live(reducer, False)
         frames = [encode((0, self.version, replace(heartbeat, hears_you=hears))) for hears in (False, True)]
-        for reducer in self.everyone if to_everyone else sorted(self.siblings):
+        for reducer in self._next_to_tell(heartbeat, turns) if to_everyone else sorted(self.siblings):
             if reducer != self.name:
                 self._network.send(reducer, frames[reducer in self._heard])
         if to_everyone:
             self._give_up(
                 lambda reducer, at: now - at > FORGET_CALL_AFTER_S or self._is_long_lost(reducer, at)
             )
+
+    def _next_to_tell(self, heartbeat: Heartbeat, turns: int) -> list[str]:
+        """In a large cluster they take turns, or every reducer's heartbeats would grow with its size."""
+        news = heartbeat.run_id, heartbeat.abstains, heartbeat.waiting_for, heartbeat.short_of
+        if news != self._told_everyone:
+            self._told_everyone, turns = news, 1
+        self._slow_beats += 1
+        numbered = enumerate(self.everyone, self._slow_beats)
+        return [name for at, name in numbered if at % turns == 0 or name in self.siblings]
 
     def _is_long_lost(self, reducer: str, asked_at: float) -> bool:
         return self.is_lost(reducer) and self._now() - asked_at > SLOW_TICK_S

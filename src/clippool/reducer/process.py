@@ -21,7 +21,6 @@ from clippool.protocol.values import Entry, Reports
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
-from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.maps import Maps
 from clippool.reducer.mover import Mover
@@ -30,11 +29,11 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.reading import Reading
 from clippool.reducer.rejoin import Rejoin
+from clippool.reducer.relay import RelayingIngest
 from clippool.reducer.tasks import Tasks
 from clippool.storage.repair import Repair
 
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
-LEDGER_SILENT_AFTER_S = 6 * SLOW_TICK_S
 UPKEEP_S = 10 * SLOW_TICK_S
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
 LAG_FADES_IN_S = SLOW_TICK_S
@@ -77,7 +76,7 @@ class Reducer:
         self.admission = Admission(state, tuning)
         state.on_closed = self.admission.on_closed
         self.archiver = archiver = Archiver(driver, history, ports)
-        self.ingest = Ingest(peers, ports.clock)
+        self.ingest = RelayingIngest(peers, ports.clock)
         self._quorum = Quorum(peers, maps, ports.clock)
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
         self.reading = Reading(self.jobs, maps, peers, ports.offload)
@@ -126,7 +125,7 @@ class Reducer:
                 await self.maps.latest()
                 break
             await asyncio.sleep(10 * RETRY_S)
-        tasks.every(2 * SLOW_TICK_S, self.maps.hear_ledger)
+        tasks.spawn(self.maps.follow_ledger())
         if self._prepare:
             await self._prepare(self)
         await self._rejoin.claim()
@@ -303,7 +302,7 @@ class Reducer:
         """Why this process is not fully able, if it is not."""
         if reason := self.ports.log.problem:
             return reason
-        if self._now() - self.maps.ledger_heard_at > LEDGER_SILENT_AFTER_S:
+        if self.maps.is_ledger_silent:
             return "a quorum of the ledger"
         if self.preparing:
             return self.preparing

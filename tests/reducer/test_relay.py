@@ -1,0 +1,85 @@
+"""Reports that take two hops, as they do in a large cluster."""
+
+import asyncio
+import math
+from collections import Counter
+
+import pytest
+
+from clippool.model.report import packed
+from clippool.model.spec import key_of
+from clippool.reducer import relay
+from clippool.reducer.peers import Peers
+from tests.reducer.staging import links_of, run, submit
+from tests.seeded.schedule import run_schedule
+
+JOBS = [f"job-{number}" for number in range(12)]
+
+
+@pytest.fixture(autouse=True)
+def asked(monkeypatch):
+    """Makes every cluster count as large. Gives who was asked what, by kind of message."""
+    monkeypatch.setattr(relay, "RELAY_FROM_REDUCERS", 3)
+    counts, ask = Counter(), Peers.ask
+
+    def counted(peers, reducer, message, reply):
+        counts[type(message).__name__, reducer] += 1
+        ask(peers, reducer, message, reply)
+
+    monkeypatch.setattr(Peers, "ask", counted)
+    return counts
+
+
+def relays_in(asked):
+    return {reducer for kind, reducer in asked if kind == "Forward"}
+
+
+async def report_all(world, worker, shard, jobs=JOBS):
+    rows = b"".join(packed().pack(key_of(job), shard, 0, 0, 0, 0, 0.5, math.inf, 1) for job in jobs)
+    refused = await world.call(lambda reducer: reducer.ingest.save(worker, rows, ()), "n1/0")
+    return [(one.index, one.code) for one in refused]
+
+
+async def start(world, shards):
+    for job in JOBS:
+        await submit(world, job, shards=shards)
+    assert await report_all(world, "first", 0) == []
+
+
+def test_each_relayed_report_keeps_its_worker_and_its_own_verdict(asked):
+    async def scenario(world):
+        await start(world, shards=3)
+        assert not relays_in(asked)
+        answers = await asyncio.gather(
+            report_all(world, "ann", 1, ["absent", *JOBS]),
+            report_all(world, "cy", 3),
+            report_all(world, "bo", 2),
+        )
+        assert answers == [[(0, "unknown_job")], [(at, "invalid") for at in range(len(JOBS))], []]
+        assert len(relays_in(asked)) == 2
+        for job in JOBS:
+            closed = await world.call(lambda reducer, job=job: reducer.jobs.wait(job, 1), "n1/0")
+            counted = await world.call(lambda reducer, closed=closed: reducer.jobs.counted(closed), "n1/0")
+            assert [counted.names[key] for key in counted.array["worker"].tolist()] == ["first", "ann", "bo"]
+
+    run(scenario, nodes=5)
+
+
+def test_reports_go_round_a_relay_that_falls_silent(asked):
+    async def scenario(world):
+        await start(world, shards=10)
+        assert await report_all(world, "w", 1) == []
+        (silent,) = relays_in(asked) - {"n1/0"}
+        world.cuts.update(links_of(world, silent.partition("/")[0]))
+        assert await report_all(world, "w", 2) == []
+        asked.clear()
+        assert await report_all(world, "w", 3) == []
+        assert len(relays_in(asked) - {silent}) == 2
+
+    run(scenario, nodes=5)
+
+
+def test_every_promise_holds_through_faults(asked):
+    for seed in range(10):
+        run_schedule(seed)
+    assert len(relays_in(asked)) > 2
