@@ -8,8 +8,12 @@ from benchmarks.compare import (
     a_block_falls,
     final_job,
     graded,
+    heavy_tailed_cost,
     job_of,
     measure,
+    mixed_difficulty,
+    rare_passes,
+    same_seeds,
     some_workers_are_a_little_off,
 )
 from clippool.client.compare import compare_jobs
@@ -29,6 +33,26 @@ def test_intervals_hold_the_true_difference(scenario):
     shards = 1000 if scenario is some_workers_are_a_little_off else 200  # two workers are too few to show it
     outcome = measure(scenario, shards, 150)
     assert min(outcome.coverage, outcome.unpaired_coverage) >= 0.89  # 95%, less three standard errors
+
+
+@pytest.mark.parametrize("scenario", [mixed_difficulty, rare_passes, same_seeds, graded, heavy_tailed_cost])
+@pytest.mark.parametrize("shards", [5, 200])
+def test_intervals_hold_in_plain_jobs_down_to_five_shards(scenario, shards):
+    outcome = measure(scenario, shards, 300)
+    assert min(outcome.coverage, outcome.unpaired_coverage) >= 0.91  # 95%, less three standard errors
+
+
+def test_the_interval_holds_the_difference_by_task_where_passing_earns_more_rollouts():
+    rng = np.random.default_rng(6)
+    before = rng.beta(0.5, 0.5, (2000, 1))
+    a, b = (
+        np.where(np.arange(40) < 5 + 35 * rate, rng.random((2000, 40)) < rate, np.nan)
+        for rate in (before, 0.9 * before)
+    )
+    first, second = (changed(final_job(scores), lambda one: replace(one, unscored=0)) for scores in (a, b))
+    found, by_task = compare_jobs(*first, *second), -0.1 * before.mean()
+    assert found.difference < by_task - 4 * found.stderr
+    assert found.interval[0] < by_task < found.interval[1] < 0 and list(found.widened) == ["sizes"]
 
 
 def test_pairing_cancels_the_difficulty_of_shards():

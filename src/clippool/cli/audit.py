@@ -95,6 +95,11 @@ def _print_comparison(comparison: "Comparison") -> None:
             f"\nThe interval is wide because some reports may be faulty, or may be of other tasks{reading}: "
             "declare the suites as groups, or run the doubtful shards again on other workers."
         )
+    if "sizes" in wide:
+        print(
+            "\nThe interval is wide because the number of rollouts varies with the score: "
+            'if tasks should count alike, submit the jobs with weighting="shards".'
+        )
     if "missing" in wide:
         print("\nThe interval is wide because a job lacks some shards or rollouts: run them again.")
 

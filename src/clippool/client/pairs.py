@@ -15,6 +15,7 @@ from clippool.model.result import MetricResult, Result
 from clippool.model.spec import Spec
 from clippool.pooling import pool_counted
 from clippool.pooling.chance import t_975
+from clippool.pooling.doubt import CLEAR_DEVIATIONS
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
@@ -108,6 +109,7 @@ class _Reading(NamedTuple):
     difference: float
     stderr: float
     margin: float
+    terms: Floats  # each pair's part in the error
 
 
 class Pairs:
@@ -168,13 +170,26 @@ class Pairs:
             readings += [] if part.estimate is None or not pooled.suspect_workers else [part.estimate]
         below, above = mean - margin - min(ends), max(ends) - (mean + margin)
         farthest = max(readings, key=lambda other: abs(other - mean))
+        by_task = self._if_size_follows_score(among & self.trusted, likelier)
+        sizes = (
+            max(min(ends) - min(by_task, default=math.inf), 0.0),
+            max(max(by_task, default=-math.inf) - max(ends), 0.0),
+        )
         least, most = self._with_missing(groups)
         missing = max(mean - least, 0.0), max(most - mean, 0.0)
-        interval = mean - margin - below - missing[0], mean + margin + above + missing[1]
+        interval = min(ends) - sizes[0] - missing[0], max(ends) + sizes[1] + missing[1]
         other = None if farthest == mean else farthest
-        widths = {"undecided": below + above, "missing": sum(missing)}
+        widths = {"undecided": below + above, "sizes": sum(sizes), "missing": sum(missing)}
         widened = {cause: width for cause, width in widths.items() if width > ROUNDING * margin}
         return Paired(mean, likelier.stderr, interval, other, widened, pairs)
+
+    def _if_size_follows_score(self, kept: Mask, by_size: _Reading) -> tuple[float, ...]:
+        """The ends of the interval with every task weighing alike, if that is clearly another figure."""
+        alike = self._read(kept, alike=True)
+        error = float(np.linalg.norm(alike.terms - by_size.terms))
+        if abs(alike.difference - by_size.difference) <= CLEAR_DEVIATIONS * error + ROUNDING * by_size.margin:
+            return ()
+        return alike.difference - alike.margin, alike.difference + alike.margin
 
     def means(self, group: int) -> tuple[float, float]:
         """Each job's mean over a group's trusted pairs."""
@@ -185,15 +200,16 @@ class Pairs:
         )
         return float(a), float(b)
 
-    def _shares(self, kept: Mask) -> Floats:
+    def _shares(self, kept: Mask, alike: bool = False) -> Floats:
         """Each kept pair's weight: its part of its group's planned share."""
-        group, weights = self._strata.of_pair[kept], self._weights[kept]
+        group, weights = self._strata.of_pair[kept], np.ones(kept.sum()) if alike else self._weights[kept]
         shares: Floats = weights / np.bincount(group, weights)[group] * self._strata.shares[group]
         return shares / float(shares.sum())
 
-    def _read(self, kept: Mask) -> _Reading:
+    def _read(self, kept: Mask, alike: bool = False) -> _Reading:
         """The weighted mean, its sandwich standard error, and a 95% margin from Student's t."""
-        group, differences, shares = self._strata.of_pair[kept], self._differences[kept], self._shares(kept)
+        group, differences = self._strata.of_pair[kept], self._differences[kept]
+        shares = self._shares(kept, alike)
         mean = float(shares @ differences)
         totals, squares = np.bincount(group, shares)[group], np.bincount(group, shares**2)[group]
         effective = totals**2 / squares  # the number of pairs in each pair's group, were their weights equal
@@ -210,7 +226,7 @@ class Pairs:
             one_rollout = max(side.width for side in self._sides) or widest or 1
             stderr = math.hypot(stderr, TIE_ROLLOUTS * one_rollout * float((shares / sizes).mean()))
         degrees = 1 / float(shares @ shares) - max(len(np.unique(group[~alone])), 1)
-        return _Reading(mean, stderr, float(t_975(degrees)) * stderr)
+        return _Reading(mean, stderr, float(t_975(degrees)) * stderr, shares * residuals)
 
     def _with_missing(self, groups: Sequence[int]) -> tuple[float, float]:
         """The least and the most that the difference can be, whatever is missing would have scored."""
