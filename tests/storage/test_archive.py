@@ -312,3 +312,20 @@ def test_rot_in_the_newest_jobs_is_found_and_told_by_the_first_repair():
         assert archive.rotten() == [key_of(2)] and len(told) == 3
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("start", [0, 1000, 5000])
+def test_a_lost_page_costs_only_the_records_in_it(start):
+    async def run():
+        archive = MemoryArchive(segment_records=1000)
+        await fill(archive, range(100))
+        for kind in "results", "counted":
+            archive.disk.folders[kind].write("00000000.data", start, bytes(1024), sync=True)
+        for _ in range(2):
+            opened = MemoryArchive(archive.disk)
+            kept = [n for n in range(100) if await opened.counted(key_of(n)) == job(n)[2]]
+            assert len(kept) >= 90 and not opened.intact
+        await opened.mark_intact()
+        assert MemoryArchive(archive.disk).intact
+
+    asyncio.run(run())

@@ -11,12 +11,13 @@ from typing import NamedTuple
 import numpy as np
 from google_crc32c import value as crc32c
 
-from clippool.storage.folder import Folder, either_copy, twice
+from clippool.storage.folder import Folder, either_copy, twice, verified
 
 _MARK = struct.Struct("<Q")
 _HEADER = struct.Struct("<QQQII")  # key, closed_ms, tag, the payload's size and checksum
 MARK_BYTES = len(twice(bytes(_MARK.size)))
 HEADER_BYTES = len(twice(bytes(_HEADER.size)))
+SEARCH_BYTES = 2**16
 FIRST_READ_BYTES = 8192  # most results need no second read
 
 # A segment's table has a row for each record.
@@ -65,12 +66,31 @@ def scan(folder: Folder, name: str, size: int, at_least: int) -> tuple[list[Row]
     """The rows of a segment, where they end, and whether every durable record is among them."""
     stored = either_copy(folder.read(name, 0, MARK_BYTES))
     durable = max(at_least, _MARK.unpack(stored)[0] if stored else 0)
-    rows, at = [], MARK_BYTES
-    while fields := _fields(folder.read(name, at, HEADER_BYTES)):
-        key, closed_ms, tag, length, _ = fields
-        end = at + HEADER_BYTES + length
-        if end > size or (end > durable and not read(folder, name, at, key)):
+    rows, at, is_whole = [], MARK_BYTES, durable > 0
+    durable = durable or size
+    while at < size:
+        fields = _fields(folder.read(name, at, HEADER_BYTES))
+        end = at + HEADER_BYTES + fields[3] if fields else size + 1
+        if fields and end <= size and (end <= durable or read(folder, name, at, fields[0])):
+            rows.append((fields[0], fields[1], fields[2], at, fields[3]))
+            at = end
+        elif at < durable:  # the other replicas may have damage too, so what follows is worth keeping
+            at, is_whole = _next_header(folder, name, at + 1, size), False
+        else:
             break
-        rows.append((key, closed_ms, tag, at, length))
-        at = end
-    return rows, at, durable <= at and durable > 0
+    return rows, at, is_whole and durable <= at
+
+
+def _next_header(folder: Folder, name: str, start: int, size: int) -> int:
+    """Or `size`. A header gives itself away by being there twice."""
+    half = HEADER_BYTES // 2
+    for first in range(start, size, SEARCH_BYTES):
+        chunk = folder.read(name, first, SEARCH_BYTES + HEADER_BYTES).ljust(HEADER_BYTES, b"\0")
+        data = np.frombuffer(chunk, np.uint8)
+        differing = np.append(0, (data[:-half] != data[half:]).cumsum())
+        nonzero = np.append(0, (data[:-half] != 0).cumsum())
+        is_twice = (differing[half:] == differing[:-half]) & (nonzero[half:] > nonzero[:-half])
+        for at in np.flatnonzero(is_twice).tolist():
+            if verified(chunk[at : at + half]):
+                return first + int(at)
+    return size

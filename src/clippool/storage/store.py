@@ -124,7 +124,7 @@ class Store:
                     continue
                 self.folder.truncate(name, end)  # a killed run may have left records in the page cache alone
                 self.folder.write(name, 0, segment.mark(end), sync=False)
-                if number == self.active:
+                if number == self.active and whole:
                     self._rows[number], self._end = bytearray(table.tobytes()), end
                 else:
                     lengths[number] = end
