@@ -8,7 +8,7 @@ from clippool.reducer import pooler
 def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_pooled(monkeypatch):
     events, pooled = [], []
     monkeypatch.setattr(pooler, "conclude", lambda *_: pooled.append(True))
-    clock = SimpleNamespace(now=lambda: len(pooled) * pooler.MAX_TURN_S / 3.5, wall_ns=lambda: 0)
+    clock = SimpleNamespace(now=lambda: len(pooled) * pooler.MIN_TURN_S / 3.5, wall_ns=lambda: 0)
 
     async def main():
         one = pooler.Pooler(

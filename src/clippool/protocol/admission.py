@@ -13,7 +13,8 @@ from clippool.model.spec import Spec
 from clippool.protocol.messages import Busy
 from clippool.protocol.state import State, weight_of
 
-FIRST_LIMIT = 4_600_000  # 2,000 jobs of 2,000 shards
+FIRST_CLUSTER_LIMIT = 4_600_000  # 2,000 jobs of 2,000 shards
+FIRST_LIMIT = 3_500_000  # for each reducer, if that is more than its share of the cluster's
 MIN_LIMIT = 500_000
 GROWTH_PER_S, DECAY_PER_S = 0.15, 0.03
 MAX_STRETCH = 1.25  # over the weight that it holds, or over what it has lately cleared in a lifetime
@@ -27,9 +28,16 @@ SMALL_OWNER_SHARE, RESERVE = 0.1, 0.25  # past the limit, there is room for team
 class Admission:
     def __init__(self, state: State, tuning: Tuning) -> None:
         self._state, self._tuning = state, tuning
-        self.limit = float(FIRST_LIMIT)
+        self.limit = self._first_limit = float(FIRST_LIMIT)
+        self._share = 1.0
         self._cleared = self._cleared_ages_s = self._congested_at = 0.0
         self.jobs_admitted = self.jobs_refused = 0
+
+    def set_share(self, share_of_jobs: float) -> None:
+        """The part of the cluster's jobs that this reducer holds."""
+        first_limit = max(FIRST_LIMIT, FIRST_CLUSTER_LIMIT * share_of_jobs)
+        self.limit *= first_limit / self._first_limit
+        self._share, self._first_limit = share_of_jobs, first_limit
 
     def on_closed(self, weight: int, age_s: float) -> None:
         self._cleared += weight
@@ -48,27 +56,28 @@ class Admission:
             self.limit = max(min(self.limit, self._congested_at * (1 - delay_s / lifetime_s)), MIN_LIMIT)
         elif delay_s < LOW_DELAY_S:
             self._congested_at = 0.0
+            if weight < self.limit / 2:  # the load that caused a cut has gone
+                self.limit = max(self.limit, self._first_limit)
             # Long jobs prove nothing for a long time, so a reducer that is nearly idle may also creep up.
             proven = self._cleared_ages_s / MEMORY_S  # the rate of closing, times the lifetime
-            is_proven = self.limit < max(FIRST_LIMIT, MAX_STRETCH * proven)
+            is_proven = self.limit < max(self._first_limit, MAX_STRETCH * proven)
             growth = GROWTH_PER_S if is_proven else GROWTH_PER_S * max(idle_share - 0.25, 0) * 2
-            self.limit = min(self.limit * (1 + growth * elapsed_s), max(FIRST_LIMIT, MAX_STRETCH * weight))
+            self.limit = min(
+                self.limit * (1 + growth * elapsed_s), max(self._first_limit, MAX_STRETCH * weight)
+            )
 
-    def refusal(
-        self, spec: Spec, owner: str | None, share_of_jobs: float, short_of: str | None
-    ) -> Busy | None:
-        """`share_of_jobs` is the part of the cluster's jobs that this reducer holds."""
+    def refusal(self, spec: Spec, owner: str | None, short_of: str | None) -> Busy | None:
         detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
-        detail = detail or self._why_full(spec, owner, share_of_jobs)
+        detail = detail or self._why_full(spec, owner)
         self.jobs_refused += bool(detail)
         self.jobs_admitted += not detail
         return Busy(detail, RETRY_AFTER_S) if detail else None
 
-    def _why_full(self, spec: Spec, owner: str | None, share_of_jobs: float) -> str | None:
+    def _why_full(self, spec: Spec, owner: str | None) -> str | None:
         state, tuning = self._state, self._tuning
         is_small_owner = state.weight_by_owner[owner] < SMALL_OWNER_SHARE * state.weight
         room = 1 + RESERVE * is_small_owner
-        if len(state.jobs) >= room * tuning.max_open_jobs * share_of_jobs:
+        if len(state.jobs) >= room * tuning.max_open_jobs * self._share:
             return f"the cluster has its limit of {tuning.max_open_jobs} open jobs"
         memory = tuning.max_open_shards_per_reducer
         if spec.shards > LARGE_JOB_SHARDS and state.open_shards:

@@ -56,7 +56,7 @@ class Gaps:
                 job.step == step and not job.is_sealed and self._differs(key, fingerprint)
             ):
                 wanted.append(key)
-        self._pull(dict.fromkeys(wanted, (sender,)), now)
+        self._pull(dict.fromkeys(wanted, (sender,)), now, with_rows=True)
 
     def _differs(self, key: int, fingerprint: int) -> bool:
         job = self._state.jobs[key]
@@ -73,16 +73,20 @@ class Gaps:
     def pull_wanted(self, now: float) -> None:
         wanted = sorted(filter(self._replica.is_news, self._out.wanted))
         self._out.wanted.clear()
-        self._pull({key: self._replica.siblings(key) for key in wanted}, now)
+        self._pull({key: self._replica.siblings(key) for key in wanted}, now, with_rows=False)
 
-    def _pull(self, sources: dict[int, Iterable[str]], now: float) -> None:
+    def _pull(self, sources: dict[int, Iterable[str]], now: float, *, with_rows: bool) -> None:
         pulls: dict[str, list[tuple[int, int, bytes]]] = defaultdict(list)
         shards = 0
         for key, names in sources.items():
             if self._pulled_until.get(key, now) > now or shards > MAX_PULLED_SHARDS:
                 continue
             job = self._state.jobs.get(key)
-            have, size = (to_bitmap(job.table.seen()), job.spec.shards) if job and job.entry else (b"", 0)
+            have, size = (
+                (to_bitmap(job.table.seen()), job.spec.shards)
+                if with_rows and job and job.entry
+                else (b"", 0)
+            )
             shards += size and size - self._state.jobs[key].table.count
             self._pulled_until[key] = now + PULL_AGAIN_S + size * TRANSFER_S_PER_SHARD / 10
             for name in names:
@@ -94,6 +98,6 @@ class Gaps:
             job = self._state.jobs.get(key)
             if not job:
                 self._tell_result(sender, key)
-            elif job.entry and job.step >= step:
+            elif job.entry and job.step >= step + (not have):
                 copy = job.copy(self._state.names, now, but=have if job.step == step else b"")
                 self._out.messages.append((sender, copy))

@@ -235,7 +235,10 @@ class Doubt(Message, tag=22):
 
 
 class Pull(Message, tag=23):
-    """(key, step, bitmap of the shards held). Each job known is answered by a `Copy` or a `Decide`."""
+    """(key, step, bitmap of the shards held). Each job known is answered by a `Copy` or a `Decide`.
+
+    With no bitmap, it asks only for a job that is at a later step.
+    """
 
     jobs: list[tuple[int, int, bytes]]
 

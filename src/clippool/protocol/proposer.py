@@ -6,6 +6,7 @@ ends at once, so there is no election. Any of them finishes a register that anot
 
 import heapq
 import math
+from collections import OrderedDict
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -33,6 +34,9 @@ from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import CONFLICTING, Closed, Redo, Reports
 
+# A sealed job turns reports away, and they come again and again. So a due job stays open until it can be
+# pooled soon. Large jobs are pooled apart from the others, and do not queue here.
+MAX_SEALING, MAX_QUEUED_SHARDS = 12, 10_000
 MAX_DRY_GAP_S = 0.2  # replicas that infer the end this close together agree
 
 
@@ -76,6 +80,8 @@ class Proposer:
         self._timers: list[tuple[float, int]] = []
         self.to_pool: list[tuple[int, Round, Sealed]] = []
         self._due: set[int] = set()  # the jobs that are due, or sealed
+        self._sealing: set[int] = set()  # those in its own rounds that have yet to be pooled
+        self._queue: OrderedDict[int, float] = OrderedDict()  # those that wait for room there, since when
 
     @property
     def next_wake_at(self) -> float:
@@ -91,6 +97,7 @@ class Proposer:
             and key in jobs
             and not jobs[key].is_sealed
             and not turns[key].round
+            and key not in self._queue
         ]
 
     def is_current(self, key: int, attempt: Round) -> bool:
@@ -121,6 +128,7 @@ class Proposer:
     def forget(self, key: int) -> None:
         self._turns.pop(key, None)
         self._due.discard(key)
+        self._sealing.discard(key)
 
     def review_all(self) -> None:
         """Another replica may now be the first that is able."""
@@ -128,31 +136,50 @@ class Proposer:
             if job := self._state.jobs.get(key):
                 self._out.changed[key] = job
 
+    def delay_s(self, now: float) -> float:
+        """How long the jobs that wait for their seal have waited."""
+        return now - next(iter(self._queue.values())) if self._queue else 0
+
     def review(self, now: float) -> None:
         """Act on each job that has changed, or make sure to look at it again in time."""
-        while self._out.changed:
-            key, job = self._out.changed.popitem()
-            if self._state.jobs.get(key) is not job:
-                continue
-            turn = self._turn(job)
-            if turn.round and not self.is_current(key, turn.round):
-                turn.round = None
-            if self._replica.epochs[job.partition] == NEVER:
-                continue
-            if job.entry:
-                job.table.wake_at(job.next_telling_count())
-            at, reason = (
-                (self._give_up_at(job, turn.round), None) if turn.round else self._start_at(job, turn, now)
-            )
-            if at <= now:
-                if turn.round:
-                    self._fail(job, turn, now)
-                else:
-                    self._start(job, turn, reason, now)
-                self._out.changed[key] = job
-            elif at < turn.wake_at:
+        changed, jobs = self._out.changed, self._state.jobs
+        while changed or (self._queue and len(self._sealing) < MAX_SEALING):
+            if changed:
+                key, job = changed.popitem()
+                if jobs.get(key) is job:
+                    self._review(job, now, may_seal=not self._queue and len(self._sealing) < MAX_SEALING)
+            elif first := jobs.get(self._queue.popitem(last=False)[0]):
+                self._review(first, now, may_seal=True)
+
+    def _review(self, job: JobReplica, now: float, *, may_seal: bool) -> None:
+        key, turn = job.key, self._turn(job)
+        if turn.round and not self.is_current(key, turn.round):
+            turn.round = None
+        if not turn.round or turn.round.proposal:
+            self._sealing.discard(key)
+        if self._replica.epochs[job.partition] == NEVER:
+            return
+        if job.entry:
+            job.table.wake_at(job.next_telling_count())
+        at, reason = (
+            (self._give_up_at(job, turn.round), None) if turn.round else self._start_at(job, turn, now)
+        )
+        is_small = bool(job.entry) and job.spec.shards <= MAX_QUEUED_SHARDS
+        if at > now:
+            if at < turn.wake_at:
                 turn.wake_at = at
                 heapq.heappush(self._timers, (at, key))
+            return
+        if turn.round:
+            self._fail(job, turn, now)
+        elif is_small and not job.is_sealed and not may_seal:
+            self._queue.setdefault(key, now)
+            return
+        else:
+            self._start(job, turn, reason, now)
+            if is_small:
+                self._sealing.add(key)
+        self._out.changed[key] = job
 
     def _turn(self, job: JobReplica) -> Turn:
         turn = self._turns.get(job.key)

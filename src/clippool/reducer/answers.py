@@ -69,8 +69,8 @@ class Answers:
             if self._peers.is_live(name) and (why := heartbeats[name].short_of)
         ]
         is_short = len(placement.reducers) - len(shortages) < placement.quorum
-        share = self._replica.held_partitions / PARTITIONS
-        return self._admission.refusal(value.spec, value.owner, share, shortages[0] if is_short else None)
+        self._admission.set_share(self._replica.held_partitions / PARTITIONS)
+        return self._admission.refusal(value.spec, value.owner, shortages[0] if is_short else None)
 
     def _on_watch(self, sender: str, watch: Watch, _reply: Reply) -> None:
         for key in watch.keys:

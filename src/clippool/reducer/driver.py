@@ -59,6 +59,11 @@ class Driver:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
 
+    @property
+    def delay_s(self) -> float:
+        """From when a job is due until it is pooled."""
+        return self.proposer.delay_s(self._now()) + self.pooler.delay_s
+
     def listen(self) -> None:
         replica, proposer, gaps, out = self.replica, self.proposer, self.gaps, self.replica.out
 

@@ -228,7 +228,7 @@ class Reducer:
     @property
     def delay_s(self) -> float:
         """What its queues add to a job's time."""
-        return self.lag_s + self.driver.pooler.delay_s + self.ingest.delay_s
+        return self.lag_s + self.driver.delay_s + self.ingest.delay_s
 
     def _worst_delay_s(self) -> float:
         return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
@@ -271,7 +271,7 @@ class Reducer:
             run_id=replica.run_id if replica.has_claimed else 0,
             abstains=replica.abstains.to_bytes((replica.abstains.bit_length() + 7) // 8, "little"),
             lag_s=self.lag_s,
-            delay_s=self.lag_s + self.driver.pooler.delay_s,
+            delay_s=self.lag_s + self.driver.delay_s,
             waiting_for=waiting_for,
             short_of=self._short_of() if to_everyone else last.short_of,
             open_jobs=len(self.state.jobs),
