@@ -44,7 +44,7 @@ Sending = Annotated[Transport, Option(help="The SDK's stream, or plain JSON over
 Nodes = Annotated[int | None, Option(min=3, max=12, help="Nodes of its own cluster.", show_default="3")]
 Reducers = Annotated[int | None, Option(min=1, help="Reducers a node.", show_default="by cores")]
 Processes = Annotated[
-    int | None, Option(min=1, help="Processes that hold the workers.", show_default="up to 6")
+    int | None, Option(min=1, help="Processes that hold the workers.", show_default="by rate")
 ]
 Older = Annotated[str | None, Option(metavar="PYTHONPATH", help="Where an older release is installed.")]
 Cpus = Annotated[str | None, Option(metavar="LIST", help="The cores of its own cluster, such as 0-11.")]

@@ -38,6 +38,7 @@ from clippool.simulate.unfinished import Fate, find_fates
 from clippool.simulate.workload import PATIENCE_S, SLOWDOWN, Ints, Workload
 
 DEFAULT_PROCESSES = 6
+JOBS_PER_WORKERS_PROCESS_S = 75  # about a third of a core
 JOBS_PER_TEAM_S, REFUSALS_PER_TEAM_S = 200, 600
 MAX_AUDITORS = 12
 START_DELAY_S = 0.3
@@ -69,16 +70,17 @@ class Placement:
     def workers(self, load: Workload) -> list[Ints]:
         """One array for each process. With more parts than workers, part 0 is the first to go without."""
         mine = np.arange((self.part - 1) % self.parts, load.workers, self.parts)
-        count = min(self.most_processes, len(mine))
+        count = min(self._processes_for(load), len(mine))
         return [mine[first::count] for first in range(count)]
 
     def teams_for(self, load: Workload) -> int:
         rate = load.rate if load.rate < math.inf else 0
         return self.teams or math.ceil(max(rate / JOBS_PER_TEAM_S, load.surge_rate / REFUSALS_PER_TEAM_S, 1))
 
-    @property
-    def most_processes(self) -> int:
-        return self.processes or max(1, min(DEFAULT_PROCESSES, len(os.sched_getaffinity(0)) // 2))
+    def _processes_for(self, load: Workload) -> int:
+        cores, rate = len(os.sched_getaffinity(0)), load.rate if load.rate < math.inf else 0
+        needed = min(math.ceil(rate / JOBS_PER_WORKERS_PROCESS_S / self.parts), cores)
+        return self.processes or max(1, min(DEFAULT_PROCESSES, cores // 2), needed)
 
 
 class Round(NamedTuple):
