@@ -135,11 +135,12 @@ class Teams:
 
     async def submit(self, story):
         async def submit(reducer):
-            story.submits += 1
+            story.submits, asked_at = story.submits + 1, self._world.now
             try:
                 is_new, found = await reducer.jobs.submit(story.id, story.submission)
             except Overloaded:
                 self._world.counts["submits refused"] += 1
+                require(story.accepted_at >= asked_at, "wrong refusal", story, "exists, and got 429")
                 story.submits -= not self._world.repeats_frames  # a repeat is judged afresh
                 raise
             story.creators += is_new
