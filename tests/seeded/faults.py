@@ -224,9 +224,12 @@ class Faults:
         self._is_recovering, lost_at = True, self._world.now
         for machine in machines:
             self._world.shut_down(machine)
+            machine.is_spoiled = True
             machine.disks = {name: spoil(name, disk) for name, disk in machine.disks.items()}
         await self._suffer(kind, machines, "down")
         await self._recover()
+        for machine in machines:
+            machine.is_spoiled = machine.has_rot
         # Rot can lie unseen in a reducer that is well, so no other disk is lost after it.
         if any(machine.has_rot for machine in machines):
             self._is_recovering = True

@@ -8,6 +8,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.closing import EXPECT_S
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.values import Closed, Entry
+from tests.seeded.loop import Violation
 from tests.seeded.story import Redone, Story, require
 
 
@@ -15,6 +16,7 @@ class Oracle:
     def __init__(self, world):
         self.stories = {}
         self._world = world
+        self._last_run = {}  # by reducer's name
         world.on_start = self._watch
 
     def add(self, job_id, submission, forerunner=None):
@@ -25,7 +27,21 @@ class Oracle:
         return [story for story in self.stories.values() if story.entry and not story.closed]
 
     def _watch(self, process):
-        process.reducer.driver.on_decided.insert(0, partial(self._on_decided, process))
+        reducer = process.reducer
+        reducer.driver.on_decided.insert(0, partial(self._on_decided, process))
+        earlier, self._last_run[process.name] = self._last_run.get(process.name), reducer
+        if earlier and not process.machine.is_spoiled:
+            self._check_disk_is_trusted(earlier, reducer)
+
+    def _check_disk_is_trusted(self, earlier, reducer):
+        """A sound disk that is taken for blank uses up the one loss that the cluster can bear."""
+        partition_map = self._world.map
+        for partition in earlier.replica.recovered:
+            since = partition_map.placement(partition).kept_since(reducer.name)
+            was_kept = earlier.replica.map.placement(partition).kept_since(reducer.name) == since
+            is_current = since is not None and was_kept and earlier.replica.recovered[partition] >= since
+            if is_current and not reducer._history.disk(partition, since, ""):
+                raise Violation(f"sound disk distrusted: {reducer.name}, for partition {partition}")
 
     def _on_decided(self, process, key, value):
         story = self.stories[key]

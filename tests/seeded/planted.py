@@ -17,7 +17,7 @@ from clippool.protocol.register import NO_BALLOT, Proposal, Register
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
 from clippool.protocol.tables import Table
-from clippool.reducer import driver, rejoin
+from clippool.reducer import driver, process, rejoin
 from clippool.reducer.quorum import Quorum
 from clippool.reducer.reading import Reading
 from clippool.reducer.rejoin import Rejoin
@@ -188,3 +188,8 @@ def drops_late_reports(real, state, late):
 
 
 BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, dealing, "LEASE_S", math.inf), "stuck")
+
+
+@planted(process, "replay", "sound disk distrusted")
+def takes_every_log_for_damaged(real, *args):
+    return real(*args)[0], False

@@ -57,6 +57,9 @@ class Schedule:
         await teams
         await self._finish_jobs()
         await self._eventually(self._teams.run_one_more, "a new job does not finish")
+        if world.random.random() < 0.3:
+            await self._faults.blackout(None)
+            await self._recover()
         await self._read_everything()
 
     async def _watch(self):

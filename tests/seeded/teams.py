@@ -17,6 +17,7 @@ from tests.seeded.story import Report, require
 
 NEVER_S = 1e6
 MAX_TRIES = 12
+TASK_SHARES = 0, 0, 0, 0.5
 WORKERS = "w0", "w1", "w2"
 METRICS = {
     "pass": {"value_range": [0, 1]},
@@ -30,7 +31,7 @@ class Teams:
         self._outboxes = {}
         self._tasks = []
         self.fleet = Fleet(world, oracle)
-        self._task_share = self._random.choice((0, 0, 0, 0.5))
+        self._task_share = self._random.choice(TASK_SHARES)
 
     async def run(self, length_s):
         for index in range(self._random.randint(2, 8)):

@@ -2,7 +2,7 @@ import re
 
 import pytest
 
-from tests.seeded import faults
+from tests.seeded import faults, teams
 from tests.seeded.loop import Violation
 from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
@@ -13,6 +13,8 @@ QUICKEST_WITH = {
     "goes_on_with_two_disks_lost": "_aim_at_disks",
     "counts_votes_across_epochs": "_aim_at_votes",
     "answers_before_the_disk": "_aim_at_votes",
+    "accepts_any_ballot": "_aim_at_votes",
+    "does_not_keep_the_chosen_set": "_aim_at_disks",
 }
 
 
@@ -22,6 +24,8 @@ def test_a_planted_bug_is_found(bug, monkeypatch):
     """The search goes on past other harm that the bug does, which would not prove the check in question."""
     if bug in QUICKEST_WITH:
         monkeypatch.setattr(faults, "AIMS", [QUICKEST_WITH[bug]])
+    if bug == "never_gives_up_on_a_dead_worker":
+        monkeypatch.setattr(teams, "TASK_SHARES", [1])
     with plant(bug), pytest.raises(Violation, match=BUGS[bug].breaks):
         for seed in range(MAX_SEEDS_TO_FIND):
             try:

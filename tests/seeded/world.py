@@ -35,6 +35,7 @@ class Machine:
         self.voucher = None  # None while its supervisor is not running
         self.skew_s = 0.0
         self.has_rot = False
+        self.is_spoiled = False  # from a fault of its disks until the cluster is well again
 
 
 class Process:
