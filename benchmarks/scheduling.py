@@ -20,7 +20,6 @@ from clippool.scheduler import order
 from clippool.scheduler.blocks import USUAL_SHARDS, Entry
 from clippool.scheduler.fleet import Worker
 from clippool.scheduler.reputation import SHARDS_A_DAY, Reputation
-from clippool.scheduler.standing import Standings
 from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.waves import FAMILIES, ROLLOUTS, Wave
 
@@ -44,15 +43,7 @@ WAVES = {
 
 
 def run_wave(wave):
-    peak, review = [0.0], Standings.review
-
-    def watch(standings, now):
-        review(standings, now)
-        honest = [str(worker) for worker in range(wave.broken, wave.workers)]
-        peak[0] = max(peak[0], standings._reputation.evidence(honest).max())
-
-    with patch.object(Standings, "review", watch):
-        fleet = wave.run().fleet
+    fleet = wave.run().fleet
     errors, covered = [], []
     for job in fleet.jobs.values():
         reports = [job.reports[shard] for shard in sorted(job.reports)]
@@ -76,14 +67,13 @@ def run_wave(wave):
         "extra": fleet.extra_rollouts,
         "redone": sum(len(job.void_before) for job in fleet.jobs.values()),
         "wrong": len(wave.wrongly_convicted),
-        "peak": peak[0],
         "finish": statistics.fmean(job.closed_at for job in fleet.jobs.values()) / fleet.now,
     }
 
 
 def print_waves(waves, rounds, pool):
     print("| Shards | Fault | Shards until conviction: median, 95% | Least coverage | Bias, se ", end="")
-    print("| Interval covers | Extra rollouts | Redone | Honest convicted | Their peak evidence | Finish |")
+    print("| Interval covers | Extra rollouts | Redone | Honest convicted | Finish |")
     cells = [
         [pool.submit(run_wave, replace(wave, seed=100 * row + seed)) for seed in range(rounds)]
         for row, wave in enumerate(waves)
@@ -96,7 +86,7 @@ def print_waves(waves, rounds, pool):
             f"| {wave.family}{f', {wave.slow} slow' * bool(wave.slow)} | {wave.fault} "
             f"| {', '.join(f'{each:.0f}' for each in delays)} | {every['coverage'].min():.0%} "
             f"| {every['errors'].mean():+.2f} | {every['covered'].mean():.1%} | {every['extra'].mean():.2%} "
-            f"| {every['redone'].mean():.0f} | {every['wrong'].sum()} | {every['peak'].max():.1e} "
+            f"| {every['redone'].mean():.0f} | {every['wrong'].sum()} "
             f"| {every['finish'].mean():.2f} |",
             flush=True,
         )

@@ -6,7 +6,9 @@ import numpy as np
 import pytest
 
 from clippool.model.fleet import Verdict
-from clippool.scheduler.reputation import log_payoffs
+from clippool.scheduler.blocks import Entry
+from clippool.scheduler.fleet import Worker
+from clippool.scheduler.reputation import Reputation, is_alarming, log_payoffs
 from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.waves import Wave
 
@@ -44,6 +46,22 @@ def test_honest_workers_are_not_convicted_though_some_are_slow(family):
     wave = small(family=family, slow=4, jobs=20).run()
     assert wave.fleet.convictions == []
     assert not any(job.generation for job in wave.fleet.jobs.values())
+
+
+@pytest.mark.parametrize(("rollouts", "rate"), [(20, 0.5), (1, 0.5), (20, 0.0005), (20, 0)])
+def test_an_honest_fleet_with_a_long_record_is_seldom_in_doubt(rollouts, rate):
+    rng, reputation, alarms = np.random.default_rng(0), Reputation(), []
+    workers = [Worker(str(number)) for number in range(64)]
+    for _ in range(1000):
+        scores = rng.binomial(rollouts, rate, (2, 64)).tolist()
+        block = [
+            Entry(0, each, each, (score, 1, 1))
+            for row in scores
+            for each, score in zip(workers, row, strict=True)
+        ]
+        assert list(reputation.score(block, [""])) == []
+        alarms.append(is_alarming(reputation.doubts([worker.name for worker in workers])))
+    assert statistics.fmean(alarms) < 0.15
 
 
 def test_evidence_and_convictions_survive_moves_of_the_scheduler():

@@ -6,6 +6,10 @@ are. For each worker, metric and bet we keep the Shiryaev-Roberts sum R <- (R + 
 evidence is its mean R over the bets, added over the metrics. For an honest worker that grows by at most 1 a
 shard on average, so it takes at least `LIMIT` shards, on average, to reach `LIMIT`. A good record earns no
 credit: R restarts from about 1 at every shard, so a worker that turns bad is caught as fast as a new one.
+
+R is a poor early warning: where scores say little, it climbs by 1 a shard for everyone. So a worker's *doubt*
+is its largest CUSUM, C <- max(C, 1) * e. Each C is above x for at most 1 / x of the time whatever the scores
+are.
 """
 
 import math
@@ -36,8 +40,7 @@ FINDINGS = [
 BETS = len(FINDINGS)
 MAX_METRICS = 64
 
-# An honest worker's evidence is over x for about HONEST_TAIL / x of the time.
-HONEST_TAIL = 7
+HONEST_TAIL = 8  # measured: an honest worker's doubt is above x for about this / x of the time, or less
 ALARM_LEVELS = (300, 3_000, 30_000)
 SUSPECT = ALARM_LEVELS[-1]
 
@@ -73,7 +76,7 @@ class Reputation:
         self._rows: dict[str, int] = {}
         self._free_rows: list[int] = []
         self._capacity = 0
-        self._sums: dict[str, Floats] = {}  # by metric: R by row and bet
+        self._sums: dict[str, Floats] = {}  # by metric: by row, R and then C for each bet
 
     def _row(self, worker: str) -> int:
         if worker not in self._rows:
@@ -82,7 +85,7 @@ class Reputation:
                 self._free_rows = list(range(self._capacity, self._capacity + more))
                 self._capacity += more
                 for metric, sums in self._sums.items():
-                    self._sums[metric] = np.vstack([sums, np.zeros((more, BETS))])
+                    self._sums[metric] = np.vstack([sums, np.zeros((more, 2 * BETS))])
             self._rows[worker] = self._free_rows.pop()
         return self._rows[worker]
 
@@ -90,7 +93,7 @@ class Reputation:
         if metric not in self._sums:
             if len(self._sums) >= MAX_METRICS:
                 del self._sums[next(iter(self._sums))]
-            self._sums[metric] = np.zeros((self._capacity, BETS))
+            self._sums[metric] = np.zeros((self._capacity, 2 * BETS))
         return self._sums[metric]
 
     def forget(self, worker: str) -> None:
@@ -117,9 +120,10 @@ class Reputation:
                     logs = np.zeros((len(rows), BETS))
                     np.add.at(logs, whose, log_payoffs(values[is_scored, 3 * column]))
                     stakes = np.bincount(whose, minlength=len(rows))[:, None] / len(metrics)
-                    grown = (self._sums_of(metric)[rows] + stakes) * np.exp(np.minimum(logs, 100))
+                    sums, e = self._sums_of(metric)[rows], np.exp(np.minimum(logs, 100))
+                    grown = np.hstack([(sums[:, :BETS] + stakes) * e, np.maximum(sums[:, BETS:], 1) * e])
                     updated[metric] = np.minimum(grown, 1e100)
-            now = {metric: updated.get(metric, sums[rows]) for metric, sums in self._sums.items()}
+            now = {metric: updated.get(metric, sums[rows])[:, :BETS] for metric, sums in self._sums.items()}
             evidence = sum((sums.mean(1) for sums in now.values()), np.zeros(len(rows)))
             if evidence[worst := int(evidence.argmax())] >= LIMIT:
                 worker, metric = list(workers)[worst], max(now, key=lambda name: now[name][worst].max())
@@ -130,9 +134,10 @@ class Reputation:
                 self._sums_of(metric)[rows] = sums
             return
 
-    def evidence(self, workers: Sequence[str]) -> Floats:
+    def doubts(self, workers: Sequence[str]) -> Floats:
         rows = [self._row(worker) for worker in workers]
-        return sum((sums[rows].mean(1) for sums in self._sums.values()), np.zeros(len(rows)))
+        total = sum((sums[rows, BETS:].max(1) for sums in self._sums.values()), np.zeros(len(rows)))
+        return total / max(len(self._sums), 1)
 
     def record_of(self, worker: str) -> dict[str, bytes]:
         if (row := self._rows.get(worker)) is None:
@@ -142,15 +147,15 @@ class Reputation:
     def restore(self, worker: str, record: dict[str, bytes]) -> None:
         row = self._row(worker)
         for metric, packed in record.items():
-            if len(packed) == 2 * BETS:
+            if len(packed) == 4 * BETS:
                 sums = self._sums_of(metric)
                 sums[row] = np.maximum(sums[row], np.expm1(np.frombuffer(packed, "<f2").astype(float)))
 
 
-def is_alarming(evidence: Floats) -> bool:
+def is_alarming(doubts: Floats) -> bool:
     """More workers look doubtful than chance explains. That shows long before any of them is convicted."""
     for level in ALARM_LEVELS:
-        expected = len(evidence) * HONEST_TAIL / level
-        if (evidence > level).sum() > expected + 3 * math.sqrt(expected) + 0.5:
+        expected = len(doubts) * HONEST_TAIL / level
+        if (doubts > level).sum() > expected + 3 * math.sqrt(expected) + 0.5:
             return True
     return False

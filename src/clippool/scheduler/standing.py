@@ -78,12 +78,12 @@ class Standings:
         for name in self._fleet.expire(now):
             self._reputation.forget(name)
         workers = [worker for worker, _ in self._fleet.able(None)]
-        evidence = self._reputation.evidence([worker.name for worker in workers])
-        for worker, is_suspect in zip(workers, (evidence > SUSPECT).tolist(), strict=True):
+        doubts = self._reputation.doubts([worker.name for worker in workers])
+        for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
             worker.is_suspect = is_suspect
         self.is_in_doubt = len(workers) >= MIN_WORKERS and (
             statistics.median_high([worker.shards for worker in workers]) < RECORD_SHARDS
-            or is_alarming(evidence)
+            or is_alarming(doubts)
         )
 
     def records(self) -> bytes:
