@@ -173,7 +173,7 @@ def _interrupted(harm: Cause) -> Cause:
 def _restart_as(*, old: bool) -> Cause:
     @contextmanager
     def cause(stage: Stage, names: list[str]) -> Iterator[None]:
-        stage.cluster.stop(*names)
+        stage.draw.choice([stage.cluster.stop, stage.cluster.kill])(*names)
         stage.releases |= dict.fromkeys(names, stage.old if old else [])
         stage.cluster.start(*names)
         yield

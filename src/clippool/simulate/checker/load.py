@@ -139,6 +139,8 @@ def _start_stories(team: Team, plan: Plan, index: int, lacking: set[str]) -> lis
         team.rec.note("spool", start, job, **await asyncio.to_thread(spools.run, job, plan.folder / job))
 
     mix = {story: weight for story, (weight, word) in MIX.items() if word not in lacking}
+    for story in mix:  # so that even a short run has each
+        team.spawn(story(team))
     lanes: list[tuple[dict[Plot, float], float]] = [(mix, 0.1)] * LANES
     lanes += [({stories.long_lived: 1.0}, 0.1)] * (LANES // 2)
     lanes += [({crowd.walk: 1}, WALK_EVERY_S)]
