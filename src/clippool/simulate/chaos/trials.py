@@ -118,11 +118,14 @@ def _delete_two_archives(site: Site) -> None:
 
 @trial
 def an_archive_is_deleted_while_the_last_good_copy_is_away(site: Site) -> None:
+    """The other two may be healthy only if they have found the jobs again, as in their own logs."""
     site.cluster.pause("n3")
     _delete_two_archives(site)
     time.sleep(NOTICE_S)
+    waiting = {"n1", "n2"}
     for _ in range(100):
-        require(site.cluster.trouble("n1") and site.cluster.trouble("n2"), "healthy without the copies")
+        site.must_hold_all(*(healthy := {name for name in waiting if not site.cluster.trouble(name)}))
+        waiting -= healthy
         time.sleep(0.1)
     site.cluster.resume("n3")
     site.is_whole()
