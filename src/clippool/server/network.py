@@ -1,4 +1,7 @@
-"""TCP between reducers. Each dials every other, and sends only on the connections that it dialled."""
+"""TCP between reducers: one connection for each pair, which the one with the lesser name dials.
+
+So TCP's acknowledgements ride on the answers. With a connection each way, they were packets of their own.
+"""
 
 import asyncio
 import hmac
@@ -16,8 +19,9 @@ MAX_HELLO_BYTES = 512
 MAX_UNSENT_BYTES = 32 * 2**20  # past this, frames to a slow peer are dropped; it pulls what it lacks later
 MAX_GATHERED_FRAME_BYTES = 16 * 2**10
 DIAL_TIMEOUT_S = 1.0
+HELLO_TIMEOUT_S = 10.0
 REDIAL_S = 0.05
-PEER_PROTOCOL = 2  # in the proof, so a release that could not read our frames hangs up instead of crashing
+PEER_PROTOCOL = 3  # in the proof, so a release that could not read our frames hangs up instead of crashing
 _PROOF_BYTES = 32
 
 
@@ -27,17 +31,16 @@ class TcpNetwork:
         self._accept_tls = tls_context(tls, ssl.PROTOCOL_TLS_SERVER) if tls else None
         self._dial_tls = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT) if tls else None
         self._dialers: dict[tuple[str, str, int], asyncio.Task[None]] = {}
-        self._outbound: dict[str, asyncio.Transport] = {}
+        self._links: dict[str, asyncio.Transport] = {}
         self._gathered: dict[asyncio.Transport, list[bytes]] = {}
         self._loop = asyncio.get_running_loop()
-        self.inbound: dict[str, asyncio.Transport] = {}
 
     def listen(self, on_frame: Callable[[str, memoryview], None], on_lost: Callable[[str], None]) -> None:
         self.on_frame, self._on_lost = on_frame, on_lost
 
     async def serve(self, host: str, port: int) -> None:
         loop = asyncio.get_running_loop()
-        self._server = await loop.create_server(lambda: _Inbound(self), host, port, ssl=self._accept_tls)
+        self._server = await loop.create_server(lambda: _Link(self), host, port, ssl=self._accept_tls)
 
     def proof(self, sender: str, receiver: str) -> bytes:
         return hmac.digest(self._secret, f"peer {PEER_PROTOCOL}\0{sender}\0{receiver}".encode(), "sha256")
@@ -46,7 +49,7 @@ class TcpNetwork:
         wanted = {
             (name, node.host, node.reducer_port(index))
             for name, (node, index) in reducers_of(nodes).items()
-            if name != self.name
+            if name > self.name
         }
         for gone in self._dialers.keys() - wanted:
             self._dialers.pop(gone).cancel()
@@ -54,7 +57,7 @@ class TcpNetwork:
             self._dialers[new] = asyncio.create_task(self._keep_dialling(*new))
 
     def send(self, reducer: str, frame: bytes) -> bool:
-        transport = self._outbound.get(reducer)
+        transport = self._links.get(reducer)
         if not transport or transport.is_closing() or transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             return False
         if not self._gathered:
@@ -73,49 +76,68 @@ class TcpNetwork:
                 transport.write(b"".join(parts))
 
     async def _keep_dialling(self, reducer: str, host: str, port: int) -> None:
-        loop = asyncio.get_running_loop()
         while True:
             with suppress(OSError):
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
-                    transport, link = await loop.create_connection(_Outbound, host, port, ssl=self._dial_tls)
+                    transport, link = await self._loop.create_connection(
+                        lambda: _Link(self, reducer), host, port, ssl=self._dial_tls
+                    )
                 try:
-                    end_if_unacknowledged(transport)
-                    self._outbound[reducer] = transport
-                    self.send(reducer, self.proof(self.name, reducer) + self.name.encode())
                     await link.lost.wait()
                 finally:
-                    if self._outbound.get(reducer) is transport:
-                        del self._outbound[reducer]
                     transport.abort()
-                self._on_lost(reducer)
             await asyncio.sleep(REDIAL_S)
 
+    def add_link(self, reducer: str, transport: asyncio.Transport) -> None:
+        if earlier := self._links.get(reducer):
+            earlier.abort()
+            self.drop_link(reducer, earlier)
+        self._links[reducer] = transport
 
-class _Outbound(asyncio.Protocol):
-    def __init__(self) -> None:
-        self.lost = asyncio.Event()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.lost.set()
+    def drop_link(self, reducer: str, transport: asyncio.Transport) -> None:
+        if self._links.get(reducer) is transport:
+            del self._links[reducer]
+            self._on_lost(reducer)
 
 
-class _Inbound(Framed):
-    """The first frame must prove that the sender has the cluster's secret."""
+class _Link(Framed):
+    """Each end's first frame must prove that it has the cluster's secret. The one that dialled goes first."""
 
     max_frame_bytes = MAX_HELLO_BYTES
 
-    def __init__(self, network: TcpNetwork) -> None:
+    def __init__(self, network: TcpNetwork, dialled: str = "") -> None:
         super().__init__()
-        self._network, self._sender = network, ""
+        self._network, self._dialled, self._peer = network, dialled, ""
+        self.lost = asyncio.Event()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        end_if_unacknowledged(transport)
+        self._timer = asyncio.get_running_loop().call_later(HELLO_TIMEOUT_S, self.transport.abort)
+        if self._dialled:
+            self._say_hello(self._dialled)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._timer.cancel()
+        self.lost.set()
+        self._network.drop_link(self._peer, self.transport)
+
+    def _say_hello(self, peer: str) -> None:
+        self.send_frame(self._network.proof(self._network.name, peer) + self._network.name.encode())
 
     def frame_received(self, frame: memoryview) -> None:
-        if self._sender:
-            self._network.on_frame(self._sender, frame)
+        if self._peer:
+            self._network.on_frame(self._peer, frame)
             return
-        network, sender = self._network, str(frame[_PROOF_BYTES:], errors="replace")
-        if not hmac.compare_digest(frame[:_PROOF_BYTES], network.proof(sender, network.name)):
+        network, peer = self._network, str(frame[_PROOF_BYTES:], errors="replace")
+        is_expected = peer == self._dialled if self._dialled else peer < network.name
+        if not is_expected or not hmac.compare_digest(
+            frame[:_PROOF_BYTES], network.proof(peer, network.name)
+        ):
             self.transport.abort()
             return
-        if earlier := network.inbound.get(sender):
-            earlier.abort()
-        self._sender, self.max_frame_bytes, network.inbound[sender] = sender, MAX_FRAME_BYTES, self.transport
+        self._timer.cancel()
+        self._peer, self.max_frame_bytes = peer, MAX_FRAME_BYTES
+        if not self._dialled:
+            self._say_hello(peer)
+        network.add_link(peer, self.transport)
