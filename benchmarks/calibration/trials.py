@@ -171,7 +171,7 @@ def scheduled(cell):
         named = set(result.suspect_workers)
         rows.append(
             (
-                *(result.estimate - reports.truth, np.linalg.norm(n * (x - means[suite])) / n.sum()),
+                *(result.estimate - reports.truth, np.linalg.norm(n * (x - means[suite])) / max(n.sum(), 1)),
                 *(np.ptp(result.interval), result.interval[0] <= reports.truth <= result.interval[1]),
                 *(bool(named - {str(job.broken)}), str(job.broken) in named),
             )

@@ -48,7 +48,8 @@ def read(fit: Fit, weights: Floats) -> Reading:
     shards = 1 / np.maximum(groups.sum(part * part), 1e-12)  # Kish's effective number
     squares, alone = terms * terms, shards < 1.01
     seen = groups.sum(squares) * shards / np.maximum(shards - 1, 0.5)
-    seen += alone * (means - mean[-1]) ** 2  # a group of one shard can only be compared with the others
+    # A group of one shard that claims no error can only be compared with the others.
+    seen += (alone & (survey.claims == 0)) * np.square(means - mean[-1])
     error = np.minimum(survey.error, groups.each(fence.limit[MID])) / survey.heft
     claimed = with_job(groups.sum(np.square(part * error)))
     freedom = np.maximum(shards - 1, 1)
