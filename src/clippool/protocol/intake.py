@@ -1,97 +1,55 @@
-"""A replica takes frames of reports: nearly all by array operations, and the exceptions one by one."""
+"""A replica takes frames of reports: nearly all in one native call, and the exceptions one by one."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from itertools import accumulate
 
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from clippool.model.report import packed, why_invalid
-from clippool.model.rows import report_dtype
 from clippool.model.spec import Spec
 from clippool.protocol.job import headline_column
 from clippool.protocol.messages import Ack, Append, Late, Nothing, Vote
 from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of, ranges_of
+from clippool.protocol.tables import NEVER
 from clippool.protocol.values import Reports, Unreadable
 
 Verdict = tuple[Vote, str]
 Row = tuple[float, ...]  # as `model.report.packed` unpacks it
 
 _RETRY: Verdict = Vote.RETRY, ""
-_NO_SCORE = 0.0, np.inf, 0.0
+_NO_SCORE = 0.0, math.inf, 0.0
 _SHARD, _GENERATION, _FIRST_VALUE = 1, 3, 6
-_ALL_SAVED, _NONE_LEFT = Ack(), np.zeros(0, np.int64)
+_ALL_SAVED = Ack()
 
 
-def merge_frames(state: State, frames: Sequence[Append], now: float, *, replaying: bool) -> NDArray[np.int64]:
-    """Merge the rows that plainly fit an open job, and give the places of the others.
-
-    The frames have the same version, metrics and `assigned`. A logged row was taken once, so no seal stops
-    it.
-    """
-    first, metrics = frames[0], len(frames[0].metrics) or 1
-    packed_rows = b"".join([frame.rows for frame in frames])
-    rows = np.frombuffer(packed_rows, report_dtype(metrics))
-    if not (tables := state.tables.get(metrics)):
-        return np.arange(len(rows))
-    keys, shards, generations = rows["job"], rows["shard"], rows["generation"]
-    gates = tables.gates_of(keys)
-    places = gates["base"] + shards
-    fits = (gates["key"] == keys) & (shards < gates["shards"]) & (generations <= gates["generation"])
-    fits &= (gates["kind"] | 1 if first.assigned else gates["kind"]) == kind_of(first.metrics, first.assigned)
-    if not replaying:
-        fits &= gates["open_from"] <= first.version
-    if tables.redone_jobs:
-        fits &= generations >= tables.floors_of(places)
-    values, ranges = rows["values"], gates["range"]
-    within = (values[:, :, 0] >= ranges[:, :, 0]) & (values[:, :, 0] <= ranges[:, :, 1])
-    if first.metrics:
-        scored = values[:, :, 2] > 0
-        fits &= (within | ~scored).all(axis=1) & scored[np.arange(len(rows)), gates["headline"]]
-    else:
-        fits &= within[:, 0]
-
-    workers = np.frombuffer(b"".join([frame.workers for frame in frames]), np.uint64)
-    sizes = [len(frame.workers) // 8 for frame in frames]
-    cells = tables.cells_of(
-        packed_rows, np.array([frame.stamp for frame in frames], np.uint64).repeat(sizes), workers
-    )
-    for frame in frames:
-        state.names.learn(frame.names)
-    if fits.all():
-        tables.merge(gates["handle"], places, cells, now)
-        return _NONE_LEFT
-    if len(taken := fits.nonzero()[0]):
-        tables.merge(gates["handle"].take(taken), places.take(taken), cells.take(taken), now)
-    return np.flatnonzero(~fits)
+def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> list[int]:
+    """Merge the rows that plainly fit an open job, and give the indexes of the others."""
+    if not (tables := state.tables.get(len(frame.metrics) or 1)):
+        return list(range(len(frame.workers) // 8))
+    state.names.learn(frame.names)
+    version = NEVER if replaying else frame.version  # a logged row was taken once, so no seal stops it
+    wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
+    return tables.place(frame.rows, frame.workers, frame.stamp, wanted, now)
 
 
 def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
-    """An answer for each of the frames, which have the same version, metrics and `assigned`."""
-    state, out = replica.state, replica.out
-    ends = list(accumulate(len(frame.workers) // 8 for frame in frames))
-    if not replica.earliest_epoch <= frames[0].version <= replica.map.version:
-        return [Nothing()] * len(frames)
-    left = merge_frames(state, frames, now, replaying=False)
-    acks: list[Ack | Nothing] = [_ALL_SAVED] * len(frames)
-    if not len(left):
-        out.records += frames
-    else:
-        cuts = [0, *left.searchsorted(ends).tolist()]
-        for at, frame in enumerate(frames):
-            places = (left[cuts[at] : cuts[at + 1]] - (ends[at - 1] if at else 0)).tolist()
-            if len(places) < len(frame.workers) // 8:
-                out.records.append(_without(frame, places) if places else frame)
-            if places:
-                acks[at] = _Exceptions(replica, frame, now).judge(places)
-    for tables in state.tables.values():
+    acks = [_take_frame(replica, frame, now) for frame in frames]
+    for tables in replica.state.tables.values():
         for key in tables.woken():
-            out.changed[key] = state.jobs[key]
+            replica.out.changed[key] = replica.state.jobs[key]
     return acks
+
+
+def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
+    if not replica.earliest_epoch <= frame.version <= replica.map.version:
+        return Nothing()
+    left = merge_frame(replica.state, frame, now, replaying=False)
+    if len(left) < len(frame.workers) // 8:
+        replica.out.records.append(_without(frame, left) if left else frame)
+    return _Exceptions(replica, frame, now).judge(left) if left else _ALL_SAVED
 
 
 def _without(frame: Append, places: list[int]) -> Append:
@@ -193,7 +151,7 @@ class _Exceptions:
                 )
             else:  # it named only some of the job's metrics
                 wide = replace(frame, metrics=names, rows=b"".join(rows), workers=b"".join(workers))
-                if len(merge_frames(state, [wide], self._now, replaying=False)):
+                if merge_frame(state, wide, self._now, replaying=False):
                     raise RuntimeError(f"rows judged fit for job key {key} were not taken")
                 self._replica.out.records.append(wide)
         if late:

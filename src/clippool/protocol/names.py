@@ -1,6 +1,7 @@
 """Workers' names by key. Rows carry only keys, and a set of reports travels with the names that it needs."""
 
 from collections.abc import Iterable, Mapping
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,8 +12,9 @@ MIN_NAMES_TO_PRUNE = 100_000
 MAX_SPARE_SHARE = 0.25
 
 
-def distinct(workers: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    ordered = np.sort(workers)
+def distinct(numbers: NDArray[Any]) -> NDArray[Any]:
+    """As `np.unique`, in a fraction of its time."""
+    ordered = np.sort(numbers)
     return np.concatenate([ordered[:1], ordered[1:].compress(ordered[1:] != ordered[:-1])])
 
 

@@ -5,7 +5,7 @@ The oldest segments may be gone. A job that they spoke of is in the archive, or 
 
 from collections.abc import Iterable
 
-from clippool.protocol.intake import merge_frames
+from clippool.protocol.intake import merge_frame
 from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import (
     Accept,
@@ -32,7 +32,7 @@ def replay(state: State, records: Iterable[Record], now: float) -> tuple[History
     for record in records:
         match record:
             case Append():
-                merge_frames(state, [record], now, replaying=True)
+                merge_frame(state, record, now, replaying=True)
             case Late():
                 state.keep_late(record)
             case Ages():

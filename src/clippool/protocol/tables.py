@@ -15,7 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
-from clippool.protocol.names import Names
+from clippool.protocol._place import place
+from clippool.protocol.names import Names, distinct
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
 
 Ints = NDArray[np.int64]
@@ -23,14 +24,14 @@ Words = NDArray[np.uint64]
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
 NEVER = 2**62
-MAX_RIVALS = 5_000
+MAX_RIVALS = 1_000  # of one job
 BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 RETURN_PAGES_FROM_BYTES = 2**20  # smaller tables are reused, since a first touch of a page is costly
 
 
 def _gate_dtype(metrics: int) -> np.dtype[np.void]:
-    """What a job's rows must fit to be taken without a closer look, and where they then go."""
+    """What a job's rows must fit to be taken without a closer look, and where they go. See `_place.c`."""
     return np.dtype(
         [
             ("key", "<u8"),
@@ -39,9 +40,9 @@ def _gate_dtype(metrics: int) -> np.dtype[np.void]:
             ("generation", "<u4"),
             ("kind", "<i8"),  # stands for its metrics' names, and for whether it has a task
             ("open_from", "<i8"),  # the least map version whose frames it takes, or NEVER
-            ("range", "<f8", (metrics, 2)),
             ("headline", "<i8"),  # the column that must have a score
             ("handle", "<i8"),
+            ("range", "<f8", (metrics, 2)),
         ]
     )
 
@@ -85,8 +86,7 @@ class Tables:
         self.cell_dtype = np.dtype([("row", self.dtype), ("stamp", "<u8")])  # one cache line, for one metric
         self._cells = _Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
         self._seen = _Column(np.dtype(bool), FIRST_CELLS)
-        self._rivals: list[tuple[Ints, Cells]] = []
-        self._rival_count = 0
+        self._rivals: dict[int, list[bytes]] = {}  # by handle: cells that met another in their place
         self._floors = _Column(np.dtype("<u4"), FIRST_CELLS)  # the least generation that is not void
         self._free = [(0, FIRST_CELLS)]
         self._edit = 0
@@ -94,7 +94,7 @@ class Tables:
         self._keys = np.zeros(FIRST_JOBS, np.uint64)
         self._gates = np.zeros(FIRST_JOBS, _gate_dtype(metrics))
         self._spare_handles: list[int] = []
-        self.key_of_handle: list[int] = []
+        self.by_handle: dict[int, Table] = {}
         self.count, self.edits = np.zeros(FIRST_JOBS, np.int64), np.zeros(FIRST_JOBS, np.int64)
         self.wake_at_count = np.full(FIRST_JOBS, NEVER)
         self.changed_at = np.zeros(FIRST_JOBS)
@@ -110,17 +110,19 @@ class Tables:
         at, jobs = bisect.bisect(self.keys, key), len(self.keys)
         self.keys.insert(at, key)
         self._shift(at, jobs, at + 1)
-        self._keys[at], self._gates[at] = key, (key, base, shards, 0, kind, NEVER, ranges, headline, handle)
-        self.key_of_handle[handle], self.changed_at[handle] = key, now
-        return Table(self, key, handle, base, shards)
+        self._keys[at], self._gates[at] = key, (key, base, shards, 0, kind, NEVER, headline, handle, ranges)
+        self.changed_at[handle], table = now, Table(self, key, handle, base, shards)
+        self.by_handle[handle] = table
+        return table
 
     def close(self, table: "Table") -> None:
         at, handle, start = bisect.bisect_left(self.keys, table.key), table.handle, table.base
         self._shift(at + 1, len(self.keys), at)
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
+        del self.by_handle[handle]
         self._spare_handles.append(handle)
-        self.settle()
+        self._rivals.pop(handle, None)
         self._cells.clear(start, start + table.shards, needs_zeros=False)
         self._seen.clear(start, start + table.shards)
         if table.generation:
@@ -134,12 +136,11 @@ class Tables:
             raw[to * size : (to + end - start) * size] = raw[start * size : end * size]
 
     def _add_handle(self) -> None:
-        handle = len(self.key_of_handle)
+        handle = len(self.by_handle)
         if handle == len(self.count):
             self._keys, self._gates, self._swept = map(_doubled, (self._keys, self._gates, self._swept))
             self.count, self.edits, self.changed_at = map(_doubled, (self.count, self.edits, self.changed_at))
             self.wake_at_count = np.concatenate([self.wake_at_count, np.full(handle, NEVER)])
-        self.key_of_handle.append(0)
         self._spare_handles.append(handle)
 
     def _allocate(self, shards: int) -> int:
@@ -168,67 +169,31 @@ class Tables:
         gate: np.void = self._gates[bisect.bisect_left(self.keys, key)]
         return gate
 
-    def gates_of(self, keys: Words) -> Rows:
-        """For a key that is not here, another job's gate, or one that is all zeros."""
-        jobs = len(self.keys)
-        if not jobs:
-            return np.zeros(len(keys), self._gates.dtype)
-        return self._gates[:jobs].take(self._keys[:jobs].searchsorted(keys), mode="clip")
+    def place(
+        self, rows: bytes, workers: bytes, stamp: int, wanted: tuple[int, int, int], now: float
+    ) -> list[int]:
+        """Merge the packed reports that match their job's gate, and give the indexes of the others.
 
-    def floors_of(self, places: Ints) -> NDArray[np.uint32]:
-        return self._floors.array.take(places, mode="clip")
-
-    def cells_of(self, rows: bytes, stamps: Words | int, workers: Words | None = None) -> Cells:
-        """`workers` takes the place of the rows' first field."""
-        words = np.empty((len(rows) // self.dtype.itemsize, self.cell_dtype.itemsize // 8), np.uint64)
-        words[:, :-1], words[:, -1] = np.frombuffer(rows, np.uint64).reshape(len(words), -1), stamps
-        if workers is not None:
-            words[:, 0] = workers
-        return words.view(self._cells.array.dtype)[:, 0]
-
-    def merge(self, handles: Ints, places: Ints, cells: Cells, now: float) -> None:
-        """A row for a cell that is taken waits for `settle`, which deals with many at once."""
+        `wanted` is the gate's kind, the bits of that which do not matter, and the frame's map version.
+        """
         self._edit += 1
-        self.edits[handles], self.changed_at[handles] = self._edit, now
-        contested, ordered = self._seen.array.take(places), np.sort(places)
-        if (ordered[1:] == ordered[:-1]).any():
-            is_repeat = np.ones(len(places), bool)
-            is_repeat[np.unique(places, return_index=True)[1]] = False
-            contested |= is_repeat
-        if contested.any():
-            self._rivals.append((places[contested], cells[contested]))
-            self._rival_count += len(self._rivals[-1][0])
-            new = (~contested).nonzero()[0]
-            handles, places, cells = handles.take(new), places.take(new), cells.take(new)
-        self._seen.array[places], self._cells.array[places] = True, cells
-        self.count += np.bincount(handles, minlength=len(self.count))
-        if self._rival_count > MAX_RIVALS:
-            self.settle()
-
-    def settle(self) -> None:
-        """Call before reading or emptying any cell."""
-        if not self._rivals:
-            return
-        places, cells = map(np.concatenate, zip(*self._rivals, strict=True))
-        self._rivals, self._rival_count = [], 0
-        taken = np.unique(places)
-        places, cells = (
-            np.concatenate([taken, places]),
-            np.concatenate([self._cells.array.take(taken), cells]),
+        arrays = (
+            self._cells.array,
+            self._seen.array,
+            self._floors.array,
+            self.count,
+            self.edits,
+            self.changed_at,
         )
-        fields = cells.view(self.cell_dtype)
-        order = np.lexsort((fields["stamp"], fields["row"]["attempt"] & (CONFLICTING - 1), places))
-        cells, places = cells.take(order), places.take(order)
-        starts = places.searchsorted(taken)
-        winners = cells.take(starts)
-        rows = cells.view(self.cell_dtype)["row"]
-        beaten_by = winners.take(taken.searchsorted(places)).view(self.cell_dtype)["row"]
-        differs = (rows["values"] != beaten_by["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
-        differs |= rows["unscored"] != beaten_by["unscored"]
-        winners.view(self.cell_dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= (
-            CONFLICTING
-        )
-        self._cells.array[taken] = winners
+        gates = self.metrics, self._keys[: len(self.keys)], self._gates.view(np.uint8)
+        left, rivals = place((*gates, *arrays), (rows, workers, stamp), wanted, self._edit, now)
+        size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
+        for at, handle in zip(rivals[::2], rivals[1::2], strict=True):
+            waiting = self._rivals.setdefault(handle, [])
+            waiting.append(workers[8 * at : 8 * at + 8] + rows[size * at + 8 : size * at + size] + tail)
+            if len(waiting) > MAX_RIVALS:
+                self.by_handle[handle]._settle()
+        return left
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have reached their `wake_at_count`, which is then spent."""
@@ -236,14 +201,14 @@ class Tables:
         if not len(handles):
             return []
         self.wake_at_count[handles] = NEVER
-        return [self.key_of_handle[handle] for handle in handles.tolist()]
+        return [self.by_handle[handle].key for handle in handles.tolist()]
 
     def paused(self, since: float, sweep: int) -> list[int]:
         """The keys of the jobs with new reports, and none since then. A busy one comes every few sweeps."""
         is_turn = (np.arange(len(self.count)) + sweep) % BUSY_SWEEPS == 0
         handles = ((self.edits > self._swept) & ((self.changed_at < since) | is_turn)).nonzero()[0]
         self._swept[handles] = self.edits[handles]
-        return [self.key_of_handle[handle] for handle in handles.tolist()]
+        return [self.by_handle[handle].key for handle in handles.tolist()]
 
 
 def _doubled(array: NDArray[Any]) -> NDArray[Any]:
@@ -297,7 +262,7 @@ class Table:
         return int(self.tables._floors.array.item(self.base + shard))
 
     def _cells(self, wanted: NDArray[np.bool_] | None = None) -> Cells:
-        self.tables.settle()
+        self._settle()
         cells, seen = self._own(self.tables._cells), self._own(self.tables._seen)
         if wanted is None and self.count == self.shards:
             return cells
@@ -305,7 +270,7 @@ class Table:
 
     def column(self, name: str) -> NDArray[Any]:
         """Of the reports that it has, in shard order."""
-        self.tables.settle()
+        self._settle()
         column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
         return column.compress(self._own(self.tables._seen), axis=0)
 
@@ -313,19 +278,49 @@ class Table:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if not reports.rows:
             return
-        cells = self.tables.cells_of(
-            reports.rows, np.frombuffer(reports.stamps, np.uint64) if reports.stamps else 0
-        )
-        places = reports.array["shard"].astype(np.int64) + self.base
+        tables, shards = self.tables, reports.array["shard"]
+        words = np.empty((len(shards), tables.cell_dtype.itemsize // 8), np.uint64)
+        words[:, :-1] = np.frombuffer(reports.rows, np.uint64).reshape(len(shards), -1)
+        words[:, -1] = np.frombuffer(reports.stamps, np.uint64) if reports.stamps else 0
+        cells, seen = words.view(tables._cells.array.dtype)[:, 0], self._own(tables._seen)
         if self.generation:
-            valid = reports.array["generation"] >= self.tables.floors_of(places)
-            cells, places = cells[valid], places[valid]
-        if len(cells):
-            self.tables.merge(np.full(len(cells), self.handle), places, cells, now)
+            is_valid = reports.array["generation"] >= self._own(tables._floors)[shards]
+            cells, shards = cells[is_valid], shards[is_valid]
+        is_rival = seen[shards]
+        if (shards[1:] <= shards[:-1]).any():  # a shard may come twice
+            is_rival[np.setdiff1d(np.arange(len(shards)), np.unique(shards, return_index=True)[1])] = True
+        is_new = ~is_rival
+        seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
+        if is_rival.any():
+            self._contest(cells[is_rival])
+        tables._edit += 1
+        tables.count[self.handle] += np.count_nonzero(is_new)
+        tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
+
+    def _settle(self) -> None:
+        """Call before reading or emptying a cell. Rivals wait until then, so that many are judged at once."""
+        if rivals := self.tables._rivals.pop(self.handle, None):
+            self._contest(np.frombuffer(b"".join(rivals), self.tables._cells.array.dtype))
+
+    def _contest(self, rivals: Cells) -> None:
+        """For shards that already have a report."""
+        held, dtype = self._own(self.tables._cells), self.tables.cell_dtype
+        shards = distinct(rivals.view(dtype)["row"]["shard"])
+        cells = np.concatenate([held.take(shards), rivals])
+        rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
+        cells = cells.take(np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), rows["shard"])))
+        rows = cells.view(dtype)["row"]
+        starts = rows["shard"].searchsorted(shards)
+        winners = cells.take(starts)
+        beaten_by = winners.take(shards.searchsorted(rows["shard"])).view(dtype)["row"]
+        differs = (rows["values"] != beaten_by["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
+        differs |= rows["unscored"] != beaten_by["unscored"]
+        winners.view(dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
+        held[shards] = winners
 
     def redo(self, ranges: list[tuple[int, int]], now: float) -> None:
         tables = self.tables
-        tables.settle()
+        self._settle()
         tables.redone_jobs += not self.generation
         self.generation += 1
         for first, last in ranges:

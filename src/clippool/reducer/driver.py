@@ -6,7 +6,6 @@ disk.
 
 import asyncio
 import math
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import Any
@@ -53,7 +52,7 @@ class Driver:
         self.on_result: Callable[[int, Closed], None] = lambda key, closed: None  # of any partition
         self._peers, self._log, self._now = peers, ports.log, ports.clock.now
         self._loop = asyncio.get_running_loop()
-        self._frames: dict[tuple[int, tuple[str, ...], bool], list[tuple[Append, Reply]]] = defaultdict(list)
+        self._frames: list[tuple[Append, Reply]] = []
         self._answers: list[tuple[Reply, Message]] = []
         self._is_flush_due = False
         self._timer: asyncio.TimerHandle | None = None
@@ -114,17 +113,17 @@ class Driver:
         if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES:
             reply(Nothing())
         else:
-            self._frames[frame.version, frame.metrics, frame.assigned].append((frame, reply))
+            self._frames.append((frame, reply))
             if not frame.is_trickle:
                 self.flush_soon()
             elif self._timer_at > (at := (now := self._now()) + TRICKLE_WAIT_S):
                 self._set_timer(at, now)
 
     def _take_frames(self) -> None:
-        while self._frames:
-            alike = self._frames.popitem()[1]
-            acks = take_frames(self.replica, [frame for frame, _ in alike], self._now())
-            self._answers += zip([reply for _, reply in alike], acks, strict=True)
+        if self._frames:
+            waiting, self._frames = self._frames, []
+            acks = take_frames(self.replica, [frame for frame, _ in waiting], self._now())
+            self._answers += zip([reply for _, reply in waiting], acks, strict=True)
 
     def flush_soon(self) -> None:
         if not self._is_flush_due:

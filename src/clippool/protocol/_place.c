@@ -1,0 +1,119 @@
+/* Copies a frame's rows into their cells. `tables.Tables.place` says what the arguments are.
+
+   It decides nothing: a row that does not match its job's gate, or whose cell is taken, goes back to Python. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
+
+#define BLOCK 64 /* rows whose cells are fetched from memory together */
+
+/* Packed, since a frame may start at any address. Each is followed by its doubles, for each metric. */
+typedef struct __attribute__((packed)) {
+    uint64_t job;
+    uint32_t shard, attempt, generation, unscored;
+    uint64_t sample;
+    struct __attribute__((packed)) { double estimate, precision, n; } values[];
+} Row;
+
+typedef struct {
+    uint64_t key;
+    int64_t base;
+    uint32_t shards, generation;
+    int64_t kind, open_from, headline, handle;
+    struct { double low, high; } range[];
+} Gate;
+
+enum { KEYS, GATES, CELLS, SEEN, FLOORS, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, BUFFERS };
+
+static Py_ssize_t find(const uint64_t *keys, Py_ssize_t size, uint64_t key) {
+    const uint64_t *first = keys;
+    for (Py_ssize_t half; size > 1; size -= half) {
+        half = size / 2;
+        first += (first[half] <= key) * half;
+    }
+    return first - keys;
+}
+
+static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, int64_t spare, int64_t version) {
+    int fits = gate->key == row->job && row->shard < gate->shards && row->generation <= gate->generation &&
+               (gate->kind | spare) == kind && gate->open_from <= version && row->values[gate->headline].n > 0;
+    for (int at = 0; fits && at < metrics; at++) {
+        double estimate = row->values[at].estimate;
+        fits = row->values[at].n == 0 || (estimate >= gate->range[at].low && estimate <= gate->range[at].high);
+    }
+    return fits;
+}
+
+static int append(PyObject *list, Py_ssize_t number) {
+    PyObject *item = PyLong_FromSsize_t(number);
+    int failed = !item || PyList_Append(list, item);
+    Py_XDECREF(item);
+    return failed;
+}
+
+static PyObject *place(PyObject *module, PyObject *args) {
+    Py_buffer b[BUFFERS];
+    unsigned long long stamp;
+    long long kind, spare, version, edit;
+    double now;
+    int metrics;
+    if (!PyArg_ParseTuple(args, "(iy*y*w*w*y*w*w*w*)(y*y*K)(LLL)Ld", &metrics, b + KEYS, b + GATES, b + CELLS,
+                          b + SEEN, b + FLOORS, b + COUNT, b + EDITS, b + CHANGED_AT, b + ROWS, b + WORKERS,
+                          &stamp, &kind, &spare, &version, &edit, &now))
+        return NULL;
+    Py_ssize_t row_size = sizeof(Row) + 24 * metrics, gate_size = sizeof(Gate) + 16 * metrics;
+    Py_ssize_t rows = b[WORKERS].len / 8, jobs = b[KEYS].len / 8;
+    char *seen = b[SEEN].buf, *cells = b[CELLS].buf;
+    PyObject *left = PyList_New(0), *rivals = PyList_New(0), *result = NULL;
+    int failed = !left || !rivals;
+    if (!failed && (failed = rows * row_size != b[ROWS].len))
+        PyErr_SetString(PyExc_ValueError, "a frame needs one worker for each row");
+    for (Py_ssize_t start = 0; start < rows && !failed; start += BLOCK) {
+        const Gate *gates[BLOCK];
+        Py_ssize_t size = Py_MIN(BLOCK, rows - start);
+        for (Py_ssize_t at = 0; at < size; at++) {
+            const Row *row = (const Row *)((char *)b[ROWS].buf + (start + at) * row_size);
+            const Gate *gate = (const Gate *)((char *)b[GATES].buf + find(b[KEYS].buf, jobs, row->job) * gate_size);
+            gates[at] = jobs && matches(row, gate, metrics, kind, spare, version) ? gate : NULL;
+            if (gates[at]) {
+                __builtin_prefetch(seen + gate->base + row->shard, 1);
+                __builtin_prefetch(cells + (gate->base + row->shard) * (row_size + 8), 1);
+            }
+        }
+        for (Py_ssize_t at = 0; at < size && !failed; at++) {
+            const Row *row = (const Row *)((char *)b[ROWS].buf + (start + at) * row_size);
+            const Gate *gate = gates[at];
+            int64_t where = gate ? gate->base + row->shard : 0;
+            if (!gate || (gate->generation && row->generation < ((uint32_t *)b[FLOORS].buf)[where])) {
+                failed = append(left, start + at);
+                continue;
+            }
+            ((int64_t *)b[EDITS].buf)[gate->handle] = edit;
+            ((double *)b[CHANGED_AT].buf)[gate->handle] = now;
+            if (seen[where]) {
+                failed = append(rivals, start + at) || append(rivals, gate->handle);
+                continue;
+            }
+            char *cell = cells + where * (row_size + 8);
+            memcpy(cell, (char *)b[WORKERS].buf + (start + at) * 8, 8);
+            memcpy(cell + 8, (const char *)row + 8, row_size - 8);
+            memcpy(cell + row_size, &stamp, 8);
+            seen[where] = 1;
+            ((int64_t *)b[COUNT].buf)[gate->handle]++;
+        }
+    }
+    if (!failed)
+        result = PyTuple_Pack(2, left, rivals);
+    Py_XDECREF(left);
+    Py_XDECREF(rivals);
+    for (int at = 0; at < BUFFERS; at++)
+        PyBuffer_Release(b + at);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_place", NULL, 0, methods};
+
+PyMODINIT_FUNC PyInit__place(void) { return PyModule_Create(&definition); }
