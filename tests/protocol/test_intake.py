@@ -99,7 +99,7 @@ def test_replaying_the_log_rebuilds_the_table_the_redos_and_the_seal():
     cluster.note(NAMES, Note(cancelled=True))
     cluster.run(lose=[Decide])
     replica, state = cluster.replicas[B], State(lambda key: None)
-    assert replay(state, [decode_record(encode(record)) for record in replica.out.records], 0)[1]
+    assert not replay(state, [decode_record(encode(record)) for record in replica.out.records], 0)[1]
     rebuilt = state.jobs[KEY].copy(state.names, 0, whole=True)
     assert rebuilt == cluster.job(B).copy(replica.state.names, 0, whole=True)
     assert rebuilt.register.accepted and rebuilt.reports.array["shard"].tolist() == [1, 2]
@@ -114,4 +114,4 @@ def test_a_record_whose_forerunners_were_dropped_is_no_damage_if_the_job_was_wri
     cluster.note(NAMES, Note(cancelled=True))
     cluster.run(lose=[Decide])
     kept, again = replica.out.records, job.copy(replica.state.names, 0, whole=True)
-    assert [replay(State(lambda key: None), log, 0)[1] for log in (kept, [*kept, again])] == [False, True]
+    assert [replay(State(lambda key: None), log, 0)[1] for log in (kept, [*kept, again])] == [{KEY}, set()]

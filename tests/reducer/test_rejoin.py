@@ -6,7 +6,9 @@ import pytest
 
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
+from clippool.protocol.messages import Accept
 from clippool.protocol.partitions import PartitionMap, node_of
+from clippool.protocol.values import Closed
 from clippool.storage.archive import Archive
 from tests.reducer.staging import finish, links_of, report, restart, run, submit, until
 
@@ -93,6 +95,44 @@ def test_a_late_report_outlives_each_of_its_disks():
             restart(world, node, empty=True)
             await until(lambda: not world.waiting())
         assert (await world.call(lambda reducer: reducer.jobs.late(closed))).array["shard"].tolist() == [1]
+
+    run(scenario)
+
+
+def test_replicas_that_recover_from_each_other_do_not_multiply_their_late_reports(monkeypatch):
+    async def fail(*args):
+        raise OSError("the disk does not answer")
+
+    async def scenario(world):
+        await submit(world, "job")
+        await world.call(lambda reducer: reducer.jobs.cancel("job"))
+        assert await report(world, "job", 1) == ["closed"]
+        with monkeypatch.context() as patch:
+            patch.setattr(Archive, "put_late", fail)
+            for node in world.machines:
+                restart(world, node)
+            for _ in range(30):
+                await asyncio.sleep(0.1)
+                assert all(len(one.reducer.state.late) <= 1 for one in world.processes.values())
+        await until(lambda: not world.waiting())
+
+    run(scenario)
+
+
+def test_a_job_that_no_log_rebuilds_costs_only_its_own_partition(caplog):
+    async def scenario(world):
+        await submit(world, "odd")
+        await submit(world, "sound")
+        await asyncio.sleep(0.1)
+        value = Closed(b"", b"", b"of no table", 0, 0, 0)
+        for process in world.processes.values():
+            process.reducer.replica.out.records.append(Accept(0, key_of("odd"), 1, (0, 1, 0), value))
+        await asyncio.sleep(0.5)
+        for node in world.machines:
+            restart(world, node)
+        await asyncio.sleep(3)
+        assert await report(world, "sound", 0) == []
+        assert "for 1 partitions: its log does not rebuild 1 jobs" in caplog.text
 
     run(scenario)
 

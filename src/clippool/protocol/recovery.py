@@ -84,10 +84,11 @@ class History(msgspec.Struct):
     def start(self, run_id: int) -> None:
         self.runs = [*self.runs[-MAX_REMEMBERED_RUNS:], run_id]
 
-    def check(self, last: Run) -> None:
-        """A disk that has not heard of its reducer's last run is new, or an old copy."""
-        if last.incarnation and last.id not in self.runs:
+    def check(self, last: Run) -> bool:
+        """A disk that has not heard of its reducer's last run is new, or an old copy. True if it is old."""
+        if is_old := bool(self.whole and last.incarnation and last.id not in self.runs):
             self.whole = {}
+        return is_old
 
     def disk(self, partition: int, since: int | None, voucher: str) -> Disk:
         known_since, known_voucher = self.whole.get(partition, (-1, ""))

@@ -26,8 +26,8 @@ from clippool.protocol.state import State
 from clippool.protocol.values import Unreadable
 
 
-def replay(state: State, records: Iterable[Record], now: float) -> tuple[History, bool]:
-    """The latest history, and whether every record fitted."""
+def replay(state: State, records: Iterable[Record], now: float) -> tuple[History, set[int]]:
+    """The latest history, and the keys of the jobs that their records did not rebuild."""
     history, misfits = History(), set[int]()
     for record in records:
         match record:
@@ -49,7 +49,7 @@ def replay(state: State, records: Iterable[Record], now: float) -> tuple[History
                     misfits.add(record.key)
                 elif isinstance(record, Copy) and record.register:  # what came before it may be gone
                     misfits.discard(record.key)
-    return history, not misfits
+    return history, misfits
 
 
 def _is_closed(state: State, key: int) -> bool:

@@ -192,6 +192,11 @@ class State:
         self.late += late.reports
         self.late_segment = min(self.late_segment, self.segment)
 
+    def new_late(self, offered: list[tuple[int, int, Reports]]) -> list[tuple[int, int, Reports]]:
+        """Replicas that recover from each other get their own back, which would double at each try."""
+        held = {(key, reports.rows) for key, _, reports in self.late} if offered else set()
+        return [one for one in offered if (one[0], one[2].rows) not in held]
+
     def forget_late(self, count: int, segment: float) -> None:
         """The first so many are archived. The rest were logged in that segment or later."""
         del self.late[:count]

@@ -12,7 +12,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.admission import Admission
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
 from clippool.protocol.notes import Note
-from clippool.protocol.partitions import PARTITIONS, PartitionMap, node_of
+from clippool.protocol.partitions import PARTITIONS, PartitionMap, node_of, partition_of
 from clippool.protocol.replay import replay
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
@@ -66,7 +66,7 @@ class Reducer:
         self.state = state = State(ports.archive.lookup)
         state.segment = ports.log.oldest_segment
         records, is_log_whole = ports.log.replay()
-        history, fitted = replay(state, map(decode_record, records), self._now())
+        history, misfits = replay(state, map(decode_record, records), self._now())
         self._history = history
         self.tasks = tasks = Tasks()
         self.peers = peers = Peers(name, ports, tasks)
@@ -93,19 +93,31 @@ class Reducer:
         self._has_peer_changed = False
         self._said_waiting: str | None = None
         self.preparing: str | None = None  # what `prepare` waits for
-        if not is_log_whole or not fitted:
-            archiver.first_sound_segment = ports.log.segment
-        if (
-            archiver.first_sound_segment
-            or not ports.archive.intact
-            or ports.archive.sequence < history.archive_sequence
-        ):
-            history.whole = {}
+        self._judge_disk(is_log_whole, misfits)
         driver.on_result = self._answers.on_result = self._quorum.on_result
         maps.on_map.append(self._on_map)
         peers.on_change = self._on_peer_change
         peers.handle_extension("repair", self._answer_repair)
         self._rejoin.on_recovered = self._on_recovered
+
+    def _judge_disk(self, is_log_whole: bool, misfits: set[int]) -> None:
+        """One odd job may be odd on every replica, so it must not cost more than its own partition."""
+        history, archive = self._history, self.ports.archive
+        if not is_log_whole or misfits:
+            self.archiver.first_sound_segment = self.ports.log.segment
+        everything = set(history.whole)
+        doubts = {
+            "its log is damaged": everything if not is_log_whole else set(),
+            "its archive is damaged": everything if not archive.intact else set(),
+            "its archive is older than its log": (
+                everything if archive.sequence < history.archive_sequence else set()
+            ),
+            f"its log does not rebuild {len(misfits)} jobs": everything & set(map(partition_of, misfits)),
+        }
+        for reason, partitions in doubts.items():
+            if partitions:
+                logger.error("this disk counts as lost for %d partitions: %s", len(partitions), reason)
+                history.whole = {p: known for p, known in history.whole.items() if p not in partitions}
 
     async def run(self) -> None:
         self.tasks.every(TICK_S, self._tick)

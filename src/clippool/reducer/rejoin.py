@@ -55,7 +55,8 @@ class Rejoin:
                 latest, stored = await self._maps.latest()
                 if (last := latest.run_of(name)).id == run_id:
                     break
-                history.check(last)
+                if history.check(last):
+                    logger.error("this disk counts as lost: it is a copy from before the last run")
                 for placement, partitions in latest.grouped if not last.incarnation else ():
                     if placement.kept_since(name) == 0:  # it has never voted, so it has forgotten nothing
                         history.whole |= dict.fromkeys(partitions, (0, self._voucher))
@@ -179,8 +180,8 @@ class Rejoin:
                 self._replica.on_copy(copy, now)
             for decide in donation.closed:
                 self._replica.on_decide(decide, now)
-            if donation.late:
-                self._state.keep_late(late := Late(donation.late))
+            if new := self._state.new_late(donation.late):
+                self._state.keep_late(late := Late(new))
                 self._replica.out.records.append(late)
             await self._driver.durable()
             after = donation.next
