@@ -11,6 +11,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from clippool.protocol.job import JobReplica
+from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
 from clippool.protocol.proposer import Proposer
 from clippool.protocol.recovery import Disk, History, Verdict
 from clippool.protocol.register import NO_BALLOT, Proposal, Register
@@ -192,4 +193,4 @@ BUGS["never_gives_up_on_a_dead_worker"] = Bug(partial(patch.object, dealing, "LE
 
 @planted(process, "replay", "sound disk distrusted")
 def takes_every_log_for_damaged(real, *args):
-    return real(*args)[0], False
+    return real(*args)[0], {partition << PARTITION_SHIFT for partition in range(PARTITIONS)}
