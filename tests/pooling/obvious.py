@@ -102,6 +102,8 @@ class Group:
         factor = 2.5 if self.tied or self.usual_heft > 1 else min(max(self.vouched / self.typical, 2.5), 25)
         floor = 4 * self.unit * (self.tied and nth(votes, 7) <= noise)
         self.limit = max(7 * self.typical, factor * self.vouched, floor)
+        if self.k <= min(job.k // 2, 200):
+            self.limit = max(self.limit, min(2.5 * job.vouched(), 25 * self.limit))
 
         evident = 0 <= self.centre <= 1 and (job.weighting == "shards" or not self.judged or job.k <= 1000)
         spares = middle(pulls) <= noise
@@ -110,7 +112,8 @@ class Group:
             passes = r.x * r.n
             is_rate = 0 <= r.x <= 1 and abs(passes - round(passes)) <= 0.01 * min(passes, 1)
             r.keep = 1.0 if spares and (job.ends or (evident and is_rate)) else fade(r.pull, self.limit, 2)
-            if r.claim > absurd:
+            errors = [abs(end - r.x) * math.sqrt(min(r.precision, 1e100)) for end in (0, 1)]
+            if r.claim > absurd and not any(0.99 < one <= 100 * math.sqrt(r.n) for one in errors):
                 r.keep = min(r.keep, fade(r.pull, 3 * self.typical, 1.3))
 
     def far_level(self, sent):
@@ -194,6 +197,16 @@ class Obvious:
     def of(self, cell):
         """All the reports of the cell's worker."""
         return self.workers[cell[0].worker]
+
+    def vouched(self):
+        several = [own for own in self.workers.values() if len(own) > 1]
+        if len(several) >= 5 and 2 * (len(self.workers) - len(several)) < self.k:
+            votes = [max(r.pull for r in own) for own in several if len(own) <= 2 * sum(r.near for r in own)]
+            return nth(votes, 3 + max(self.liars, 0))
+        pulls = [r.pull for r in self.all]
+        return min(
+            nth(pulls, 3), math.inf if self.weighting == "shards" else 3 * nth(pulls, 3 + self.k // 100)
+        )
 
     def believed_size(self, parts):
         usual = quartile([r.n for r in self.all]) or 1

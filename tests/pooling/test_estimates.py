@@ -104,7 +104,7 @@ def test_the_interval_allows_for_a_worker_that_was_dealt_a_block_of_hard_shards(
         result = pool(scores.mean(1), 20 / scores.var(1, ddof=1), 20, workers=workers)
         covered.append(result.interval[0] <= costs.mean() <= result.interval[1])
         readings = result.estimate, result.other_reading or result.estimate
-        assert min(abs(reading - costs.mean()) for reading in readings) < 0.02 * costs.mean()
+        assert min(abs(reading - scores.mean()) for reading in readings) < 4 * result.stderr
     assert np.mean(covered) >= 0.9
 
 

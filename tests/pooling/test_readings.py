@@ -117,6 +117,64 @@ def test_a_degraded_worker_that_outvotes_the_rest_is_named_and_their_reading_hel
     assert holds(unknown, 0.6) and unknown.other_reading == fair.estimate == pytest.approx(x[~taken].mean())
 
 
+def pool_scores(scores, **settings):
+    return pool(scores.mean(1), scores.shape[1] / scores.var(1, ddof=1), scores.shape[1], **settings)
+
+
+@pytest.mark.parametrize("size", [5, 10, 35])
+@pytest.mark.parametrize("named", [True, False])
+def test_declaring_many_small_groups_does_not_cut_the_costly_tasks(size, named):
+    rng = np.random.default_rng(size)
+    scores = np.where(rng.random((2000, 1)) < 0.1, 20, 1) * rng.lognormal(0, 0.5, (2000, 20))
+    workers = rng.integers(100, size=2000) if named else None
+    result = pool_scores(scores, groups=np.arange(2000) // size, workers=workers)
+    assert result.estimate == pytest.approx(scores.mean(), abs=0.3 * result.stderr)
+    scores[0] += 1e4
+    assert 0 in pool_scores(scores, groups=np.arange(2000) // size, workers=workers).flags["downweighted"]
+
+
+@pytest.mark.parametrize("size", [10, 35])
+def test_the_interval_allows_for_liars_that_set_the_scale_of_small_groups(size):
+    rng, covered = np.random.default_rng(size), 0
+    for _ in range(40):
+        workers = rng.integers(600, size=2000)
+        scores = rng.standard_normal(2000) + 50 * (workers < 60)
+        low, high = pool(scores, 1, 20, workers=workers, groups=np.arange(2000) // size).interval
+        covered += low < 0 < high
+    assert covered >= 36
+
+
+@pytest.mark.parametrize("workers", [None, np.arange(2000) % 600, np.arange(2000) // 20])
+@pytest.mark.parametrize("usual", [1, 1000])
+def test_tasks_that_are_nearly_free_make_no_absurd_claim(workers, usual):
+    scores = np.random.default_rng(0).lognormal(0, 0.7, (2000, 20)) * usual
+    scores[:100] /= 1000
+    result = pool_scores(scores, workers=workers)
+    assert result.estimate == pytest.approx(scores.mean(), abs=0.3 * result.stderr)
+    assert not result.suspect_workers
+
+
+def test_quiet_tasks_that_scatter_among_workers_accuse_nobody():
+    rng = np.random.default_rng(0)
+    noise = np.where(rng.random((2000, 1)) < 0.1, 1e-5, 0.1) * rng.standard_normal((2000, 20))
+    assert not pool_scores(rng.beta(2, 2, (2000, 1)) + noise, workers=np.arange(2000) % 20).suspect_workers
+
+
+@pytest.mark.parametrize(("large", "usual", "per_worker"), [(200, 1, 1), (400, 4, 20)])
+def test_the_interval_allows_for_a_small_suite_with_far_more_rollouts(large, usual, per_worker):
+    suite = np.arange(2000) < 10 * (1 + (per_worker > 1))
+    n, rates = np.where(suite, large, usual), np.where(suite, 0.2, 0.7)
+    scores = np.random.default_rng(0).binomial(n, rates) / n
+    result = pool(scores, None, n, workers=np.arange(2000) // per_worker)
+    assert result.interval[0] < np.average(rates, weights=n) < result.interval[1]
+
+
+def test_pass_rates_rounded_in_a_file_still_show_their_range_for_the_missing():
+    rates = np.round(np.random.default_rng(0).binomial(30, 0.9, 1960) / 30, 2)
+    result = pool(rates, 300, 30, total_shards=2000)
+    assert result.missing_range == (0, 1) and result.interval[0] < 0.98 * rates.mean()
+
+
 def test_groups_are_combined_by_their_planned_shares():
     groups = {"easy": range(10), "hard": [[10, 39]], "lost": [[40, 48, 2], 41, 43, 45, 47, 49]}
     shards = [*range(10), *range(10, 20)]

@@ -14,7 +14,7 @@ from clippool.pooling.estimator import Fit
 from clippool.pooling.fence import FAR_TYPICALS
 from clippool.pooling.reports import WITNESSES
 from clippool.pooling.spans import MID, TINY, Floats, Mask, Segments, total
-from clippool.pooling.verdicts import MAX_HONEST_CAPS, Verdicts
+from clippool.pooling.verdicts import Verdicts
 
 MAX_FAR_SHARE = 0.2
 CLEAR_DEVIATIONS = 4.0
@@ -39,7 +39,7 @@ class Interval:
         self._if_cut("workers_counted", _accomplices(fit, judged), 0.0)
         for apart in _counted_apart(fit, judged):
             self._if_cut("far_counted", apart, 0.0)
-        self._if_large_n_is_true()
+        self._if_large_n_is_true(judged)
         self._if_size_follows_score()
         self._if_outvoted()
         self._if_workers_differ()
@@ -80,12 +80,14 @@ class Interval:
                     cause, side, np.where(side, self.fit.full_weights, self.weights), is_whole=False
                 )
 
-    def _if_large_n_is_true(self) -> None:
+    def _if_large_n_is_true(self, judged: Verdicts) -> None:
         survey, settings = self.fit.fence.survey, self.fit.fence.settings
         if not settings.rollouts_per_shard and settings.weighting != "shards":
             factor = survey.reports.rollouts / survey.size
-            if (large := (factor > 1) & (factor <= MAX_HONEST_CAPS)).any():
-                self._consider("n_clipped", large, np.where(large, factor, 1.0) * self.weights)
+            if (large := (factor > 1) & ~judged.lies).any():
+                honest = large & (judged.of_cut_workers | judged.far)
+                weights = np.where(honest, self.fit.full_weights, self.weights)
+                self._consider("n_clipped", large, np.where(large, factor, 1.0) * weights)
 
     def _if_size_follows_score(self) -> None:
         """Where quick passes earn a shard more rollouts, the mean by rollout is not the mean by task."""
@@ -165,6 +167,10 @@ def _accomplices(fit: Fit, judged: Verdicts) -> Mask:
         return np.zeros(1, bool)
     all_far = (reports.worker_sum(fit.fence.near[MID]) == 0).take(reports.worker)
     side = np.sign(np.sign(survey.offset[judged.convicted]).sum())
+    # A few liars set a small group's scale, and so look near. They are still as far out as those convicted.
+    level = np.median(np.abs(survey.offset[judged.convicted])) / 2
+    as_far = np.bincount(reports.worker, side * survey.offset - level).take(reports.worker) > 0
+    all_far |= as_far & reports.groups.each(fit.fence.small[MID])
     accomplices: Mask = all_far & (side * survey.offset > 0) & (fit.kept.here > 1e-6)
     return accomplices
 

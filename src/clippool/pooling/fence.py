@@ -6,8 +6,8 @@ each for its largest pull, and the fence stands beyond both the third vote and s
 
 import numpy as np
 
-from clippool.pooling.reports import WITNESSES, Settings
-from clippool.pooling.spans import HI, HUGE, LO, SIDES, Floats, Span, fade, loosened, middle_rank
+from clippool.pooling.reports import MIN_WORKERS, WITNESSES, Settings
+from clippool.pooling.spans import HI, HUGE, LO, SIDES, Floats, Segments, Span, fade, loosened, middle_rank
 from clippool.pooling.survey import EXPLAINED_ERRORS, Survey
 
 NEAR_TYPICALS = 1.55
@@ -16,7 +16,7 @@ FENCE_VOTES, MAX_FENCE_VOTES = 2.5, 25.0
 FAR_TYPICALS = 3.0
 GARBAGE_TYPICALS = 1e4  # no witness can bear out a pull past this, unless its own error explains it
 CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
-SMALL_JOB = 1000
+SMALL_JOB, SMALL_GROUP = 1000, 200
 # A change can take two workers' votes away. It can add only the gainer's, since `sound[HI]` already has each
 # worker that losing a report would make sound.
 TOUCHED = np.array([[2], [0], [1]])
@@ -27,10 +27,11 @@ class Fence:
 
     def __init__(self, survey: Survey, settings: Settings) -> None:
         self.survey, self.settings, reports = survey, settings, survey.reports
+        self.small = reports.groups.counts - SIDES <= np.minimum((reports.count + SIDES) // 2, SMALL_GROUP)
         self._find_sound_workers()
         self._measure_pulls()
         self._count_votes()
-        self.limit = self._limit()
+        self.limit = self._lend_to_small_groups(self._limit())
         self.max_pull = self.limit[HI]  # of any report after its down-weighting, a new one included
         self.keep = self._within(self.limit)
         self._spare_values_in_range()
@@ -54,13 +55,14 @@ class Fence:
         self.near = np.array([reports.cell_sum(row) for row in is_near])  # how many, in each cell
         near, several = reports.worker_sum(self.near), reports.sent > 1
         sound = several & (2 * near >= reports.sent - (SIDES > 0))
+        self.sound_workers = sound
         self.sound = reports.to_cells(sound) & reports.cells.each(reports.judged)
 
         # Some liars look sound by luck, so the more there are, the more votes it takes.
         liars = (several & (near[::-1] == 0)).sum(axis=1, keepdims=True) + 2 * SIDES - CHANCE_ALL_FAR
         share = np.minimum((groups.counts + SIDES) / np.maximum(reports.count - SIDES, 1), 1)
-        self.has_liars = liars > 0
-        self.quorum = (WITNESSES + np.maximum(liars, 0) * share // 2).astype(np.int64)[::-1]
+        self.liars, self.has_liars = np.maximum(liars, 0), liars > 0
+        self.quorum = (WITNESSES + self.liars * share // 2).astype(np.int64)[::-1]
 
     def _measure_pulls(self) -> None:
         survey, groups = self.survey, self.survey.reports.groups
@@ -104,6 +106,24 @@ class Fence:
         usual = np.maximum(FENCE_TYPICALS * survey.typical, FENCE_UNITS * self.unit * no_scale)
         return np.maximum(usual, factor * self.vouched)
 
+    def _lend_to_small_groups(self, limit: Span) -> Span:
+        """A small group seldom has three extremes of its own, so the whole job votes for it too."""
+        survey, reports, groups = self.survey, self.survey.reports, self.survey.reports.groups
+        if not self.small.any():
+            return limit
+        fleet, job = Segments(np.array([reports.workers])), Segments(np.array([reports.count]))
+        largest = reports.worker_max(loosened(self.largest, reports.cells.each(survey.pull_slack)), 0.0)
+        of_workers = fleet.nth(largest * self.sound_workers, WITNESSES + self.liars[::-1], TOUCHED)
+        pulls = job.sorted(loosened(survey.pull, groups.each(survey.pull_slack)))
+        of_reports = job.at(pulls, WITNESSES)
+        if self.settings.weighting != "shards":
+            of_reports = np.minimum(of_reports, WITNESSES * job.at(pulls, WITNESSES + reports.count // 100))
+        alone = np.count_nonzero(reports.sent == 1)
+        several = np.count_nonzero(reports.sent > 1) + SIDES
+        judged = (several >= MIN_WORKERS) & (2 * alone - 5 * SIDES < reports.count)
+        vouched = np.maximum(of_workers * judged, of_reports * ~judged[::-1])
+        return np.maximum(limit, self.small * np.minimum(FENCE_VOTES * vouched, MAX_FENCE_VOTES * limit))
+
     def _spare_values_in_range(self) -> None:
         """Where most shards tie, the others are the finding, and the scores' range bounds each of them.
 
@@ -128,7 +148,7 @@ class Fence:
         survey, groups = self.survey, self.survey.reports.groups
         if (survey.claims_ascending[groups.ends - 1] <= survey.absurd_claim[LO]).all():
             return np.ones((3, 1))
-        believable = survey.claim <= groups.each(survey.absurd_claim)
+        believable = (survey.claim <= groups.each(survey.absurd_claim)) | survey.reports.are_in_proportion()
         return np.maximum(self._within(FAR_TYPICALS * survey.typical, 1.3), believable)
 
     def _loosened(self, pull: Floats) -> Span:

@@ -39,13 +39,16 @@ def widen(interval: Interval, absent_shards: int) -> tuple[Floats, Floats, Range
         return None
 
     uncut = fit.kept.here >= fit.kept.here.max() / 2
+    least, most = float(reports.x[uncut].min()), float(reports.x[uncut].max())
     basis: RangeBasis
     if reports.value_range:
         ends, basis = reports.value_range, "declared"
-    elif reports.are_pass_rates()[uncut].all():
+    elif reports.are_pass_rates()[uncut].all() or (
+        least >= 0 and 0.5 < most <= 1
+    ):  # grades, or rounded rates
         ends, basis = (0.0, 1.0), "evident"
     else:
-        ends, basis = (float(reports.x[uncut].min()), float(reports.x[uncut].max())), "seen"
+        ends, basis = (least, most), "seen"
 
     settings = fit.fence.settings
     size = groups.max(np.where(reports.rollouts <= survey.size_cap, survey.size, 1.0))

@@ -13,6 +13,7 @@ from clippool.pooling.spans import HI, HUGE, LO, MID, SIDES, Floats, Ints, Mask,
 WITNESSES = 3  # a far value or a large n is believed once this many workers show one like it
 MIN_WORKERS = 5  # fewer cannot outvote a liar and still leave three witnesses
 MAX_N = 2.0**40
+MAX_OWN_DEVIATIONS = 100.0  # a score's distance from 0 or 1, in its rollouts' standard deviations
 
 Range = tuple[float, float]
 
@@ -140,6 +141,12 @@ class Reports:
         fraction, exponent = np.frexp(size)
         other.x, other.precision = exponent + 2 * fraction, self.precision * (size * size / 2)
         return other
+
+    def are_in_proportion(self) -> Mask:
+        """Which reports have a spread that suits their distance from 0 or 1, as a nearly free task does."""
+        errors = np.abs([self.x, 1 - self.x]) * np.sqrt(np.minimum(self.precision, 1e100))
+        suits: Mask = (errors > 0.99) & (errors <= MAX_OWN_DEVIATIONS * np.sqrt(self.n))
+        return np.logical_or(suits[0], suits[1])
 
     def are_pass_rates(self) -> Mask:
         """Which reports could be a count of passes over n, as a file might round it."""

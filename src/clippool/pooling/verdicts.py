@@ -8,12 +8,12 @@ from clippool.pooling.fence import FENCE_TYPICALS
 from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
 from clippool.pooling.reports import WITNESSES
 from clippool.pooling.spans import MID, Mask
-from clippool.pooling.survey import EXPLAINED_ERRORS
+from clippool.pooling.survey import EXPLAINED_ERRORS, WILD_N, Survey
 
 # One or two cut reports may still be honest within so many fences, or so many of their own errors.
 UNDECIDED_FENCES, UNDECIDED_ERRORS = 10.0, 100.0
 GARBAGE_FENCES = 1e4
-MAX_HONEST_CAPS = 64.0  # times the cap on n
+MAX_HONEST_CAPS = 64.0  # times the cap on n, for one or two reports
 OUTLYING_TYPICALS = 4.5  # for a report that its own error does not explain
 FEW_REPORTS = 8
 MAX_LUCKY_N = 5  # so few rollouts can agree closely enough by luck to make an absurd claim
@@ -31,10 +31,11 @@ def verdicts(fit: Fit) -> Verdicts:
     fence, survey, reports = fit.fence, fit.fence.survey, fit.fence.survey.reports
     each, settings = reports.groups.each, fence.settings
     unexplained = survey.pull > EXPLAINED_ERRORS * survey.error + each(survey.noise[MID])
-    overclaims = (survey.claim > each(survey.absurd_claim[MID])) & unexplained & (reports.n > MAX_LUCKY_N)
-    lies = overclaims & (survey.pull > each(survey.typical[MID]) / 2)
+    lies = _overclaims(survey) & unexplained & (survey.pull > each(survey.typical[MID]) / 2)
     if settings.weighting != "shards":
-        lies |= reports.rollouts > MAX_HONEST_CAPS * survey.size_cap
+        large = reports.rollouts > MAX_HONEST_CAPS * survey.size_cap
+        plausible = large & (reports.rollouts <= WILD_N * survey.size_cap)
+        lies |= large & ~(plausible & (np.count_nonzero(plausible) >= WITNESSES))
     doubtful = (fit.kept.here < 1) & ~lies
     if not doubtful.any():
         return Verdicts(unexplained, doubtful, doubtful, lies, doubtful)
@@ -51,6 +52,17 @@ def verdicts(fit: Fit) -> Verdicts:
     return Verdicts(
         unexplained, doubtful & (fit.kept.trust < 1), doubtful & (fit.kept.trust == 1), lies, convicted
     )
+
+
+def _overclaims(survey: Survey) -> Mask:
+    """Absurd claims that are lies. Those that scatter among ordinary workers come of quiet tasks."""
+    reports = survey.reports
+    absurd: Mask = (survey.claim > reports.groups.each(survey.absurd_claim[MID])) & (reports.n > MAX_LUCKY_N)
+    if absurd.any():
+        made = np.bincount(reports.worker, absurd, reports.workers)
+        scattered = np.count_nonzero((made > 0) & (2 * made <= reports.sent)) >= WITNESSES
+        absurd &= ~reports.are_in_proportion() & (not scattered)
+    return absurd
 
 
 def accused(fit: Fit, judged: Verdicts, workers_differ: bool) -> Mask:
