@@ -51,7 +51,9 @@ class Round:
     reason: Reason | None = None
     held: Reports = field(default_factory=Reports)  # at its start; a promise with no reports has the same
     promises: dict[str, Promise] = field(default_factory=dict)
-    is_pooling: bool = False
+    sealed: Sealed | None = None  # what it last gave to be pooled
+    result: Proposal | None = None  # of that
+    is_pooling: bool = False  # a quorum is sealed, and the round waits only for `result`
     proposal: Proposal | None = None
     accepted: set[str] = field(default_factory=set)
     rejected: set[str] = field(default_factory=set)
@@ -250,6 +252,13 @@ class Proposer:
         wish = job.register.wish or turn.wish or (None if job.entry else job.register.accepted)
         prepare = Prepare(replica.map.version, job.key, job.step, turn.highest, digest, wish)
         self._ask_all(prepare, replica.on_prepare(prepare, now))
+        # The promises seldom add anything. So with nothing else to do, it pools while it waits for them.
+        if (
+            reason in ("all_shards", "map_ended")
+            and not self._sealing
+            and job.spec.shards <= MAX_QUEUED_SHARDS
+        ):
+            self._pool(job, turn.round, reason)
 
     def _ask_all(self, request: Prepare | Accept, own_vote: Message) -> None:
         self._out.messages += [(name, request) for name in self._replica.siblings(request.key)]
@@ -288,23 +297,32 @@ class Proposer:
             merged = job.table.chosen(self._state.names)[0]
             self._propose(job, attempt, Proposal(_redo(job, request, merged, tables)), now)
         elif cause := _cause(job, attempt.reason, dry_in_s, now):
+            attempt.is_pooling = True
             self._pool(job, attempt, cause)
+            self._propose_result(job, attempt, now)
         else:
             if attempt.reason == "inferred":
                 self._turns[job.key].not_before = now + min(dry_in_s, TAKEOVER_S)
             self._propose(job, attempt, Proposal(Redo()), now)
 
     def _pool(self, job: JobReplica, attempt: Round, cause: Cause) -> None:
+        """Unless this round has already pooled the very same."""
         if job.entry:
-            attempt.is_pooling = True
             reports, digest = job.table.chosen(self._state.names)
             sealed = Sealed(job.entry, reports, digest, job.redos[:], job.note(), cause, job.is_covered())
-            self.to_pool.append((job.key, attempt, sealed))
+            if sealed != attempt.sealed:
+                attempt.sealed, attempt.result = sealed, None
+                self.to_pool.append((job.key, attempt, sealed))
 
     def on_pooled(self, key: int, attempt: Round, sealed: Sealed, closed: Closed, now: float) -> None:
-        if self.is_current(key, attempt):
+        if self.is_current(key, attempt) and sealed is attempt.sealed:
+            attempt.result = Proposal(closed, sealed.reports)
+            self._propose_result(self._state.jobs[key], attempt, now)
+
+    def _propose_result(self, job: JobReplica, attempt: Round, now: float) -> None:
+        if attempt.is_pooling and attempt.result:
             attempt.is_pooling = False
-            self._propose(self._state.jobs[key], attempt, Proposal(closed, sealed.reports), now)
+            self._propose(job, attempt, attempt.result, now)
 
     def _propose(self, job: JobReplica, attempt: Round, proposal: Proposal, now: float) -> None:
         attempt.proposal, attempt.started_at, attempt.promises = proposal, now, {}
