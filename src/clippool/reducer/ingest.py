@@ -23,6 +23,8 @@ WINDOW_BYTES = 2**21  # on their way at once, so that a replica's turn of the lo
 # longer than a burst, and the longer the more reducers there are.
 MIN_GATHER_S, MIN_TIMER_S = 0.002, 0.001
 GATHER_S, GATHER_S_PER_REDUCER = 0.0145, 0.0005
+STRETCH_BELOW_IDLE_SHARES, STRETCH_SLACK = (0.6, 0.4), 0.1  # a busy loop takes two rounds as one, or three
+MAX_ROUND_S = 0.1  # under the quiet that ends a job's drain
 LULL_SHARE, TRICKLE_AFTER_S = 0.5, 0.1
 TRICKLE_REQUESTS = 16  # in one batch, for `on_trickle`
 
@@ -50,7 +52,7 @@ class Ingest:
         self._window_bytes = 0
         self._retrying: set[Batch] = set()
         self._is_send_due = self._is_trickle = False
-        self._gather_s = GATHER_S
+        self._gather_s, self._stretch = GATHER_S, 1
         self._sent_at = self._settled_at = self._busy_since = -math.inf
         self.on_trickle: Callable[[float], None] = lambda lasts_s: None
         self._stamp = 1
@@ -92,6 +94,10 @@ class Ingest:
                 self._loop.call_soon(self._send_gathered)
         return self._gathered.setdefault((metrics, assigned), Gathered())
 
+    @property
+    def _round_s(self) -> float:
+        return self._gather_s * min(self._stretch, max(MAX_ROUND_S // self._gather_s, 1))
+
     def _wait_s(self) -> float:
         now = self._now()
         if self._is_trickle:  # a stall is no lull, and clients that wait for receipts send nothing
@@ -100,17 +106,17 @@ class Ingest:
             is_lull = now - self._sent_at > self._gather_s * LULL_SHARE
         if is_lull:
             self._busy_since = now
-        self._is_trickle = now - self._busy_since > TRICKLE_AFTER_S
+        self._is_trickle = now - self._busy_since > TRICKLE_AFTER_S or self._stretch > 1
         if not self._is_trickle:
             return self._sent_at + MIN_GATHER_S - now
         # All reducers send at the same times of day, so that a replica takes their frames together.
-        wait_s = -self._clock.wall_ns() / 1e9 % self._gather_s
-        return wait_s if now + wait_s > self._sent_at + MIN_GATHER_S else wait_s + self._gather_s
+        wait_s = -self._clock.wall_ns() / 1e9 % self._round_s
+        return wait_s if now + wait_s > self._sent_at + MIN_GATHER_S else wait_s + self._round_s
 
     def _send_gathered(self) -> None:
         self._is_send_due, self._sent_at = False, self._now()
         if self._is_trickle and sum(len(one.chunks) for one in self._gathered.values()) >= TRICKLE_REQUESTS:
-            self.on_trickle(2 * self._gather_s)
+            self.on_trickle(2 * self._round_s)
         for kind in list(self._gathered):
             self._start(*kind, self._is_trickle)
 
@@ -175,8 +181,12 @@ class Ingest:
                 self._peers.tell(reducer, doubt)
             self._send(batch)
 
-    def tick(self) -> None:
+    def tick(self, idle_share: float) -> None:
         """Requests whose replicas have voted must not wait for those of a slow or dead set."""
+        self._stretch = 1 + sum(
+            idle_share < share + STRETCH_SLACK * (self._stretch > step)
+            for step, share in enumerate(STRETCH_BELOW_IDLE_SHARES, 1)
+        )
         for batch, sent_at in list(self._window.items()):  # one sick replica must not set the pace
             if self._now() - sent_at > FAILURE_TIMEOUT_S + 4 * max(
                 map(self._peers.lag_s, batch.awaited), default=0

@@ -222,7 +222,7 @@ class Reducer:
         self.replica.set_disk_works(not self.ports.log.problem)
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
-        self.ingest.tick()
+        self.ingest.tick(self._idle_share)
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
         if self._lost - lost and self.replica.has_claimed:  # it may have missed whole jobs meanwhile
             self._mover.want_repair()

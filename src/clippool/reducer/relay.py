@@ -19,7 +19,7 @@ from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Clock
 
 RELAY_FROM_REDUCERS = 25
-ROUND_S, ROUND_S_PER_ARC = 0.025, 0.002
+ROUND_S, ROUND_S_PER_ARC = 0.02, 0.002
 STAY_IN_ROUNDS_S = 0.5
 SECOND_HOP_AFTER = 0.4  # of a round: by then the first hop's frames have come
 
@@ -48,7 +48,7 @@ class RelayingIngest(Ingest):
         if not self._choices or self._now() - self._wide_at > STAY_IN_ROUNDS_S:
             return super()._wait_s()
         self._is_trickle = True
-        return -self._clock.wall_ns() / 1e9 % self._gather_s
+        return -self._clock.wall_ns() / 1e9 % self._round_s
 
     def _send_gathered(self) -> None:
         received = self.reports_received
@@ -73,9 +73,9 @@ class RelayingIngest(Ingest):
     def delay_s(self) -> float:
         return max(super().delay_s, self._second_hop.delay_s)
 
-    def tick(self) -> None:
-        super().tick()
-        self._second_hop.tick()
+    def tick(self, idle_share: float) -> None:
+        super().tick(idle_share)
+        self._second_hop.tick(idle_share)
 
 
 class _SecondHop(Ingest):
@@ -107,7 +107,7 @@ class _SecondHop(Ingest):
         super()._send(batch, is_trickle)
 
     def _wait_s(self) -> float:
-        return (SECOND_HOP_AFTER * self._gather_s - self._clock.wall_ns() / 1e9) % self._gather_s
+        return (SECOND_HOP_AFTER * self._round_s - self._clock.wall_ns() / 1e9) % self._round_s
 
 
 def _acknowledge(reply: Reply, refused: list[Refusal]) -> None:
