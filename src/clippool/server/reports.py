@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import struct
 from collections import defaultdict
 from typing import Annotated, Any, Generic, TypeVar
 
@@ -124,6 +125,23 @@ def _columns(report: Report) -> tuple[tuple[str, ...], tuple[float, ...]]:
     return names, tuple(values)
 
 
+def _pack_plain(reports: list[Any]) -> bytes | None:
+    """The usual batch, in a third of the time: one unnamed metric, no ticket, and nothing amiss."""
+    pack, inf = packed(1).pack, math.inf
+    try:
+        rows = [
+            pack(
+                key_of(one.job), one.shard, one.attempt, one.generation, one.unscored, one.sample,
+                one.estimate, inf if one.precision is None else one.precision, one.n,
+            )
+            for one in reports
+            if one.metrics is None and not one.ticket
+        ]  # fmt: skip
+    except (AttributeError, struct.error):
+        return None
+    return b"".join(rows) if len(rows) == len(reports) else None
+
+
 def _answer(reports: int, refused: list[Refusal]) -> Response:
     """A client that knows no `unavailable` must not take it for final, so it gets a 503."""
     saved = reports - len(refused)
@@ -139,6 +157,8 @@ def routes(ingest: Ingest, secret: str) -> list[Route]:
     async def save(request: Request) -> Response:
         batch = _decode(request.body)
         check_count(len(batch.reports))
+        if plain := _pack_plain(batch.reports):
+            return _answer(len(batch.reports), await ingest.save(batch.worker, plain, ()))
         refused: list[Refusal] = []
         # By the names of their metrics and whether they have a good ticket; then by index.
         alike: dict[tuple[tuple[str, ...], bool], dict[int, bytes]] = defaultdict(dict)
