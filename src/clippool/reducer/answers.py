@@ -77,13 +77,15 @@ class Answers:
             with suppress(Unreadable):
                 if closed := self._state.closed(key):
                     self._peers.tell(sender, Decide(key, 0, closed))
-                elif sender not in self._replica.map.placement_of(key).reducers:  # a replica hears anyway
+                else:
                     self._watchers[0].setdefault(key, set()).add(sender)
 
     def _on_decided(self, key: int, value: Decision) -> None:
         if isinstance(value, Closed):
             self.on_result(key, value)
-            for watcher in sorted({name for watchers in self._watchers for name in watchers.pop(key, ())}):
+            names = {name for watchers in self._watchers for name in watchers.pop(key, ())}
+            # A replica hears anyway. Only now is it known who is one: a watcher may have left since.
+            for watcher in sorted(names.difference(self._replica.map.placement_of(key).reducers)):
                 self._peers.tell(watcher, Decide(key, 0, value))
         if isinstance(value, Entry | Closed):
             for submitters in self._submitters:

@@ -185,7 +185,10 @@ class Jobs:
                 placement.reducers, key=lambda name: not self._peers.is_able(name, partition_of(key))
             )
             while left or (
-                poll.awaited and self._clock.now() < give_up_at and not self._quorum.is_hopeless(placement)
+                poll.awaited
+                and self._clock.now() < give_up_at
+                and not self._quorum.is_hopeless(placement)
+                and self._maps.current.epoch(self._quorum.placement(key)) <= version  # or it may have left
             ):
                 wait_s = FAILURE_TIMEOUT_S
                 if left:
