@@ -25,7 +25,7 @@ from clippool.storage.encoding import PackedJob, unpack_closed, unpack_reports
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
-MAX_EXPORTED_BYTES = 2**20  # passed by one job at most
+MAX_EXPORTED_BYTES = 4 * 2**20  # passed by one job at most
 RESTORED_AT_ONCE = 32
 REST_PER_CPU_S = 2
 
