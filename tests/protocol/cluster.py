@@ -13,6 +13,7 @@ from clippool.protocol.messages import (
     Ack,
     AddNote,
     Append,
+    Copy,
     Decide,
     Look,
     Prepare,
@@ -141,6 +142,8 @@ class Cluster:
             replica.out.votes.append((sender, vote(message, self.now)))
         elif isinstance(message, Decide):
             replica.on_decide(message, self.now)
+        elif isinstance(message, Copy):
+            replica.on_copy(message, self.now)
         else:
             hear = {Promise: proposer.on_promise, Accepted: proposer.on_accepted, Reject: proposer.on_reject}
             hear[type(message)](sender, message, self.now)

@@ -4,8 +4,10 @@ import asyncio
 import gc
 import logging
 import warnings
+from unittest.mock import patch
 
 from clippool.model.errors import ClippoolError
+from clippool.protocol import values
 from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.values import Closed
@@ -23,6 +25,8 @@ SETTLE_S = 45  # a lost frame can cost a repair's time-out, twice
 MAX_INFERENCE_S = 400  # after one lone report, the rule waits for many times as long as that took
 POLL_S = 0.1
 
+TINY_SLICE_BYTES = 100  # so that small jobs go the way of large ones
+
 
 def run_schedule(seed, on_trace=None):
     """Raises `Violation` if a promise is broken. Returns counts of what happened."""
@@ -30,7 +34,10 @@ def run_schedule(seed, on_trace=None):
     logging.disable()
     gc.disable()  # a collection could run a dead process's code, at a moment that no seed decides
     try:
-        with warnings.catch_warnings(action="ignore", category=RuntimeWarning):  # tasks that never began
+        with (
+            warnings.catch_warnings(action="ignore", category=RuntimeWarning),  # tasks that never began
+            patch.object(values, "SLICE_BYTES", values.SLICE_BYTES if seed % 3 else TINY_SLICE_BYTES),
+        ):
             world.scheduler.run(world.loop.create_task(Schedule(world).run()), MAX_STEPS)
     finally:
         gc.enable()

@@ -7,8 +7,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from clippool.protocol.values import Search, Unreadable
+from clippool.protocol.values import SLICE_BYTES, Reports, Search, Unreadable, row_dtype
 from clippool.storage.archive import DiskArchive
+from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.folder import LaterFormat, twice
 from tests.seeded.archive import ArchiveDisk, MemoryArchive, MemoryFolder
 from tests.storage.jobs import fill, job, key_of, reports_of
@@ -329,3 +330,9 @@ def test_a_lost_page_costs_only_the_records_in_it(start):
         assert MemoryArchive(archive.disk).intact
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("count", [0, 1, SLICE_BYTES // row_dtype(2).itemsize, 50_000])
+def test_reports_unpack_as_they_were_however_many_slices_they_take(count):
+    reports = Reports(np.random.default_rng(0).bytes(count * row_dtype(2).itemsize), {7: "w"}, 2)
+    assert unpack_reports(pack_reports(reports)) == reports

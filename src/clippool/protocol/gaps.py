@@ -6,7 +6,7 @@ Safety never rests on this. It lets a replica that missed a frame see that its j
 from collections import defaultdict
 from collections.abc import Iterable
 
-from clippool.protocol.job import to_bitmap
+from clippool.protocol.comparing import to_bitmap
 from clippool.protocol.messages import Decide, Holding, Pull
 from clippool.protocol.replica import Replica
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD

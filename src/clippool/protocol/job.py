@@ -4,31 +4,22 @@ import math
 import zlib
 from typing import Literal
 
-import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from clippool.model.job import Cause, Failure
 from clippool.model.spec import Spec
 from clippool.pooling import rollout_coverage
 from clippool.protocol.closing import Arrivals, Ending
+from clippool.protocol.comparing import from_bitmap, to_bitmap
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.names import Names
 from clippool.protocol.notes import Note, Notes, RedoRequest
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.register import Register
-from clippool.protocol.tables import NEVER, Table
+from clippool.protocol.tables import NEVER, WHOLE, Table
 from clippool.protocol.values import Entry, Redo, Reports
 
 Reason = Cause | Literal["redo"]
-
-
-def to_bitmap(seen: NDArray[np.bool_]) -> bytes:
-    return np.packbits(seen).tobytes()
-
-
-def from_bitmap(bitmap: bytes, shards: int) -> NDArray[np.bool_]:
-    return np.unpackbits(np.frombuffer(bitmap, np.uint8), count=shards).view(bool)
 
 
 class Disturbance:
@@ -129,12 +120,14 @@ class JobReplica:
             return total
         return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
 
-    def copy(self, names: Names, now: float, *, but: bytes = b"", whole: bool = False) -> Copy:
-        """Without the shards in the bitmap `but`. Only a `whole` one has the register."""
+    def copy(
+        self, names: Names, now: float, *, but: bytes = b"", part: slice = WHOLE, whole: bool = False
+    ) -> Copy:
+        """Of that part, without the shards in the bitmap `but`. Only a `whole` one has the register."""
         register = replace(self.register) if whole else None
         if not self.entry:
             return Copy(self.key, None, [], Reports(), Note(), 0, register)
-        reports = self.table.copy(names, ~from_bitmap(but, self.spec.shards) if but else None)
+        reports = self.table.copy(names, ~from_bitmap(but, self.spec.shards) if but else None, part)
         return Copy(self.key, self.entry, self.redos[:], reports, self.note(), now - self.opened_at, register)
 
     def fingerprint(self) -> int:
@@ -152,9 +145,9 @@ class JobReplica:
         return self._covered[1]
 
     def _rollout_coverage(self) -> float:
-        unscored = self.table.column("unscored")
-        if not unscored.any():
+        if not self.table.short().any():
             return self.table.count / self.spec.shards
+        unscored = self.table.column("unscored")
         n = self.table.column("values")[:, headline_column(self.spec), 2]
         return rollout_coverage(n, unscored, self.spec.shards)
 

@@ -84,15 +84,23 @@ class AddNote(Message, tag=4):
 # Registers. A job's `step` is the number of decisions that it has had.
 
 
+class Overlap(msgspec.Struct, array_like=True, gc=False):
+    """Stands for reports that were left out, since the receiver has those shards."""
+
+    shards: bytes  # a bitmap
+    checksum: bytes
+
+
 class Prepare(Message, tag=5):
-    """Past step 0, this is the seal. Send your reports unless they have this digest."""
+    """Past step 0, this is the seal. Unless your reports have this checksum, send those not in `have`."""
 
     version: int
     key: int
     step: int
     ballot: Ballot
-    digest: bytes = b""
+    checksum: bytes = b""
     wish: Proposal | None = None
+    have: bytes = b""  # a bitmap of shards
 
 
 class Promise(Message, tag=6):
@@ -104,6 +112,7 @@ class Promise(Message, tag=6):
     reports: Reports | None = None
     note: Note = Note()
     dry_in_s: float = 0  # until this replica too would infer that the map phase has ended
+    overlap: Overlap | None = None
 
 
 class Accept(Message, tag=7):
@@ -189,10 +198,12 @@ class Fetch(Message, tag=16):
     key: int
     late: bool
     version: int = 0  # late reports need a quorum of one epoch
+    start: int = 0  # counted reports come a slice at a time, from this byte on
 
 
 class Fetched(Message, tag=17):
     reports: Reports | None
+    total_bytes: int = 0  # of the counted reports
 
 
 class Find(Message, tag=18):

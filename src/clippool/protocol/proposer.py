@@ -9,11 +9,9 @@ import math
 from collections import OrderedDict
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from clippool.model.job import Cause
-from clippool.model.shardset import ShardSet
-from clippool.model.spec import key_of
+from clippool.protocol import values
+from clippool.protocol.comparing import holds, lacked, to_bitmap
 from clippool.protocol.health import Health
 from clippool.protocol.job import JobReplica, Reason
 from clippool.protocol.messages import (
@@ -26,13 +24,14 @@ from clippool.protocol.messages import (
     Promise,
     Reject,
 )
-from clippool.protocol.notes import RedoRequest
+from clippool.protocol.notes import Note
 from clippool.protocol.outcome import Sealed
+from clippool.protocol.redo import decide_redo
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD
-from clippool.protocol.values import CONFLICTING, Closed, Redo, Reports
+from clippool.protocol.values import Closed, Redo, Reports
 
 # A sealed job turns reports away, and they come again and again. So a due job stays open until it can be
 # pooled soon. Large jobs are pooled apart from the others, and do not queue here.
@@ -49,7 +48,8 @@ class Round:
     ballot: Ballot
     started_at: float
     reason: Reason | None = None
-    held: Reports = field(default_factory=Reports)  # at its start; a promise with no reports has the same
+    have: bytes = b""  # the bitmap in its `Prepare`
+    merged: set[str] = field(default_factory=set)  # the replicas whose reports it has taken in
     promises: dict[str, Promise] = field(default_factory=dict)
     sealed: Sealed | None = None  # what it last gave to be pooled
     result: Proposal | None = None  # of that
@@ -74,13 +74,17 @@ class Turn:
 
 
 class Proposer:
-    """The caller pools what it finds in `to_pool`, and brings each result to `on_pooled`."""
+    """The caller pools what it finds in `to_pool`, and brings each result to `on_pooled`.
+
+    For each round in `to_snapshot`, it makes the job's table quick to choose, and then calls `go_on`.
+    """
 
     def __init__(self, replica: Replica, health: Health) -> None:
         self._replica, self._state, self._out, self._health = replica, replica.state, replica.out, health
         self._turns: dict[int, Turn] = {}
         self._timers: list[tuple[float, int]] = []
         self.to_pool: list[tuple[int, Round, Sealed]] = []
+        self.to_snapshot: list[tuple[int, Round]] = []
         self._due: set[int] = set()  # the jobs that are due, or sealed
         self._sealing: set[int] = set()  # those in its own rounds that have yet to be pooled
         self._queue: OrderedDict[int, float] = OrderedDict()  # those that wait for room there, since when
@@ -247,10 +251,12 @@ class Proposer:
             return
         highest = max(turn.highest, job.register.promised)
         turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place
-        held, digest = job.table.chosen(self._state.names) if job.entry else (Reports(), b"")
-        turn.round = Round(job.step, epoch, turn.highest, now, reason, held)
+        checksum = have = b""
+        if job.entry and reason != "redo":  # a redo has to see each replica's own reports
+            checksum, have = job.table.checksum(), to_bitmap(job.table.seen())
+        turn.round = Round(job.step, epoch, turn.highest, now, reason, have)
         wish = job.register.wish or turn.wish or (None if job.entry else job.register.accepted)
-        prepare = Prepare(replica.map.version, job.key, job.step, turn.highest, digest, wish)
+        prepare = Prepare(replica.map.version, job.key, job.step, turn.highest, checksum, wish, have)
         self._ask_all(prepare, replica.on_prepare(prepare, now))
         # The promises seldom add anything. So with nothing else to do, it pools while it waits for them.
         if (
@@ -273,12 +279,30 @@ class Proposer:
 
     def on_promise(self, sender: str, promise: Promise, now: float) -> None:
         attempt = self._round_of(promise)
-        if not attempt or attempt.proposal or attempt.is_pooling:
-            return
-        attempt.promises[sender] = promise
-        if len(attempt.promises) < self._replica.map.placement_of(promise.key).quorum:
+        if not attempt or attempt.proposal:
             return
         job = self._state.jobs[promise.key]
+        if attempt.is_pooling:
+            self._fill(job, attempt, sender, promise)
+            return
+        if job.entry and sender != self._replica.name:
+            if not holds(job.table, promise.overlap):
+                again = Prepare(self._replica.map.version, job.key, job.step, attempt.ballot)
+                self._out.messages.append((sender, again))
+                return
+            if promise.reports or promise.note != job.note():
+                reports = promise.reports or Reports()
+                self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, promise.note, 0), now)
+        attempt.promises[sender] = promise
+        attempt.merged.add(sender)
+        if len(attempt.promises) >= self._replica.map.placement_of(job.key).quorum:
+            self.go_on(job.key, attempt, now)
+
+    def go_on(self, key: int, attempt: Round, now: float) -> None:
+        """For a round that has a quorum's promises."""
+        if not self.is_current(key, attempt) or attempt.proposal or attempt.is_pooling:
+            return
+        job = self._state.jobs[key]
         latest = max(attempt.promises.values(), key=lambda one: one.accepted_in)
         if earlier := latest.accepted or (None if job.entry else job.register.wish):
             self._propose(job, attempt, earlier, now)
@@ -286,24 +310,27 @@ class Proposer:
             self._choose(job, attempt, now)
 
     def _choose(self, job: JobReplica, attempt: Round, now: float) -> None:
-        """A quorum is sealed, so between them they hold every report that was ever saved."""
-        for promise in attempt.promises.values():
-            if promise.reports or promise.note != job.note():
-                reports = promise.reports or Reports()
-                self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, promise.note, 0), now)
+        """A quorum is sealed, so between them they held every report that was ever saved."""
         request, dry_in_s = job.pending_redo(), max(one.dry_in_s for one in attempt.promises.values())
         if request and not job.notes.cancelled:
-            tables = [promise.reports or attempt.held for promise in attempt.promises.values()]
-            merged = job.table.chosen(self._state.names)[0]
-            self._propose(job, attempt, Proposal(_redo(job, request, merged, tables)), now)
-        elif cause := _cause(job, attempt.reason, dry_in_s, now):
-            attempt.is_pooling = True
-            self._pool(job, attempt, cause)
-            self._propose_result(job, attempt, now)
-        else:
+            if attempt.reason != "redo":  # it learnt of the request from a promise
+                self._turns[job.key].round, self._out.changed[job.key] = None, job
+                return
+            tables = [promise.reports or Reports() for promise in attempt.promises.values()]
+            merged = job.table.copy(self._state.names)
+            self._propose(job, attempt, Proposal(decide_redo(job, request, merged, tables)), now)
+        elif not (cause := _cause(job, attempt.reason, dry_in_s, now)):
             if attempt.reason == "inferred":
                 self._turns[job.key].not_before = now + min(dry_in_s, TAKEOVER_S)
             self._propose(job, attempt, Proposal(Redo()), now)
+        elif job.table.is_quick_to_choose:
+            attempt.is_pooling = True
+            self._pool(job, attempt, cause)
+            for name, promise in attempt.promises.items():
+                self._fill(job, attempt, name, promise)
+            self._propose_result(job, attempt, now)
+        else:
+            self.to_snapshot.append((job.key, attempt))
 
     def _pool(self, job: JobReplica, attempt: Round, cause: Cause) -> None:
         """Unless this round has already pooled the very same."""
@@ -313,6 +340,14 @@ class Proposer:
             if sealed != attempt.sealed:
                 attempt.sealed, attempt.result = sealed, None
                 self.to_pool.append((job.key, attempt, sealed))
+
+    def _fill(self, job: JobReplica, attempt: Round, name: str, promise: Promise) -> None:
+        """Send what that replica lacks now, so that it can accept the result by its digest alone."""
+        have = attempt.have if not promise.reports else promise.overlap.shards if promise.overlap else b""
+        if name != self._replica.name and (
+            more := lacked(job.table, self._state.names, have, promise.reports)
+        ):
+            self._out.messages.append((name, Copy(job.key, job.entry, job.redos[:], more, Note(), 0)))
 
     def on_pooled(self, key: int, attempt: Round, sealed: Sealed, closed: Closed, now: float) -> None:
         if self.is_current(key, attempt) and sealed is attempt.sealed:
@@ -352,10 +387,12 @@ class Proposer:
             return
         job, turn = self._state.jobs[reject.key], self._turns[reject.key]
         if reject.why == "lacks_reports" and attempt.proposal:
-            self._out.messages.append(
-                (sender, self._accept(job, attempt, attempt.proposal, with_reports=True))
-            )
-            return
+            # A quorum is among the merged. Any other replica can get a large set from the archives later.
+            is_small = len(attempt.proposal.reports.rows) <= values.SLICE_BYTES
+            if is_small or sender in attempt.merged:
+                accept = self._accept(job, attempt, attempt.proposal, with_reports=True)
+                self._out.messages.append((sender, accept))
+                return
         attempt.rejected.add(sender)
         turn.highest = max(turn.highest, reject.promised)
         self._out.changed[job.key] = job
@@ -369,30 +406,3 @@ def _cause(job: JobReplica, reason: Reason | None, dry_in_s: float, now: float) 
     if job.is_covered() and (reason == "map_ended" or (reason == "inferred" and dry_in_s <= MAX_DRY_GAP_S)):
         return reason
     return "deadline" if now >= job.opened_at + job.spec.deadline_s else None
-
-
-def _redo(job: JobReplica, request: RedoRequest, merged: Reports, promised: list[Reports]) -> Redo:
-    """Workers become shards here, once.
-
-    A worker's saved report may have lost its cell to another's. Unless that other is on the whole quorum, the
-    worker's could still come to count, so such a shard is redone too.
-    """
-    tables = [merged, *promised]
-    void = np.zeros(job.spec.shards, bool)
-    for first, last in request.shards:
-        void[first : last + 1] = True
-    workers = np.array([key_of(name) for name in request.workers], np.uint64)
-    for reports in tables:
-        void[reports.array["shard"][np.isin(reports.array["worker"], workers)]] = True
-    contested = merged.array[merged.array["attempt"] >= CONFLICTING]
-    for reports in promised if len(workers) and len(contested) else ():
-        worker_of = np.zeros(job.spec.shards, np.uint64)
-        worker_of[reports.array["shard"]] = reports.array["worker"]
-        void[contested["shard"][worker_of[contested["shard"]] != contested["worker"]]] = True
-    whose = {
-        reports.names[key]
-        for reports in tables
-        for key in np.unique(reports.array["worker"][void[reports.array["shard"]]]).tolist()
-    }
-    ranges = [(first, last) for first, last in ShardSet.of_sorted(void.nonzero()[0]).ranges]
-    return Redo(request.request, ranges, sorted(whose))

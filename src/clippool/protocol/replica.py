@@ -10,7 +10,8 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.protocol.job import JobReplica, to_bitmap
+from clippool.protocol.comparing import from_bitmap, overlap, to_bitmap
+from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -160,8 +161,9 @@ class Replica:
         register, names = job.register, self.state.names
         promise = Promise(job.key, job.step, prepare.ballot, register.accepted_in, register.accepted)
         if job.entry:
-            if job.table.chosen(names)[1] != prepare.digest:
-                promise.reports = job.table.copy(names)
+            if job.table.checksum() != prepare.checksum:
+                promise.reports = job.table.copy(names, ~from_bitmap(prepare.have, job.table.shards))
+                promise.overlap = overlap(job.table, prepare.have)
             promise.note = job.note()
             promise.dry_in_s = max(job.arrivals().dried_up_at() - now, 0) if job.infers_end else 0
         return promise

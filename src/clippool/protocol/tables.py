@@ -6,15 +6,19 @@ have seen the same reports hold the same bytes.
 """
 
 import bisect
+import hashlib
+import io
 import mmap
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
+from clippool.protocol import values
 from clippool.protocol._place import place
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
@@ -24,6 +28,8 @@ Words = NDArray[np.uint64]
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
 NEVER = 2**62
+WHOLE = slice(None)
+_NOT_CHOSEN = -1, Reports(), b""
 MAX_RIVALS = 1_000  # of one job
 BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
@@ -218,12 +224,12 @@ def _doubled(array: NDArray[Any]) -> NDArray[Any]:
 class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
-    __slots__ = ("_digested", "base", "generation", "handle", "key", "shards", "tables")
+    __slots__ = ("_chosen", "_summed", "base", "generation", "handle", "key", "shards", "tables")
 
     def __init__(self, tables: Tables, key: int, handle: int, base: int, shards: int) -> None:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation = 0
-        self._digested: tuple[int, Reports, bytes] | None = None
+        self._chosen, self._summed = _NOT_CHOSEN, (-1, b"")  # each after the edit that it stands for
 
     @property
     def count(self) -> int:
@@ -251,8 +257,9 @@ class Table:
 
     def short(self) -> NDArray[np.bool_]:
         """By shard: whether its report has unscored rollouts."""
-        short = self.seen()
-        short[short] = self.column("unscored") != 0
+        self._settle()
+        unscored = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"]["unscored"]
+        short: NDArray[np.bool_] = unscored.astype(bool) & self._own(self.tables._seen)
         return short
 
     def has(self, shard: int) -> bool:
@@ -261,12 +268,12 @@ class Table:
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
 
-    def _cells(self, wanted: NDArray[np.bool_] | None = None) -> Cells:
+    def _cells(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Cells:
         self._settle()
-        cells, seen = self._own(self.tables._cells), self._own(self.tables._seen)
+        cells, seen = self._own(self.tables._cells)[part], self._own(self.tables._seen)[part]
         if wanted is None and self.count == self.shards:
             return cells
-        return cells.compress(seen if wanted is None else seen & wanted)
+        return cells.compress(seen if wanted is None else seen & wanted[part])
 
     def column(self, name: str) -> NDArray[Any]:
         """Of the reports that it has, in shard order."""
@@ -335,17 +342,55 @@ class Table:
         split = np.dtype([("row", np.void, self.tables.dtype.itemsize), ("stamp", "<u8")])
         return np.frombuffer(cells.view(split)["row"].tobytes(), self.tables.dtype)
 
-    def copy(self, names: Names, wanted: NDArray[np.bool_] | None = None) -> Reports:
+    def slices(self) -> list[slice]:
+        """Of its shards."""
+        step = max(values.SLICE_BYTES // self.tables.dtype.itemsize, 1)
+        return [slice(start, start + step) for start in range(0, self.shards, step)]
+
+    def copy(self, names: Names, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Reports:
         """With stamps, for another replica to merge."""
-        cells = self._cells(wanted)
+        cells = self._cells(wanted, part)
         return reports_of(self._rows_in(cells), names, cells.view(self.tables.cell_dtype)["stamp"].tobytes())
+
+    def checksum(self, wanted: NDArray[np.bool_] | None = None) -> bytes:
+        """Of those shards' reports, to compare with another replica's. It is never stored."""
+        if wanted is not None and not (self._own(self.tables._seen) > wanted).any():
+            wanted = None
+        if wanted is None and self._summed[0] == self.edit:
+            return self._summed[1]
+        total = xxhash.xxh3_128()
+        for part in self.slices():
+            total.update(self._rows_in(self._cells(wanted, part)).view(np.uint8).data)
+        if wanted is None:
+            self._summed = self.edit, total.digest()
+        return total.digest()
+
+    @property
+    def is_quick_to_choose(self) -> bool:
+        return self._chosen[0] == self.edit or self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
 
     def chosen(self, names: Names) -> tuple[Reports, bytes]:
         """The set that a result would count now, and its digest."""
-        if not self._digested or self._digested[0] != self.edit:
+        if self._chosen[0] != self.edit:
             reports = reports_of(self._rows_in(self._cells()), names)
-            self._digested = self.edit, reports, reports.digest()
-        return self._digested[1:]
+            self._chosen = self.edit, reports, reports.digest()
+        return self._chosen[1:]
+
+    def choosing(self, names: Names) -> Iterator[None]:
+        """Does the work of `chosen` ahead, and yields after each slice. It gives up if the table changes."""
+        self._chosen = _NOT_CHOSEN
+        edit, digest, workers = self.edit, hashlib.sha256(), []
+        packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
+        for part in self.slices():
+            rows = self._rows_in(self._cells(None, part))
+            packed.write(raw := rows.view(np.uint8).data)
+            digest.update(raw)
+            workers.append(distinct(rows["worker"]))
+            yield
+            if self.edit != edit:
+                return
+        reports = Reports(packed.getvalue(), names.of(np.concatenate(workers)), self.tables.metrics)
+        self._chosen = edit, reports, digest.digest()
 
 
 def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:

@@ -16,6 +16,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, Spec, StoredSpec
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
+SLICE_BYTES = 2**20  # of reports. More are copied, logged and sent in slices, so that no other job waits long
 
 
 @cache

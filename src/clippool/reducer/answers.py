@@ -1,17 +1,20 @@
 """What a replica does for callers, beside voting: new jobs, watches, stored reports and listings."""
 
+import asyncio
 import heapq
 from collections.abc import Callable
 from contextlib import suppress
 
 from clippool.model.codec import to_json
+from clippool.protocol import values
 from clippool.protocol.admission import Admission
 from clippool.protocol.messages import Busy, Decide, Fetch, Fetched, Find, Found, Nothing, Submit, Watch
 from clippool.protocol.outcome import running, summary_of
 from clippool.protocol.partitions import PARTITIONS, partition_of
 from clippool.protocol.search import matches_closed, matches_open
 from clippool.protocol.tables import merged
-from clippool.protocol.values import Closed, Decision, Entry, Listed, Unreadable
+from clippool.protocol.timing import SLOW_TICK_S
+from clippool.protocol.values import Closed, Decision, Entry, Listed, Reports, Unreadable
 from clippool.reducer.driver import Driver
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Ports
@@ -30,6 +33,8 @@ class Answers:
         # Each has two generations, since callers ask again for as long as they care.
         self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}
         self._watchers: tuple[dict[int, set[str]], ...] = {}, {}
+        self._reads: dict[int, asyncio.Future[Reports | None]] = {}
+        self._read_timers: dict[int, asyncio.TimerHandle] = {}
         driver.on_decided.append(self._on_decided)
 
     def listen(self) -> None:
@@ -92,12 +97,38 @@ class Answers:
                 for reply in submitters.pop(key, ()):
                     reply(Decide(key, 0, value))
 
-    async def _on_fetch(self, _sender: str, fetch: Fetch) -> Fetched | None:
+    async def _counted(self, key: int) -> Reports | None:
+        """A large set is read once for all its slices and readers, and let go soon after the last."""
+        if (unarchived := self._state.unarchived.get(key)) and unarchived.reports:
+            return unarchived.reports
+        if key not in self._reads:
+            self._reads[key] = asyncio.ensure_future(self._archive.counted(key))
+        read, reports = self._reads[key], None
+        try:
+            return (reports := await read)
+        finally:
+            if timer := self._read_timers.pop(key, None):
+                timer.cancel()
+            if reports and len(reports.rows) > values.SLICE_BYTES:
+                self._read_timers[key] = read.get_loop().call_later(SLOW_TICK_S, self._forget_read, key)
+            else:
+                self._forget_read(key)
+
+    def _forget_read(self, key: int) -> None:
+        self._reads.pop(key, None)
+        self._read_timers.pop(key, None)
+
+    async def _on_fetch(self, sender: str, fetch: Fetch) -> Fetched | None:
         key = fetch.key
         with suppress(OSError, Unreadable):
             if not fetch.late:
-                unarchived = self._state.unarchived.get(key)
-                return Fetched((unarchived and unarchived.reports) or await self._archive.counted(key))
+                if not (reports := await self._counted(key)):
+                    return Fetched(None)
+                end = len(reports.rows) if sender == self._peers.name else fetch.start + values.SLICE_BYTES
+                part = Reports(
+                    reports.rows[fetch.start : end], {} if fetch.start else reports.names, reports.metrics
+                )
+                return Fetched(part, len(reports.rows))
             if self._replica.votes_on(key, fetch.version):
                 late = [reports for late_key, _, reports in self._state.late if late_key == key]
                 stored = await self._archive.late(key)

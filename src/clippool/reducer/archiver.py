@@ -5,8 +5,11 @@ import logging
 from collections.abc import Iterator
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.messages import Ages, Checkpoint
+from clippool.protocol import values
+from clippool.protocol.job import JobReplica
+from clippool.protocol.messages import Ages, Checkpoint, Copy
 from clippool.protocol.recovery import History
+from clippool.protocol.tables import WHOLE
 from clippool.reducer.driver import Driver
 from clippool.reducer.ports import Ports
 
@@ -14,7 +17,7 @@ MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer is short of disk speed
 SPARE_SEGMENTS = 8  # the log may have this many, and three times what its open jobs need
 SEGMENT_SHARDS = 2**18  # about what one holds
-COPIED_SHARDS_AT_ONCE = 100_000
+COPY_OVERHEAD_BYTES = 5_000  # a job with no reports takes about as long as so many bytes of them
 
 logger = logging.getLogger(__name__)
 
@@ -77,6 +80,17 @@ class Archiver:
             self._driver.replica.out.records.append(Ages(ages_s))
             self._driver.flush_soon()
 
+    def _copies(self, job: JobReplica) -> Iterator[Copy]:
+        """Its slices in turn. A replay opens it at the first, and so takes whatever changes meanwhile."""
+        self._driver.flush()
+        segment, parts = self._log.segment, job.table.slices() if job.entry else [WHOLE]
+        for part in parts:
+            if self._state.jobs.get(job.key) is not job:
+                return
+            if is_last := part is parts[-1]:
+                job.segment = segment
+            yield job.copy(self._state.names, self._now(), part=part, whole=is_last)
+
     async def reclaim(self) -> None:
         """A job that stays open is written again, so that it does not hold old segments for ever."""
         state, log = self._state, self._log
@@ -85,14 +99,12 @@ class Archiver:
             return
         held = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
         keep_from = max(log.segment - SPARE_SEGMENTS - 3 * held // SEGMENT_SHARDS, self.first_sound_segment)
-        shards = 0
-        for key in [key for key, job in state.jobs.items() if job.segment < keep_from]:
-            if job := state.jobs.get(key):
-                self._driver.flush()
-                job.segment = log.segment
-                self._driver.replica.out.records.append(job.copy(state.names, self._now(), whole=True))
-                if (shards := shards + (job.table.count if job.entry else 0) + 100) > COPIED_SHARDS_AT_ONCE:
-                    shards = 0
+        size = 0
+        for job in [job for job in state.jobs.values() if job.segment < keep_from]:
+            for copy in self._copies(job):
+                self._driver.replica.out.records.append(copy)
+                if (size := size + len(copy.reports.rows) + COPY_OVERHEAD_BYTES) > values.SLICE_BYTES:
+                    size = 0
                     await self._driver.durable()
         self._driver.flush()
         if (needed := state.oldest_needed_segment()) > log.oldest_segment:

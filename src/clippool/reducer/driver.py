@@ -37,6 +37,7 @@ from clippool.protocol.values import Closed, Decision
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.pooler import Pooler
 from clippool.reducer.ports import Ports
+from clippool.reducer.snapshots import Snapshots
 from clippool.reducer.tasks import Tasks, resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20  # past this, a replica takes no reports, and the others carry on
@@ -48,6 +49,7 @@ class Driver:
     def __init__(self, replica: Replica, peers: Peers, ports: Ports, tasks: Tasks) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
         self.pooler = Pooler(self.proposer.is_current, self._on_pooled, ports, tasks)
+        self._snapshots = Snapshots(replica.state, tasks)
         self.on_decided: list[Callable[[int, Decision], None]] = []
         self.on_result: Callable[[int, Closed], None] = lambda key, closed: None  # of any partition
         self._peers, self._log, self._now = peers, ports.log, ports.clock.now
@@ -79,11 +81,9 @@ class Driver:
             AddNote: answer(replica.on_note),
             Look: answer(replica.on_look),
             Prepare: vote(replica.on_prepare),
-            Accept: vote(replica.on_accept),
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
             Reject: hear(proposer.on_reject),
-            Decide: hear(self._on_decide),
             Holding: hear(gaps.on_holding),
             Pull: hear(gaps.on_pull),
             Copy: hear(lambda _, copy, now: replica.on_copy(copy, now)),
@@ -91,6 +91,8 @@ class Driver:
         }
         for kind, step in steps.items():
             self._peers.handle(kind, partial(self._step, step))
+        self._peers.handle(Accept, partial(self._step_with_value, vote(replica.on_accept)))
+        self._peers.handle(Decide, partial(self._step_with_value, hear(self._on_decide)))
         self._peers.handle(Append, self._on_append)
 
     def _step(
@@ -98,6 +100,19 @@ class Driver:
     ) -> None:
         self._take_frames()  # they came first
         step(sender, message, reply, self._now())
+        self.flush_soon()
+
+    def _step_with_value(
+        self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
+    ) -> None:
+        """A result names its reports by their digest, which is looked for in the table."""
+        if isinstance(message.value, Closed):
+            self._snapshots.when_ready(message.key, partial(self._step, step, sender, message, reply))
+        else:
+            self._step(step, sender, message, reply)
+
+    def _on_snapshot(self, key: int, attempt: Round) -> None:
+        self.proposer.go_on(key, attempt, self._now())
         self.flush_soon()
 
     def _on_decide(self, _sender: str, decide: Decide, now: float) -> None:
@@ -156,6 +171,9 @@ class Driver:
             self._peers.tell(name, message)
         if answers:
             self._log.when_durable(partial(_send, answers))
+        while proposer.to_snapshot:
+            key, attempt = proposer.to_snapshot.pop()
+            self._snapshots.when_ready(key, partial(self._on_snapshot, key, attempt))
         while proposer.to_pool:
             self.pooler.add(*proposer.to_pool.pop(0))
         if proposer.next_wake_at < self._timer_at:

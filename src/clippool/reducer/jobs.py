@@ -1,6 +1,7 @@
 """What a team can do with a job, from any reducer."""
 
 import asyncio
+import io
 from collections import OrderedDict
 from collections.abc import Sequence
 from contextlib import suppress
@@ -291,13 +292,23 @@ class Jobs:
         for pause_s in 0, FAILURE_TIMEOUT_S:  # a replica that accepted the result may be about to learn of it
             await asyncio.sleep(pause_s)
             for holder in holders:
-                if (
-                    not self._peers.is_lost(holder)
-                    and (fetched := await self._fetch(holder, closed, Fetch(key, late=False)))
-                    and fetched.reports
-                ):
-                    return fetched.reports
+                if not self._peers.is_lost(holder) and (reports := await self._counted_at(holder, closed)):
+                    return reports
         raise Unavailable(f"no reducer that answers has the reports of job {job_id}")
+
+    async def _counted_at(self, holder: str, closed: Closed) -> Reports | None:
+        key = key_of(closed.summary.id)
+        first = await self._fetch(holder, closed, Fetch(key, late=False))
+        if not first or not first.reports or len(first.reports.rows) >= first.total_bytes:
+            return first.reports if first else None
+        rows = io.BytesIO(bytes(first.total_bytes))  # `getvalue` will not copy it
+        rows.write(first.reports.rows)
+        while rows.tell() < first.total_bytes:
+            more = await self._fetch(holder, closed, Fetch(key, late=False, start=rows.tell()))
+            if not more or not more.reports:
+                return None
+            rows.write(more.reports.rows)
+        return replace(first.reports, rows=rows.getvalue())
 
     async def late(self, closed: Closed) -> Reports:
         """Each was kept by a quorum before it was refused."""

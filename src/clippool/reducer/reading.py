@@ -18,7 +18,8 @@ from clippool.model.views import Explanation, Peek
 from clippool.pooling import rollout_coverage
 from clippool.protocol import stories
 from clippool.protocol.closing import waiting_for
-from clippool.protocol.job import from_bitmap, headline_column
+from clippool.protocol.comparing import from_bitmap
+from clippool.protocol.job import headline_column
 from clippool.protocol.messages import Find, Found, Standing
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running

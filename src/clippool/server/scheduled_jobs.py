@@ -15,7 +15,7 @@ from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
-from clippool.protocol.job import from_bitmap
+from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.messages import Doubt
 from clippool.protocol.notes import Note, keep_end
 from clippool.protocol.outcome import redone

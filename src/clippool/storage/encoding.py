@@ -1,14 +1,14 @@
 """Results and reports as the archive stores them, and as repair and backups carry them."""
 
+import io
 import sys
 import threading
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
-from clippool.protocol.values import Closed, Reports, row_dtype
+from clippool.protocol.values import SLICE_BYTES, Closed, Reports, row_dtype
 
 if sys.version_info >= (3, 14):
     from compression import zstd
@@ -17,7 +17,6 @@ else:
 
 MAX_PLAIN_RESULT_BYTES = 4000  # below this, a decompressor costs more to set up than all the rest of a read
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
-LONG_COPY_BYTES = 2**20
 RESULT_LEVEL = 1
 REPORTS_LEVEL = -5  # the fastest that still finds the repeats
 
@@ -48,21 +47,38 @@ def unpack_closed(packed: bytes) -> Closed:
     return _decode_closed(zstd.decompress(packed) if packed.startswith(ZSTD_MAGIC) else packed)
 
 
-def _transposed(words: NDArray[np.uint64]) -> bytes:
-    """Only the first way lets go of the GIL, and taking it back costs more than a small copy."""
-    return np.ascontiguousarray(words.T).tobytes() if words.nbytes > LONG_COPY_BYTES else words.T.tobytes()
-
-
 def pack_reports(reports: Reports) -> bytes:
-    """Column by column, since most columns are constant and compress at almost no cost."""
-    words = np.frombuffer(reports.rows, np.uint64).reshape(-1, row_dtype(reports.metrics).itemsize // 8)
-    return _compress(_encode(Reports(_transposed(words), reports.names, reports.metrics)), REPORTS_LEVEL)
+    """Column by column, since most columns are constant and compress at almost no cost.
+
+    A large set is a list of such slices, since one long copy would hold the GIL.
+    """
+    size = row_dtype(reports.metrics).itemsize
+    words, step = np.frombuffer(reports.rows, np.uint64).reshape(-1, size // 8), SLICE_BYTES // size
+    slices = [
+        _compress(
+            _encode(Reports(words[at : at + step].T.tobytes(), {} if at else reports.names, reports.metrics)),
+            REPORTS_LEVEL,
+        )
+        for at in range(0, len(words) or 1, step)
+    ]
+    return slices[0] if len(slices) == 1 else _encode((len(reports.rows), slices))
 
 
 def unpack_reports(packed: bytes) -> Reports:
+    if packed.startswith(ZSTD_MAGIC):
+        return _unpack_slice(packed)
+    size, slices = msgspec.msgpack.decode(packed, type=tuple[int, list[memoryview]])
+    rows, names = io.BytesIO(bytes(size)), dict[int, str]()
+    for part in map(_unpack_slice, slices):
+        rows.write(part.rows)
+        names |= part.names
+    return Reports(rows.getvalue(), names, part.metrics)
+
+
+def _unpack_slice(packed: bytes | memoryview) -> Reports:
     stored = _decode_reports(zstd.decompress(packed))
     columns = np.frombuffer(stored.rows, np.uint64).reshape(row_dtype(stored.metrics).itemsize // 8, -1)
-    return Reports(_transposed(columns), stored.names, stored.metrics)
+    return Reports(columns.T.tobytes(), stored.names, stored.metrics)
 
 
 class PackedJob(NamedTuple):

@@ -1,0 +1,46 @@
+"""A seal moves only the reports that differ, and still misses none."""
+
+from clippool.protocol.messages import Accept, Copy, Promise
+from clippool.protocol.notes import Note, RedoRequest
+from tests.protocol.cluster import NAMES, A, B, C, Cluster
+
+
+def moved(cluster, kind):
+    sets = [one.reports for one in cluster.sent if isinstance(one, kind) and one.reports]
+    return sorted(shard for reports in sets for shard in reports.array["shard"].tolist())
+
+
+def with_reports():
+    cluster = Cluster.with_job(shards=20)
+    for shard in range(10):
+        cluster.report(NAMES, shard)
+    return cluster
+
+
+def test_replicas_a_few_reports_apart_exchange_only_those():
+    cluster = with_reports()
+    cluster.report([A, C], 10)
+    cluster.report([B, C], 11)
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.run([A, B])
+    assert list(cluster.result(B).counted) == list(range(12))
+    assert (moved(cluster, Promise), moved(cluster, Copy), moved(cluster, Accept)) == ([11], [10], [])
+
+
+def test_a_saved_rival_of_a_shard_that_the_proposer_has_is_not_missed():
+    cluster = with_reports()
+    cluster.report([A, C], 10, attempt=1, estimate=0.1)
+    cluster.report([B, C], 10, attempt=0, estimate=0.9)
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.run([A, B])
+    counted = next(iter(cluster.replicas[A].state.unarchived.values())).reports.array
+    assert counted["values"][10, 0, 0] == 0.9 and list(cluster.result(A).flags["conflicting"]) == [10]
+
+
+def test_a_redo_that_only_a_promise_tells_of_sees_each_replicas_own_reports():
+    cluster = Cluster.with_job(shards=2)
+    cluster.report(NAMES, 0, worker="good")
+    cluster.report(NAMES, 1, worker="bad")
+    cluster.note([B, C], Note(redos=[RedoRequest("again", [], ["bad"])]))
+    cluster.run([A, B])
+    assert [redo.shards for redo in cluster.job(A).redos] == [[(1, 1)]]

@@ -1,0 +1,78 @@
+"""A large job is copied, logged and sent in slices."""
+
+import asyncio
+import math
+
+import pytest
+
+from clippool.model.report import packed
+from clippool.model.spec import key_of
+from clippool.protocol import values
+from clippool.protocol.tables import Table
+from tests.reducer.staging import restart, run, submit, until
+from tests.seeded import fakes
+
+SHARDS, SLICE_SHARDS = 1000, 50
+ROW_BYTES = values.row_dtype(1).itemsize
+
+
+@pytest.fixture(autouse=True)
+def small_slices(monkeypatch):
+    monkeypatch.setattr(values, "SLICE_BYTES", SLICE_SHARDS * ROW_BYTES)
+
+
+@pytest.fixture
+def copied(monkeypatch):
+    """How many rows each copy out of a table had."""
+    sizes, real = [], Table._rows_in
+    monkeypatch.setattr(
+        Table, "_rows_in", lambda table, cells: sizes.append(len(cells)) or real(table, cells)
+    )
+    return sizes
+
+
+async def report(world, shards):
+    rows = b"".join(packed().pack(key_of("job"), shard, 0, 0, 0, 0, 0.5, math.inf, 1) for shard in shards)
+    assert await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0") == []
+
+
+def test_closing_and_reading_it_never_moves_more_than_a_slice_at_once(copied, monkeypatch):
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await report(world, range(SHARDS - 1))
+        await asyncio.sleep(0.1)
+        monkeypatch.setattr(fakes.Network, "send", lambda *args: frames.append(len(args[2])) or send(*args))
+        await report(world, [SHARDS - 1])
+        closed = await world.call(lambda reducer: reducer.jobs.wait("job", 2), "n1/0")
+        await asyncio.sleep(1)
+        for name in world.processes:
+            counted = await world.call(lambda reducer: reducer.jobs.counted(closed), name)
+            assert counted.digest() == closed.digest and "w" in counted.names.values()
+        assert max(copied) == SLICE_SHARDS and max(frames) < SHARDS * ROW_BYTES / 4
+
+    frames, send = [], fakes.Network.send
+    run(scenario, nodes=4)
+
+
+def test_it_is_written_again_in_slices_while_reports_come_and_a_restart_has_them_all(copied):
+    async def scenario(world):
+        world.segment_turnover = 1
+        await submit(world, "job", shards=SHARDS)
+        await asyncio.sleep(0.1)
+        await report(world, range(1, SHARDS, 2))
+        saved = SHARDS // 2
+        for shard in range(0, SHARDS // 2, 2):
+            await report(world, [shard])
+            saved += 1
+        await until(
+            lambda: all(one.reducer.ports.log.oldest_segment > 50 for one in world.processes.values())
+        )
+        assert 0 < max(copied) <= SLICE_SHARDS
+        for node in world.machines:
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        assert (
+            await world.call(lambda reducer: reducer.reading.read("job"))
+        ).progress.coverage == saved / SHARDS
+
+    run(scenario)
