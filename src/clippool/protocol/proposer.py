@@ -263,6 +263,7 @@ class Proposer:
             reason in ("all_shards", "map_ended")
             and not self._sealing
             and job.spec.shards <= MAX_QUEUED_SHARDS
+            and job.table.is_quick_to_choose
         ):
             self._pool(job, turn.round, reason)
 
