@@ -201,10 +201,16 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
         result.clip_bound,
         result.doubts,
         result.by_group,
+        result.flags,
+        result.other_reading,
+        result.plain_mean,
+        result.precision_cap,
+        result.precision_share,
+        result.rollouts,
     )
     assert (result.estimator_version, hashlib.sha256(to_json(figures)).hexdigest()[:16]) == (
         2,
-        "a78b5dae6af0b503",
+        "63ba5137a71ebb79",
     )
 
 
