@@ -8,6 +8,7 @@ import pytest
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol import values
+from clippool.protocol.replica import Replica
 from clippool.protocol.tables import Table
 from tests.reducer.staging import restart, run, submit, until
 from tests.seeded import fakes
@@ -31,8 +32,10 @@ def copied(monkeypatch):
     return sizes
 
 
-async def report(world, shards):
-    rows = b"".join(packed().pack(key_of("job"), shard, 0, 0, 0, 0, 0.5, math.inf, 1) for shard in shards)
+async def report(world, shards, attempt=0):
+    rows = b"".join(
+        packed().pack(key_of("job"), shard, attempt, 0, 0, 0, 0.5, math.inf, 1) for shard in shards
+    )
     assert await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0") == []
 
 
@@ -52,6 +55,44 @@ def test_closing_and_reading_it_never_moves_more_than_a_slice_at_once(copied, mo
 
     frames, send = [], fakes.Network.send
     run(scenario, nodes=4)
+
+
+@pytest.mark.parametrize("empty", [False, True])
+def test_a_restarted_replica_gets_only_what_it_lacks_a_slice_at_a_time(empty, monkeypatch):
+    def on_copy(replica, copy, now):
+        sizes.append(len(copy.reports.array))
+        real(replica, copy, now)
+
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await asyncio.sleep(0.1)
+        await report(world, range(900))
+        await asyncio.sleep(0.1)
+        world.shut_down(world.machines["n0"])
+        await report(world, range(900, 910))
+        monkeypatch.setattr(Replica, "on_copy", on_copy)
+        restart(world, "n0", empty=empty)
+        await until(lambda: not world.waiting())
+        assert world.processes["n0/0"].reducer.state.jobs[key_of("job")].table.count == 910
+        assert sum(sizes) == (910 if empty else 10) and max(sizes) <= SLICE_SHARDS
+
+    sizes, real = [], Replica.on_copy
+    run(scenario)
+
+
+def test_a_restarted_replica_gets_a_better_report_of_a_shard_that_it_has():
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await report(world, range(900), attempt=1)
+        await asyncio.sleep(0.1)
+        world.shut_down(world.machines["n0"])
+        await report(world, [500])
+        restart(world, "n0")
+        await until(lambda: not world.waiting())
+        table = world.processes["n0/0"].reducer.state.jobs[key_of("job")].table
+        assert (table.column("attempt") == 0).nonzero()[0].tolist() == [500]
+
+    run(scenario)
 
 
 def test_it_is_written_again_in_slices_while_reports_come_and_a_restart_has_them_all(copied):

@@ -1,5 +1,6 @@
 """JSON for the model's values."""
 
+from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import msgspec
@@ -7,15 +8,25 @@ import msgspec
 from clippool.model.errors import Invalid, Malformed
 from clippool.model.shardset import ShardSet
 
+RANGES_AT_ONCE = 3_000
+
 T = TypeVar("T")
 
 
 def encode_extra(value: Any) -> Any:
     if isinstance(value, ShardSet):
-        return value.ranges
+        if value.range_count <= RANGES_AT_ONCE:
+            return value.ranges
+        return msgspec.Raw(b"".join([b"[", *json_ranges(value), b"]"]))
     if hasattr(value, "tolist"):  # numpy's scalars and arrays
         return value.tolist()
     raise Invalid(f"a {type(value).__name__} cannot be written as JSON")
+
+
+def json_ranges(shards: ShardSet) -> Iterator[bytes]:
+    """What goes between the brackets, in parts. All at once, a large set would hold the GIL for long."""
+    for at in range(0, shards.range_count, RANGES_AT_ONCE):
+        yield b"," * bool(at) + to_json(shards.some_ranges(at, at + RANGES_AT_ONCE))[1:-1]
 
 
 def decode_extra(kind: type, value: Any) -> Any:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from clippool.protocol.messages import Overlap
 from clippool.protocol.names import Names
-from clippool.protocol.tables import Table
+from clippool.protocol.tables import WHOLE, Table
 from clippool.protocol.values import Reports
 
 
@@ -22,9 +22,10 @@ def from_bitmap(bitmap: bytes, shards: int) -> NDArray[np.bool_]:
     return np.unpackbits(np.frombuffer(bitmap or b"\0", np.uint8), count=shards).view(bool)
 
 
-def overlap(table: Table, have: bytes) -> Overlap | None:
-    """Stands for the table's reports of the shards in that bitmap."""
-    shared = table.seen() & from_bitmap(have, table.shards)
+def overlap(table: Table, have: bytes, part: slice = WHOLE) -> Overlap | None:
+    """Stands for that part's reports of the shards in that bitmap."""
+    shared = np.zeros(table.shards, bool)
+    shared[part] = table.seen()[part] & from_bitmap(have, table.shards)[part]
     return Overlap(to_bitmap(shared), table.checksum(shared)) if shared.any() else None
 
 

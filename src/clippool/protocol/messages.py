@@ -260,6 +260,9 @@ class Recover(Message, tag=24):
     version: int
     partitions: list[int]
     after: int | None = None  # a job key
+    start: int = 0  # the first shard wanted of the job with the very next key
+    have: dict[int, bytes] = {}  # by key, a bitmap of the shards to leave out
+    last: int | None = None  # the last key that `have` speaks for
 
 
 class Donation(Message, tag=25):
@@ -270,6 +273,8 @@ class Donation(Message, tag=25):
     closed: list[Decide] = []  # the jobs that its archive does not have yet
     next: int | None = None
     late: list[tuple[int, int, Reports]] = []  # not in its archive yet either
+    start: int = 0  # with `next`, where the next page begins
+    overlaps: list[tuple[int, Overlap]] = []  # each after its job's key
 
 
 # The cluster

@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 
 from clippool.model.errors import Unavailable
-from clippool.protocol.messages import Decide, Donation, Late, Recover
-from clippool.protocol.partitions import Placement, node_of, partition_of
+from clippool.protocol.donating import Receiver, donate
+from clippool.protocol.messages import Decide, Donation, Recover
+from clippool.protocol.partitions import Placement, node_of
 from clippool.protocol.recovery import Disk, History, Verdict, donors, judge, missing_donors
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
 from clippool.protocol.values import Unreadable
@@ -19,7 +20,6 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 from clippool.storage.repair import Repair
 
-MAX_DONATION_BYTES = 2 * 2**20  # and one job more
 DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
@@ -80,23 +80,8 @@ class Rejoin:
             return None
         self._driver.flush()
         donation = Donation(replica.map.version, replica.run_id, self._disks(recover.partitions), [], [])
-        if recover.after is None:
-            return donation
-        wanted, size = set(recover.partitions), 0
-        if recover.after < 0:
-            donation.late = [one for one in state.late if partition_of(one[0]) in wanted]
-        for key in sorted(
-            k for k in (*state.jobs, *state.unarchived) if k > recover.after and partition_of(k) in wanted
-        ):
-            if job := state.jobs.get(key):
-                donation.copies.append(copy := job.copy(state.names, now, whole=True))
-                size += len(copy.reports.rows) + (len(job.entry.stored.packed) if job.entry else 0) + 1000
-            else:
-                donation.closed.append(Decide(key, 0, closed := state.unarchived[key].closed))
-                size += len(closed.body)
-            if size > MAX_DONATION_BYTES:
-                donation.next = key
-                break
+        if recover.after is not None:
+            donate(state, recover, recover.after, donation, now)
         return donation
 
     def waiting_for(self) -> str | None:
@@ -112,18 +97,17 @@ class Rejoin:
         for placement, partitions in behind:
             self._tasks.once(("recover", placement.slots), self._recover, placement, partitions)
 
-    async def _ask(self, donor: str, partitions: list[int], after: int | None = None) -> Donation | None:
+    async def _ask(self, donor: str, request: Recover) -> Donation | None:
         if not self._peers.is_started(donor):
             return None
-        request = Recover(self._replica.map.version, partitions, after)
         answer = await self._peers.call(
-            donor, request, CALL_TIMEOUT_S if after is None else DONATION_TIMEOUT_S
+            donor, request, CALL_TIMEOUT_S if request.after is None else DONATION_TIMEOUT_S
         )
         return answer if isinstance(answer, Donation) else None
 
     async def _probe(self, names: Iterable[str], partitions: list[int]) -> dict[str, Donation]:
-        names = list(names)
-        answers = await asyncio.gather(*(self._ask(name, partitions) for name in names))
+        names, request = list(names), Recover(self._replica.map.version, partitions)
+        answers = await asyncio.gather(*(self._ask(name, request) for name in names))
         return {name: answer for name, answer in zip(names, answers, strict=True) if answer}
 
     def _verdicts(
@@ -171,20 +155,12 @@ class Rejoin:
         await self._finish(placement, ready, epoch, tenure)
 
     async def _copy_open_jobs(self, donor: str, partitions: list[int]) -> None:
-        after: int | None = -1
-        while after is not None:
-            if not (donation := await self._ask(donor, partitions, after)):
+        receiver = Receiver(self._replica, partitions)
+        while not receiver.is_done:
+            if not (donation := await self._ask(donor, receiver.request())):
                 raise Unavailable(f"reducer {donor} did not give its open jobs")
-            now = self._ports.clock.now()
-            for copy in donation.copies:
-                self._replica.on_copy(copy, now)
-            for decide in donation.closed:
-                self._replica.on_decide(decide, now)
-            if new := self._state.new_late(donation.late):
-                self._state.keep_late(late := Late(new))
-                self._replica.out.records.append(late)
+            receiver.take(donation, self._ports.clock.now())
             await self._driver.durable()
-            after = donation.next
 
     async def _finish(self, placement: Placement, partitions: list[int], epoch: int, tenure: int) -> None:
         replica, wanted, now = self._replica, set(partitions), self._ports.clock.now()

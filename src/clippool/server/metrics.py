@@ -6,7 +6,6 @@ A node's reducers share one port, so whichever gets the scrape asks the others, 
 import asyncio
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from datetime import datetime
 from typing import NamedTuple
 
 import msgspec
@@ -14,7 +13,9 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessColl
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from clippool.model.codec import decode_extra
 from clippool.model.errors import Unavailable
+from clippool.model.shardset import ShardSet
 from clippool.protocol.partitions import node_of
 from clippool.protocol.values import Closed, Decision
 from clippool.reducer.process import Reducer
@@ -31,6 +32,19 @@ class _Family(NamedTuple):
     help: str
     kind: str
     samples: list[tuple[str, dict[str, str], float]]
+
+
+class _Flagged(msgspec.Struct):
+    flags: dict[str, ShardSet] = {}
+
+
+class _WithFlags(msgspec.Struct):
+    """The rest of a result can have half a million ranges, which are only skipped."""
+
+    result: _Flagged | None = None
+
+
+_decode_flags = msgspec.json.Decoder(_WithFlags, dec_hook=decode_extra).decode
 
 
 class _State(Collector):
@@ -94,13 +108,12 @@ class _Closings:
                 asyncio.get_running_loop().call_later(TALLY_DELAY_S, self._tally, value)
 
     def _tally(self, closed: Closed) -> None:
-        job = closed.job
-        self._jobs.labels(job.status).inc()
-        accepted_s = datetime.fromisoformat(job.accepted_at).timestamp()
-        self._duration.observe(max(closed.closed_ms / 1000 - accepted_s, 0))
-        if job.result:
-            self._missing.inc(len(job.result.missing))
-            for flag, shards in job.result.flags.items():
+        summary = closed.summary
+        self._jobs.labels(summary.status).inc()
+        self._duration.observe(max(closed.closed_ms - closed.accepted_ms, 0) / 1000)
+        if result := _decode_flags(closed.body).result:
+            self._missing.inc(round(summary.shards * (1 - (summary.coverage or 0))))
+            for flag, shards in result.flags.items():
                 self._flags.labels(flag).inc(len(shards))
 
 

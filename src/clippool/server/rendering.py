@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from clippool.model.codec import to_json
+from clippool.model.codec import RANGES_AT_ONCE, json_ranges, to_json
 from clippool.model.job import Job
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
@@ -13,7 +13,6 @@ from clippool.protocol.values import Reports
 from clippool.server.bodies import Body, LargeBody
 
 VALUES_AT_ONCE = 400  # reports times metrics
-RANGES_AT_ONCE = 3_000
 
 
 def reports(spec: Spec, counted: Reports) -> Iterator[bytes]:
@@ -34,14 +33,9 @@ async def running_job(job: Job) -> Body:
 
     def parts() -> Iterator[bytes]:
         yield head + b'"counted":['
-        yield from _ranges(progress.counted)
+        yield from json_ranges(progress.counted)
         yield b'],"missing":['
-        yield from _ranges(progress.missing)
+        yield from json_ranges(progress.missing)
         yield b"]" + tail
 
     return await LargeBody.of(parts())
-
-
-def _ranges(shards: ShardSet) -> Iterator[bytes]:
-    for at in range(0, shards.range_count, RANGES_AT_ONCE):
-        yield b"," * bool(at) + to_json(shards.some_ranges(at, at + RANGES_AT_ONCE))[1:-1]

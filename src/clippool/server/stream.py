@@ -136,6 +136,13 @@ class Stream(Framed):
         super().data_received(data)
         if (had_part or self.partial_bytes) and not self.transport.is_closing():
             self._router.arriving.hold(self._abort, self.partial_bytes)
+        if self.partial_bytes > SLICE_BYTES and not self.transport.is_closing():
+            self.transport.pause_reading()  # or the loop would read megabytes from each such client in turn
+            asyncio.get_running_loop().call_soon(self._read_on)
+
+    def _read_on(self) -> None:
+        if self._writable.is_set() and not self.transport.is_closing():
+            self.transport.resume_reading()
 
     def send_frame(self, frame: bytes) -> None:
         if self.transport.is_closing():

@@ -1,0 +1,100 @@
+"""The open jobs that a recovering replica gets from a donor: in pages, without the reports that it has."""
+
+from collections.abc import Iterator
+
+from clippool.protocol import values
+from clippool.protocol.comparing import holds, overlap, to_bitmap
+from clippool.protocol.job import JobReplica
+from clippool.protocol.messages import Decide, Donation, Late, Recover
+from clippool.protocol.partitions import partition_of
+from clippool.protocol.replica import Replica
+from clippool.protocol.state import State
+from clippool.protocol.tables import WHOLE
+
+JOB_BYTES = 8_000  # a job with no reports takes about as long as so many bytes of them
+COMPARED_SHARD_BYTES = 8  # and a shard that is only compared, as so many
+MAX_PAGE_JOBS = 200
+
+
+def _keys(state: State, partitions: list[int], after: int) -> list[int]:
+    wanted = set(partitions)
+    return sorted(k for k in (*state.jobs, *state.unarchived) if k > after and partition_of(k) in wanted)
+
+
+def donate(state: State, recover: Recover, after: int, donation: Donation, now: float) -> None:
+    """Fills in one page."""
+    if after < 0:
+        wanted = set(recover.partitions)
+        donation.late = [one for one in state.late if partition_of(one[0]) in wanted]
+    size, donation.next = 0, recover.last
+    for key in _keys(state, recover.partitions, after):
+        if recover.last is not None and key > recover.last:
+            return
+        job = state.jobs.get(key)
+        for part, is_last in _parts(job, recover.start if key == after + 1 else 0):
+            if size > values.SLICE_BYTES:
+                donation.next, donation.start = key - 1, part.start or 0
+                return
+            size += JOB_BYTES
+            if not job:
+                donation.closed.append(Decide(key, 0, closed := state.unarchived[key].closed))
+                size += len(closed.body)
+                continue
+            have = recover.have.get(key, b"")
+            donation.copies.append(copy := job.copy(state.names, now, but=have, part=part, whole=is_last))
+            if job.entry:
+                compared = min(part.stop, job.spec.shards) - part.start
+                size += (
+                    len(copy.reports.rows) + len(job.entry.stored.packed) + COMPARED_SHARD_BYTES * compared
+                )
+                if have and (shared := overlap(job.table, have, part)):
+                    donation.overlaps.append((key, shared))
+
+
+def _parts(job: JobReplica | None, start: int) -> Iterator[tuple[slice, bool]]:
+    parts = [part for part in job.table.slices() if part.stop > start] if job and job.entry else [WHOLE]
+    return ((part, part is parts[-1]) for part in parts)
+
+
+class Receiver:
+    """Asks one donor for page after page, until `is_done`."""
+
+    def __init__(self, replica: Replica, partitions: list[int]) -> None:
+        self._replica, self._state, self._partitions = replica, replica.state, partitions
+        self._after, self._start, self.is_done = -1, 0, False
+        self._differing: set[int] = set()  # it has other reports than the donor for some of their shards
+
+    def request(self) -> Recover:
+        recover = Recover(self._replica.map.version, self._partitions, self._after, self._start, {})
+        size = 0
+        for key in _keys(self._state, self._partitions, self._after):
+            if len(recover.have) >= MAX_PAGE_JOBS or size > values.SLICE_BYTES / COMPARED_SHARD_BYTES:
+                recover.last = key - 1
+                break
+            job = self._state.jobs.get(key)
+            if job and job.entry and job.table.count and key not in self._differing:
+                recover.have[key] = to_bitmap(job.table.seen())
+                size += job.spec.shards
+        return recover
+
+    def take(self, donation: Donation, now: float) -> None:
+        replica, state = self._replica, self._state
+        for copy in donation.copies:
+            replica.on_copy(copy, now)
+        for decide in donation.closed:
+            replica.on_decide(decide, now)
+        if new := state.new_late(donation.late):
+            state.keep_late(late := Late(new))
+            replica.out.records.append(late)
+        differing = {
+            key
+            for key, shared in donation.overlaps
+            if (job := state.jobs.get(key)) and not (job.entry and holds(job.table, shared))
+        }
+        self._differing |= differing
+        if differing:
+            return  # so the same page is asked for again
+        if donation.next is None:
+            self.is_done = True
+        else:
+            self._after, self._start = donation.next, donation.start
