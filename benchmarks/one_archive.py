@@ -140,7 +140,7 @@ async def time_reads(folder):
         times_s = []
         for _ in range(3):
             began = time.perf_counter()
-            found = await archive.search(Search(50, **fields))
+            found = (await archive.search(Search(50, **fields))).jobs
             times_s.append(time.perf_counter() - began)
         print(f"  search, {name}: {len(found)} in {statistics.median(times_s) * 1e3:.1f} ms")
 

@@ -98,7 +98,7 @@ def test_a_search_finds_what_a_plain_filter_does():
             search = Search(
                 rng.choice([1, 7, 500]), **dict(rng.sample(list(choices.items()), rng.randrange(4)))
             )
-            found = [(listed.accepted_ms, listed.key) for listed in await archive.search(search)]
+            found = [(listed.accepted_ms, listed.key) for listed in (await archive.search(search)).jobs]
             assert found == expected(search, range(200))
 
     asyncio.run(run())
@@ -133,7 +133,7 @@ def test_a_dropped_partition_stays_dropped_and_can_return():
         for opened in (archive, MemoryArchive(archive.disk)):
             assert [n for n in range(60) if opened.lookup(key_of(n))] == sorted([1, *kept])
             assert [n for n in range(60) if await opened.late(key_of(n))] == kept
-            assert len(await opened.search(Search(100))) - 1 == len(opened.index("late")) == len(kept)
+            assert len((await opened.search(Search(100))).jobs) - 1 == len(opened.index("late")) == len(kept)
         await archive.drop(range(1024))
         assert sum(sum(folder.sizes().values()) for folder in archive.disk.folders.values()) < 6000
 
@@ -157,10 +157,9 @@ async def check_nothing_wrong(archive):
             assert key in archive.rotten()
         assert await archive.counted(key) in (reports, None)
         assert await archive.late(key) in (reports_of(number, [9]), None)
-    try:
-        assert len(await archive.search(Search(9, text="job"))) == 3 or not archive.intact
-    except OSError:
-        assert archive.rotten()
+    jobs, unreadable = await archive.search(Search(9, text="job"))
+    assert len(jobs) + len(unreadable) == 3 or not archive.intact
+    assert set(unreadable) <= set(archive.rotten())
 
 
 def test_no_flipped_bit_gives_a_wrong_answer_or_loses_track_of_a_job():
@@ -253,7 +252,7 @@ def test_a_failed_write_or_a_power_loss_at_any_step_loses_nothing(crash):
         unused, fuse[0] = fuse[0] > 0, 0
         disk.lose_power()
         archive = MemoryArchive(disk)
-        assert archive.intact and len(await archive.search(Search(99, text="job"))) == 12
+        assert archive.intact and len((await archive.search(Search(99, text="job"))).jobs) == 12
         assert [await archive.counted(key_of(n)) for n in range(6, 12)] == [job(n)[2] for n in range(6, 12)]
         return unused
 

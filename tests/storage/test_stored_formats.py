@@ -23,6 +23,6 @@ def test_a_log_and_an_archive_of_format_2_open(tmp_path):
         assert b'"Job-6"' in archive.lookup(key_of(6)).body
         assert (await archive.counted(key_of(2))).array["shard"].tolist() == [0, 1, 2, 3, 4]
         assert (await archive.late(key_of(2))).array["shard"].tolist() == [9, 900]
-        assert [job.key for job in await archive.search(Search(5, labels={"run": "3"}))] == [key_of(3)]
+        assert [job.key for job in (await archive.search(Search(5, labels={"run": "3"}))).jobs] == [key_of(3)]
 
     asyncio.run(run())

@@ -157,9 +157,11 @@ class Answers:
         for key in heapq.nlargest(search.limit, entries, key=lambda key: (entries[key].accepted_ms, key)):
             listed.append(Listed(entries[key].accepted_ms, key, to_json(summary_of(running(entries[key])))))
         try:
-            listed += await self._archive.search(search)
-        except (OSError, Unreadable):
+            stored, unreadable = await self._archive.search(search)
+        except OSError:
             return None
+        listed += stored
+        partitions = sorted(set(partitions).difference(map(partition_of, unreadable)))
         return Found(
             heapq.nlargest(search.limit, listed, key=lambda job: (job.accepted_ms, job.key)), partitions
         )

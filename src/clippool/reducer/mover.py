@@ -17,6 +17,7 @@ from clippool.reducer.ports import Ports
 from clippool.storage.repair import Repair
 
 REPAIR_EVERY_S = 20 * SLOW_TICK_S  # a job may open and close while one of its replicas hears nothing
+REPAIR_AGAIN_S = 4 * SLOW_TICK_S  # after one that a silent peer cut short
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +38,7 @@ class Mover:
         self._archiver, self._repair, self._maps, self._peers = archiver, repair, maps, peers
         self._archive, self._clock, self._tuning = ports.archive, ports.clock, tuning
         self._may_have = set(ports.archive.partitions())  # the partitions of which the archive may have jobs
-        self._repaired_at, self._dropped_for = -math.inf, 0
+        self._repair_at, self._dropped_for = -math.inf, 0
         self._repairs_wanted, self._repairs_done = 1, 0
         self._archive.on_rot = self.want_repair
 
@@ -63,9 +64,9 @@ class Mover:
         return [name for name in names if name not in ("", self._name, *partition_map.given_up)]
 
     async def repair(self) -> None:
-        if not self.lacks_copies and self._clock.now() - self._repaired_at < REPAIR_EVERY_S:
+        if not self.lacks_copies and self._clock.now() < self._repair_at:
             return
-        wanted, self._repaired_at = self._repairs_wanted, self._clock.now()
+        wanted, self._repair_at = self._repairs_wanted, self._clock.now() + REPAIR_AGAIN_S
         held = self._replica.held()
         self._may_have.update(partition for _, some in held for partition in some)
         if self._replica.abstains:
@@ -79,7 +80,7 @@ class Mover:
             await self._repair.copy_jobs(name, sorted(partitions))
         await self._archiver.archive()
         if not await self._repair.copy_reports(self._holders_of, self.expired_before_ms()):
-            self._repairs_done = wanted
+            self._repairs_done, self._repair_at = wanted, self._clock.now() + REPAIR_EVERY_S
 
     # Moves
 

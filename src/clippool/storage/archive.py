@@ -13,13 +13,13 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
-from clippool.protocol.values import NO_REPORTS, Closed, Listed, Reports, Search, Unreadable
+from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unreadable
 from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
 from clippool.storage.late import Late, LateReports
-from clippool.storage.results import Results
+from clippool.storage.results import Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record
 from clippool.storage.store import MAX_SEGMENT_RECORDS, Store
 
@@ -170,11 +170,8 @@ class Archive:
         found = self._late.read(key)
         return found[0]._replace(payload=pack_reports(found[1])) if found else None
 
-    async def search(self, search: Search) -> list[Listed]:
-        try:
-            return await self._read(lambda: self._results.search(search))
-        except Unreadable as error:
-            raise OSError(str(error)) from error
+    async def search(self, search: Search) -> Matches:
+        return await self._read(lambda: self._results.search(search))
 
     async def expire(self, before_ms: int) -> None:
         """Drop the reports of jobs closed before then, and give their disk space back."""

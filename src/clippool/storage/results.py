@@ -4,6 +4,7 @@ import logging
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,6 +20,11 @@ from clippool.storage.store import Store, file_name, places
 from clippool.storage.terms import Terms, TermsBuilder, matches
 
 logger = logging.getLogger(__name__)
+
+
+class Matches(NamedTuple):
+    jobs: list[Listed]
+    unreadable: list[int]  # the keys of jobs that may match too
 
 
 def _order(listed: Listed) -> tuple[int, int]:
@@ -100,26 +106,28 @@ class Results:
                 self._save_terms(number, terms)
         return terms
 
-    def search(self, search: Search) -> list[Listed]:
-        """Raises `Unreadable` sooner than leave out a job that may match."""
+    def search(self, search: Search) -> Matches:
         since = search.since_ms or 0
         before = min(
             search.before or (1 << 63, 0), (1 << 63 if search.until_ms is None else search.until_ms, 0)
         )
         found: list[Listed] = []
+        unreadable: list[int] = []
         spans = self.store.spans.copy()
         for number in sorted(spans, key=lambda number: spans[number].greatest_tag, reverse=True):
             if spans[number].greatest_tag < since or search.limit < 1:
                 break
             if spans[number].least_tag <= before[0]:
-                found = sorted([*found, *self._search_in(number, search, since, before)], key=_order)
+                found = sorted(
+                    [*found, *self._search_in(number, search, since, before, unreadable)], key=_order
+                )
                 found = found[-search.limit :]
                 if len(found) == search.limit:
                     since = found[0].accepted_ms
-        return found[::-1]
+        return Matches(found[::-1], unreadable)
 
     def _search_in(
-        self, number: int, search: Search, since: int, before: tuple[int, int]
+        self, number: int, search: Search, since: int, before: tuple[int, int], unreadable: list[int]
     ) -> Iterator[Listed]:
         table = self.store.table(number)
         keys, times = table["key"], table["tag"]
@@ -130,7 +138,12 @@ class Results:
         rows, count = np.flatnonzero(wanted), 0
         for row in _newest_first(rows, times, keys, 2 * search.limit):
             key, place = int(keys[row]), number << 32 | int(table["offset"][row])
-            if self.store.index.get(key) == place and (record := self.record(key)):
+            try:
+                record = self.record(key) if self.store.index.get(key) == place else None
+            except Unreadable:
+                unreadable.append(key)
+                continue
+            if record:
                 closed = unpack_closed(record.payload)
                 if matches(search, closed):
                     yield Listed(closed.accepted_ms, key, closed.summary_json)
