@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import clippool
+from clippool.client import body_of
 from clippool.model.errors import Invalid
 from clippool.node import backup_file
 from clippool.node.local import LocalCluster
@@ -65,6 +66,22 @@ def test_a_restore_mends_reports_that_every_node_has_lost(own, backup):
     own.start(*own.names)
     own.wait_healthy()
     assert len(back_up(own, backup.with_name("second.db"), code=1)["without_reports"]) == JOBS - 1
+    cli("cluster", "restore", own.dir, backup)
+    own.wipe("n1")
+    back_up(own, file := backup.with_name("third.db"))
+    assert contents(file) == contents(backup)
+
+
+def test_a_result_that_rots_on_every_node_spoils_no_listing_and_a_restore_mends_it(own, backup):
+    own.stop(*own.names)
+    for path in own.dir.glob("data/*/reducer-0/archive/results/*.data"):
+        path.write_bytes(path.read_bytes().replace(b'"job-77"', b'"job-7?"'))
+    own.start(*own.names)
+    own.wait_healthy()
+    with clippool.Client(own.urls, own.token) as client:
+        page = json.loads(body_of(client.call("GET", "/v1/jobs?limit=500")))
+    assert page["partial"] and len(page["jobs"]) == JOBS - 1
+    assert back_up(own, backup.with_name("second.db"), code=1)["damaged"] == 1
     cli("cluster", "restore", own.dir, backup)
     own.wipe("n1")
     back_up(own, file := backup.with_name("third.db"))

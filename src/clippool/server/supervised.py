@@ -62,7 +62,7 @@ class Restore(msgspec.Struct, tag="restore"):
 
 
 Request = ListJobs | Export | Restore
-Outcome = Literal["stands", "mended", "conflicts"]  # mended: the reducer's own archive gained reports
+Outcome = Literal["stands", "mended", "conflicts"]  # mended: the reducer's own archive gained something
 
 
 def serve(reducer: Reducer) -> None:
@@ -136,10 +136,13 @@ async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
     archive, closed = reducer.ports.archive, unpack_closed(job.closed)
     key, reports = key_of(closed.summary.id), unpack_reports(job.counted) if job.counted else None
     was_here = key in archive
+    outcome: Outcome = "stands"
+    if was_here and await archive.is_lost_copy_of(key, closed):
+        await archive.put([(key, closed, reports)])
+        outcome = "mended"
     standing = await reducer.jobs.restore(closed, reports)
     if not isinstance(standing, Closed) or standing.body != closed.body:
         return "conflicts"
-    outcome: Outcome = "stands"
     if was_here and reports and standing.digest == closed.digest and not await archive.counted(key):
         await archive.put([(key, standing, reports)])
         outcome = "mended"

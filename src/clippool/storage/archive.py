@@ -214,6 +214,10 @@ class Archive:
             return self._late.digests
         return self._counted.store.index if kind == "counted" else self._results.store.index
 
+    async def is_lost_copy_of(self, key: int, closed: Closed) -> bool:
+        """So that a backup mends a bad result, and yet another job of that id cannot replace it."""
+        return await self._read(lambda: self._results.is_lost_copy_of(key, closed))
+
     def rotten(self) -> list[int]:
         """The jobs whose `Closed` is known to be unreadable."""
         return sorted(self._results.rotten.copy())

@@ -62,6 +62,16 @@ class Results:
     def needs(self, key: int) -> bool:
         return key in self.rotten or self.store.index.get(key) is None
 
+    def is_lost_copy_of(self, key: int, closed: Closed) -> bool:
+        """Whether the job's record is bad, and had this value's times."""
+        place = self.store.index.get(key)
+        if place is None or self.store.read(key, place):
+            return False
+        self.note_rot(key, place)
+        table = self.store.table(place >> 32)
+        rows = table[table["offset"] == place & 0xFFFFFFFF]
+        return bool(((rows["closed_ms"] == closed.closed_ms) & (rows["tag"] == closed.accepted_ms)).any())
+
     def add(self, jobs: Sequence[tuple[int, Closed, bytes]]) -> None:
         """Each is a key, its value, and the same value packed."""
         if not jobs:
