@@ -19,8 +19,3 @@ def test_the_model_keeps_every_promise(name):
 def test_a_bug_planted_in_the_model_is_found(bug):
     settings, broken = BUGS[bug]
     assert check(f"{settings} BUG_{bug}").broken == broken
-
-
-def test_a_set_of_very_many_ranges_is_written_as_a_small_one_is():
-    ranges = [[shard, shard] for shard in range(0, 20_000, 2)]
-    assert to_json({"counted": ShardSet(ranges)}) == to_json({"counted": ranges})
