@@ -20,6 +20,7 @@ from clippool.simulate.checker.recorder import digest_of
 # The digests of each closed job's body, and of its counted reports if they are served.
 Held = dict[str, tuple[str, str | None]]
 
+COPY_WITHIN_S = 25  # for a closed job to reach its last replica
 READS_AT_ONCE = 32
 READ_TIMEOUT_S = 20
 RECOVER_TIMEOUT_S = 180

@@ -30,7 +30,6 @@ HOLD_S, CALM_S = (0.3, 3.0), (0.2, 1.0)
 OVERLAP_SHARE = 0.3  # of faults that strike while the cluster is still recovering from the one before
 TIMED_STRIKE_SHARE, TIMED_HOLD_SHARE = 0.2, 0.4  # of the time that one round of jobs takes to end
 BACKUP_EVERY_S = 8
-COPY_WITHIN_S = 25  # for a closed job to reach its last replica
 
 Upgrade = Literal["at-once", "rolling", "and-back"]
 
@@ -179,7 +178,7 @@ class MixedRun:
         """Before the load's last reads, which would make a node fetch what it lacks."""
         if self._samples:
             start = time.monotonic()
-            time.sleep(COPY_WITHIN_S)
+            time.sleep(copies.COPY_WITHIN_S)
             for name in self._stage.names:
                 self._sample_disk(name, start, self._samples + 3)
 

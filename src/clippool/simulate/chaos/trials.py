@@ -280,7 +280,9 @@ def run(name: str, folder: Path, jobs: int, seed: int, old: str | None, tell: Te
         with stage.running():
             site.fill(jobs)
             TRIALS[name](site)
-            site.must_hold_all(*(stage.names if len(stage.names) == 3 else []))
+            if len(stage.names) == 3:
+                time.sleep(copies.COPY_WITHIN_S)
+                site.must_hold_all(*stage.names)
         site.try_copies()
     except ClippoolError as error:
         return f"{type(error).__name__}: {error}"
