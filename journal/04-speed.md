@@ -28,7 +28,7 @@ The last two rows ran three rounds of steady load, in place of ten.
 ## The steps
 
 1. **Small numpy calls.** Under `staggered`, merging, validating and splitting took 42% of a reducer's samples,
-   since most runs hold one report. In C (`experiments/numpy_table.py` times both): 30 reports of one job went from
+   since most runs hold one report. In C (`experiments/numpy_table.py` at `2ec590d` times both): 30 reports of one job went from
    145 to 8 µs, 100 reports of 200 jobs from 3,393 to 114 µs, and 60,000 from 37 to 2.5 ms.
 2. **Flights that carried nothing.** Flushing whenever the loop was idle made 80 flights of 8 batches for each
    steady job. A fixed pause would have delayed a burst's second flight, so flights draw on an allowance of time.
@@ -73,7 +73,7 @@ The last two rows ran three rounds of steady load, in place of ten.
     whole frame, and leave the decisions in Python. A reducer's time for a job fell from 32 to 24 ms on 3 nodes, and from
     39 to about 26 ms on 12. `tenfold`'s p99 went from 0.51 s to 0.18 s over steps 10 to 14.
 
-Steps 15 and 16 were found with a third tool, `experiments/in_turns.py`, which changes the variant every second
+Steps 15 and 16 were found with a third tool, `experiments/in_turns.py` at `2ec590d`, which changes the variant every second
 within one run. The machine then drifts alike for all, and 400 jobs a variant show 0.5 ms at the median on a busy machine.
 
 15. **Receipts got in the result's way.** A trace showed a closing job waiting for a core while nine reducers answered
