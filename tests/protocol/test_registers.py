@@ -140,3 +140,15 @@ def test_a_deadline_is_not_early():
     assert not cluster.result(A)
     cluster.run(after_s=0.1)
     assert cluster.result(A).closed_by == "deadline"
+
+
+def test_a_replica_that_hears_no_quorum_does_not_bid():
+    cluster = Cluster.with_job()
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.dead = {B, C}
+    cluster.run([A])
+    cluster.run([A], after_s=5)
+    assert not cluster.sent
+    cluster.dead = set()
+    cluster.run(after_s=1)
+    assert cluster.result(A)

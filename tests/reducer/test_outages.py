@@ -3,7 +3,8 @@
 import asyncio
 
 from clippool.model.errors import Unavailable
-from clippool.model.spec import key_of
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import Submission
 from clippool.protocol.values import Search
 from tests.reducer.staging import finish, report, run, submit
 
@@ -45,3 +46,20 @@ def test_a_partition_with_no_quorum_fails_only_its_own_calls_and_a_listing_says_
         assert page.partial and {job.id for job in page.jobs} == set(ids) - set(stranded)
 
     run(scenario, nodes=5)
+
+
+def test_an_ended_job_closes_soon_when_each_live_replica_lacks_another_report():
+    async def scenario(world):
+        submission = Submission.of(Spec(shards=3, deadline_s=600, min_coverage=0.3, close="manual"))
+        await world.call(lambda reducer: reducer.jobs.submit("job", submission), "n0/0")
+        await asyncio.sleep(0.1)
+        for shard, deaf in enumerate(["n1", "n2"]):
+            world.cuts.update([("n0", deaf)])
+            assert await report(world, "job", shard, "n0/0") == []
+            world.cuts.clear()
+        world.shut_down(world.machines["n0"])
+        await world.call(lambda reducer: reducer.jobs.end_map("job", 2), "n1/0")
+        closed = await world.call(lambda reducer: reducer.jobs.wait("job", 0.5), "n1/0")
+        assert list(closed.counted) == [0, 1]
+
+    run(scenario)

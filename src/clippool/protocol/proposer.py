@@ -86,6 +86,7 @@ class Proposer:
         self.to_pool: list[tuple[int, Round, Sealed]] = []
         self.to_snapshot: list[tuple[int, Round]] = []
         self._due: set[int] = set()  # the jobs that are due, or sealed
+        self._ended: set[int] = set()  # those whose map phase has ended, and that still wait for reports
         self._sealing: set[int] = set()  # those in its own rounds that have yet to be pooled
         self._queue: OrderedDict[int, float] = OrderedDict()  # those that wait for room there, since when
 
@@ -94,9 +95,17 @@ class Proposer:
         return self._timers[0][0] if self._timers else math.inf
 
     def overdue(self, since: float) -> list[int]:
-        """The jobs due here by then that nobody has sealed. The first replica may lack their reports."""
+        """The jobs that may wait for reports that only some of their replicas have.
+
+        They were due here by then and nobody has sealed them, or they have ended and had no report since.
+        """
         jobs, turns = self._state.jobs, self._turns
-        return [
+        stalled = [
+            key
+            for key in self._ended
+            if (job := jobs.get(key)) and job.entry and job.table.changed_at <= since
+        ]
+        return stalled + [
             key
             for key in self._due
             if turns[key].due_since <= since
@@ -134,6 +143,7 @@ class Proposer:
     def forget(self, key: int) -> None:
         self._turns.pop(key, None)
         self._due.discard(key)
+        self._ended.discard(key)
         self._sealing.discard(key)
 
     def review_all(self) -> None:
@@ -201,13 +211,23 @@ class Proposer:
 
     def _start_at(self, job: JobReplica, turn: Turn, now: float) -> tuple[float, Reason | None]:
         due_at, reason = job.due() if job.entry else (-math.inf if turn.wish else math.inf, None)
+        self._ended.discard(job.key)
         if due_at > now and not job.is_sealed:
+            if job.entry and job.ending.ended_at is not None:
+                self._ended.add(job.key)
             turn.due_since = math.inf
             self._due.discard(job.key)
             return due_at, reason
         turn.due_since = min(turn.due_since, now)
         self._due.add(job.key)
-        name, reducers = self._replica.name, self._replica.map.placement_of(job.key).reducers
+        name, placement = self._replica.name, self._replica.map.placement_of(job.key)
+        reducers = placement.reducers
+        # A replica that hears no quorum may still be heard, and would outbid those that can finish.
+        if (
+            sum(one == name or self._health.is_able(one, job.partition) for one in reducers)
+            < placement.quorum
+        ):
+            return now + TAKEOVER_S, None
         ahead = list(reducers[: reducers.index(name)])
         since = turn.due_since
         if job.is_sealed and job.register.promised[0] == self._replica.epochs[job.partition]:
