@@ -3,7 +3,7 @@
 ## The problem
 
 The [model](170-model-checking-partitions.md) checks a design of some 600 lines. The code around it, which routes batches,
-replays logs, copies archives and moves slots, is ten times that, and had never run.
+replays logs, copies archives and moves slots, is over ten times that, and had never run.
 
 ## What changed in the simulation
 
@@ -28,6 +28,9 @@ All are fixed. A seed replays only on the code that it ran on, so none are liste
 | A sound disk counted as blank, so one lost disk needed an operator. An open job had been written again and its old segments dropped, and a leftover record no longer replayed. | 1 in 200 | A later whole copy of the job clears the misfit. |
 | A slot taken from a dead node never settled, since repair waited for that node's late reports. | 1 in 64 | Only reports that are known to be lacking are waited for. |
 | A move stalled for good. The newcomer expected fast heartbeats from replicas that sent it only slow ones, and so kept missing them. | 1 in 64 | A partition's future replicas are siblings too. |
+| A drain never ended. An unsettled slot whose node had been given up could not be replaced. | 1 in 5,000 | A slot that cannot vote is the first to go, given up or not. |
+| Going from five replicas to three never ended. A dead slot blocked a move, and was to be dropped only after it. | 1 in 5,000 | A dead slot that is one too many is dropped first. |
+| A job never closed after `close(expect=count)`. Unscored rollouts left it short at its minimum, and it then slept until the expected count. | 1 in 5,000 | Until it is covered, each report wakes it. |
 | A full disk during repair crashed the reducer. | 1 in 200 | It is `Unavailable`. |
 | `peek` crashed on a job with metrics and no reports. | 1 in 40 | The empty set has the job's width. |
 | A call to a reducer's own replica crashed it while it was starting. | The first | It answers "not now", as a peer would. |
@@ -38,6 +41,11 @@ a version already in use.
 
 Two failures were the simulation's own. It wanted a new job and a whole listing at the first try after healing, while word of
 a full disk was still going round, or a late plan was moving slots. Both now get 10 s.
+
+## The long run
+
+Seeds 0 to 2,999 passed, and 3,000 to 4,999 ran on later code. Those met the three rarest faults above, all of them stalls,
+and no wrong answer or loss. With the fixes, the three seeds pass, and so do 200 new ones.
 
 ## What each planted bug needed
 
@@ -58,6 +66,9 @@ The first seed that shows it. A later change to the code or the faults moves the
 - **That random faults would find the disk bugs.** `trusts_an_old_disk` and `goes_on_with_two_disks_lost` survived 120
   schedules. Replicas fill each other's gaps within milliseconds, and most old copies are known by their missing run id. A
   sixth of the schedules now keep values on a bare quorum, and restore a copy from the same run.
+- **That passing schedules made the fix for late reports sound.** It had donors hand over their unarchived late reports. Two
+  replicas that recovered from each other got their own back, doubled at each try, and reached gigabytes on real processes.
+  The simulation has no check on memory, and missed it.
 - **That a schedule would cost what it did before,** 0.3 s. It takes about 1 s, for 34,000 events in 11 simulated seconds:
   heartbeats come every 30 ms, and recovery handles 1,024 partitions.
 - **That teams should finish before the operator acts.** With two disks lost they retried for a simulated minute, and one such

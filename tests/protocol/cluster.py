@@ -100,10 +100,12 @@ class Cluster:
     def submit(self, name, entry):
         self.proposers[name].submit(KEY, Proposal(entry), self.now)
 
-    def report(self, names, shard, *, estimate=0.5, worker="w", attempt=0, generation=0, version=None):
+    def report(
+        self, names, shard, *, estimate=0.5, worker="w", attempt=0, generation=0, unscored=0, version=None
+    ):
         """Each replica's vote, or None where it takes no frames of that version."""
         self._stamp += 1
-        row = packed().pack(KEY, shard, attempt, generation, 0, 0, estimate, math.inf, 1)
+        row = packed().pack(KEY, shard, attempt, generation, unscored, 0, estimate, math.inf, 1)
         key = np.uint64(key_of(worker)).tobytes()
         frame = Append(version or self.map.version, self._stamp, (), False, row, key, [worker])
         acks = [take_frames(self.replicas[name], [frame], self.now)[0] for name in names]

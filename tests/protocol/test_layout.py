@@ -19,8 +19,8 @@ def placed(holders, target):
     return Placement(tuple(map(Slot, holders)), tuple(target))
 
 
-def step(placement, name, missed=()):
-    return next_step(placement, name, 9, missed.__contains__)
+def step(placement, name, missed=(), given_up=()):
+    return next_step(placement, name, 9, lambda other: other not in missed, given_up)
 
 
 def test_a_restart_starts_an_epoch_only_where_the_reducer_has_a_slot():
@@ -56,6 +56,16 @@ def test_a_slot_moves_only_while_the_others_are_settled_and_can_vote():
 
 def test_a_dead_replica_is_replaced_before_a_live_one():
     assert step(placed(NAMES, [A, D, E]), D, missed=[C]).reducers == (A, B, D)
+
+
+def test_an_unsettled_slot_is_replaced_once_its_holder_is_dead_whether_given_up_or_not():
+    moving = Placement(step(placed(NAMES, [A, D, C]), D).slots, (A, E, C))
+    assert step(moving, E) is None
+    assert step(moving, E, [D]).reducers == step(moving, E, [D], given_up=[D]).reducers == (A, E, C)
+
+
+def test_a_dead_slot_that_is_one_too_many_is_dropped_before_any_other_step():
+    assert step(placed([*NAMES, D, E], ["a/1", B, C]), B, missed=[E]).reducers == (*NAMES, D)
 
 
 def test_a_leaver_keeps_its_data_until_the_slot_is_settled():

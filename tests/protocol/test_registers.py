@@ -152,3 +152,13 @@ def test_a_replica_that_hears_no_quorum_does_not_bid():
     cluster.dead = set()
     cluster.run(after_s=1)
     assert cluster.result(A)
+
+
+def test_a_job_that_expects_more_than_comes_closes_once_later_reports_make_up_for_unscored_rollouts():
+    cluster = Cluster.with_job()
+    cluster.note(NAMES, Note(map_ended=True, expect=4))
+    for shard, unscored in (0, 1), (1, 0):
+        cluster.report(NAMES, shard, unscored=unscored)
+        cluster.run(after_s=3)
+    cluster.run(after_s=3)
+    assert cluster.result(A).closed_by == "map_ended"

@@ -178,7 +178,7 @@ class JobReplica:
             return self.min_shards
         if count == self.spec.shards:
             return NEVER
-        if isinstance(expect, int) and count < expect:
+        if isinstance(expect, int) and count < expect and self.is_covered():
             return min(expect, self.spec.shards)
         return count + 1 if self.ending.ended_at is not None or self.infers_end else self.spec.shards
 

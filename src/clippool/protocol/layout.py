@@ -6,7 +6,7 @@ a reducer shares partitions with only a few others, however large the cluster is
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -72,40 +72,47 @@ def plan(nodes: Sequence[Node], replicas: int, current: Sequence[Target] = ()) -
 
 
 def next_step(
-    placement: Placement, reducer: str, version: int, is_missed: Callable[[str], bool]
+    placement: Placement,
+    reducer: str,
+    version: int,
+    can_vote: Callable[[str], bool],
+    given_up: Collection[str] = (),
 ) -> Placement | None:
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
-    `is_missed` says that a reducer cannot vote, and has not been given up. A slot that changes hands cannot
-    vote for a while, so none does while another is missed or unsettled.
+    A slot that changes hands cannot vote for a while. So none does while another is unsettled, or cannot vote
+    and has not been given up. Such a slot is therefore the first to go, if it is not wanted.
     """
     slots, target = placement.slots, placement.target
     if reducer not in target:
         return None
     unwanted = [slot for slot in slots if slot.reducer not in target]
+    unwanted.sort(key=lambda slot: (slot.settled, can_vote(slot.reducer)))
+    has_all = set(target).issubset(placement.reducers)
     leaving = None
-    if reducer not in placement.reducers:
+    if len(slots) > len(target) and (not can_vote(unwanted[0].reducer) or (has_all and reducer == target[0])):
+        leaving = unwanted[0]  # what was saved on a majority may now be on less, so all recover again
+        changed = [replace(slot, renewed=version, settled=False) for slot in slots if slot is not leaving]
+    elif reducer not in placement.reducers:
         leaving = next((slot for slot in slots if node_of(slot.reducer) == node_of(reducer)), None)
         if not leaving and len(slots) >= len(target):
-            leaving = min(unwanted, key=lambda slot: (slot.settled, not is_missed(slot.reducer)))
+            leaving = unwanted[0]
         if leaving:
-            if not leaving.settled and not is_missed(leaving.reducer):
+            if not leaving.settled and can_vote(leaving.reducer):
                 return None
             new = Slot(reducer, version, 0, False, leaving.reducer, leaving.since, leaving.settled)
             changed = [new if slot is leaving else slot for slot in slots]
         else:
             changed = [*slots, Slot(reducer, version, settled=False)]
-    elif reducer != target[0] or not set(target).issubset(placement.reducers):
+    elif reducer != target[0] or not has_all:
         return None
-    elif unwanted:  # what was saved on a majority may now be on less, so all recover again
-        leaving = min(unwanted, key=lambda slot: not is_missed(slot.reducer))
-        changed = [replace(slot, renewed=version, settled=False) for slot in slots if slot is not leaving]
     elif slots[0].reducer != reducer:  # the first slot skips prepare, on the strength of its recovery
         changed = sorted(slots, key=lambda slot: slot.reducer != reducer)
         changed[0] = replace(changed[0], renewed=version, settled=False)
     else:
         return None
-    if any(not slot.settled or is_missed(slot.reducer) for slot in slots if slot is not leaving):
+    staying = [slot for slot in slots if slot is not leaving]
+    if not all(slot.settled and (can_vote(slot.reducer) or slot.reducer in given_up) for slot in staying):
         return None
     return Placement(tuple(changed), target)
 

@@ -84,12 +84,15 @@ class Mover:
 
     # Moves
 
-    def _is_missed(self, reducer: str, partition: int) -> bool:
-        return not self._peers.is_able(reducer, partition) and reducer not in self._replica.map.given_up
-
     def _step(self, partition_map: PartitionMap, placement: Placement, partition: int) -> Placement | None:
         version = partition_map.version + 1
-        return next_step(placement, self._name, version, lambda name: self._is_missed(name, partition))
+        return next_step(
+            placement,
+            self._name,
+            version,
+            lambda name: self._peers.is_able(name, partition),
+            partition_map.given_up,
+        )
 
     async def move(self) -> None:
         if not self._replica.has_claimed:
