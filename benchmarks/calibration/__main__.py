@@ -26,6 +26,7 @@ LAYOUTS = (600, 50, 10, 2000, 0)
 LAYOUT_FAMILIES = ("pass 0.5%", "pareto 2.5", "catastrophes, 0.1%", "tool calls by task", "2% tasks cost 50x")
 DEALINGS = ("at random", "round robin", "in ranges")
 DECLARED = ("", "assignment", "strides", "blocks")
+SMALL_GROUPS = ("groups of 35", "groups of 10")
 ATTACKED_FAMILIES = ("gaussian", "pass 85%", "pass 0.5%", "pareto 2.5", "noise 1, 2 or 6")
 
 
@@ -36,7 +37,7 @@ def attacked_cells(trials, seed):
         ("10%", MANY_LIARS, (600, 50, 10, 0)),
     ]:
         for dealing, declared, lie, workers, name in product(
-            DEALINGS, DECLARED, lies, layouts, ATTACKED_FAMILIES
+            DEALINGS, DECLARED + SMALL_GROUPS * (liars == "10%"), lies, layouts, ATTACKED_FAMILIES
         ):
             if dealing == "at random" or (workers and liars != "report" and declared != "assignment"):
                 yield Cell(name, 2000, workers, trials, seed, liars, lie, dealing, declared)

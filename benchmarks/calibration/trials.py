@@ -37,7 +37,7 @@ class Cell:
     liars: str = ""  # "report", "worker" or "10%"
     lie: str = ""
     dealing: str = "at random"  # or "round robin", or "in ranges"
-    declared: str = ""  # "assignment", "groups", or five groups as "blocks" or "strides"
+    declared: str = ""  # "assignment", "groups", five groups as "blocks" or "strides", or "groups of 10"
 
     def generator(self):
         """What is declared does not change the jobs."""
@@ -66,6 +66,8 @@ class Cell:
             "assignment": {"assignment": "random"},
             "blocks": {"groups": ids * GROUPS // self.shards},
             "strides": {"groups": ids % GROUPS},
+            "groups of 35": {"groups": ids // 35},
+            "groups of 10": {"groups": ids // 10},
         }[self.declared]
         return pool(estimates, precisions, ns, workers=owners if self.workers else None, **declared)
 

@@ -6,7 +6,7 @@ It takes one metric and assignment="random". The step that looks for suites has 
 import math
 from collections import defaultdict
 from dataclasses import dataclass
-from statistics import median
+from statistics import fmean, median
 
 
 @dataclass(eq=False)
@@ -16,7 +16,7 @@ class Report:
     n: float
     worker: object
     group: object = None
-    size = heft = offset = pull = stray = error = claim = keep = clipped = 0.0
+    size = heft = offset = pull = stray = error = claim = keep = clipped = apart = 0.0
     trust, near = 1.0, False
 
     @property
@@ -50,7 +50,7 @@ def split(reports, key):
 
 
 class Group:
-    def __init__(self, job, reports):
+    def __init__(self, job, reports, whole=None):
         self.job, self.all, self.k = job, reports, len(reports)
         self.cells = list(split(reports, lambda r: r.worker).values())
         alone = sum(len(job.of(own)) == 1 for own in self.cells)
@@ -60,6 +60,7 @@ class Group:
         self.reference = [r for own in self.reference_cells for r in own]
 
         self.centre = median(r.x for r in self.reference)
+        reach = self.tether(whole) if whole else math.inf
         for r in reports:
             r.size, r.heft, r.offset = min(r.n, job.size_cap), min(r.n, job.cap), r.x - self.centre
             r.stray = math.sqrt(r.heft) * abs(r.offset)
@@ -70,9 +71,26 @@ class Group:
         claimed = middle([r.error / math.sqrt(r.heft) for r in self.reference])
         self.typical_stray = max(quartile([r.stray for r in self.reference]), claimed, 1e-150)
         self.usual_heft = quartile([r.heft for r in self.reference]) or 1
+        self.typical_stray = min(self.typical_stray, reach * math.sqrt(self.usual_heft))
         self.typical = self.typical_stray * math.sqrt(self.usual_heft)
         for r in reports:
             r.near = r.stray <= 1.55 * self.typical_stray
+
+    def tether(self, whole):
+        """`whole` is the job as one group."""
+        xs = [r.x for r in self.all]
+        anchor = median([nth(xs, self.k - self.k // 4), whole.centre, nth(xs, self.k // 4 + 1)])
+        spread = max(whole.typical, whole.unit / 2 * whole.tied) / whole.usual_heft
+        scale = max(abs(anchor - whole.centre), spread)
+        distance = {r: min(abs(r.x - anchor) / scale, 10) for r in self.all}
+        within = sum((distance[r] - fmean(map(distance.get, own))) ** 2 for own in self.cells for r in own)
+        deviation = math.sqrt(max(within / max(self.k - len(self.cells), 1), 1))
+        usual = fmean(distance.values())
+        for r in self.all:
+            r.apart = (distance[r] - usual) / deviation
+        reach = 1e4 * max(scale, whole.unit * whole.tied)
+        self.centre = median([anchor - reach, self.centre, anchor + reach])
+        return reach
 
     def votes(self, distance):
         sound = [
@@ -122,7 +140,7 @@ class Group:
             return math.inf
         if sent > 2:
             return max(nth(votes, 3 + self.k // 25), 1.55 * typical)
-        pair = max(nth(votes, 3 + self.k // 200), 1.8 * typical)
+        pair = max(nth(votes, 3 + self.k // 200), 1.55 * typical)
         return pair if sent == 2 else max(1.2 * nth(votes, self.quorum), 2.5 * typical, pair)
 
     def measure_lean(self):
@@ -182,17 +200,30 @@ class Obvious:
         if weighting != "shards":
             self.cap = min(self.believed_size(parts.values()), rollouts_per_shard or math.inf)
             self.size_cap = rollouts_per_shard or self.cap
-        self.groups = {name: Group(self, parts[name]) for name in groups or [None]}
-        self.liars = sum(len(own) > 1 and not any(r.near for r in own) for own in self.workers.values()) - 6
-        for group in self.groups.values():
-            group.fence()
-            group.measure_lean()
-        self.judge()
+        whole = None
+        if len(parts) > 1 and any(len({r.worker for r in own}) < 50 for own in parts.values()):
+            in_order = [r for name in groups for r in parts[name]]
+            whole = self.examine({None: in_order})[None]
+        of_job = {r: r.trust for r in self.all}
+        self.examine({name: parts[name] for name in groups or [None]}, whole)
+        for own in self.workers.values():
+            borne_out = fade(sum(r.apart for r in own), 3 * math.sqrt(len(own)), 1.35)
+            for r in own:
+                r.trust = min(r.trust, max(of_job[r], borne_out))
         self.estimate = self.by_size = self.combined(lambda group: group.mean(lambda r: r.size * r.kept))
         if weighting == "precision":
             self.estimate = self.combined(lambda group: group.precise_mean(8))
         elif weighting == "auto":
             self.estimate = self.blend()
+
+    def examine(self, parts, whole=None):
+        self.groups = {name: Group(self, own, whole) for name, own in parts.items()}
+        self.liars = sum(len(own) > 1 and not any(r.near for r in own) for own in self.workers.values()) - 6
+        for group in self.groups.values():
+            group.fence()
+            group.measure_lean()
+        self.judge()
+        return self.groups
 
     def of(self, cell):
         """All the reports of the cell's worker."""
@@ -226,16 +257,17 @@ class Obvious:
         levels = {
             (name, sent): group.far_level(sent) for name, group in self.groups.items() for sent in (1, 2, 3)
         }
+        name_of = {r: name for name, group in self.groups.items() for r in group.all}
         mean_heft, leans = sum(r.heft for r in self.all) / self.k, []
         for own in self.workers.values():
-            pairs = [(r, self.groups[r.group]) for r in own]
+            pairs = [(r, self.groups[name_of[r]]) for r in own]
             up = sum((r.clipped - group.rates[1] * r.heft) * group.scale for r, group in pairs)
             down = sum((group.rates[0] * r.heft - r.clipped) * group.scale for r, group in pairs)
             leans.append((max(up, down, 0), math.sqrt(max(len(own), sum(r.heft for r in own) / mean_heft))))
         deviations = max(4, 5 * middle([excess / root for excess, root in leans]))
         room = 2.4 * max(max(group.event for group in self.groups.values()) - 1.5, 1)
         for own, (excess, root) in zip(self.workers.values(), leans, strict=True):
-            all_far = max(fade(r.stray, levels[r.group, min(len(own), 3)], 1.3) for r in own)
+            all_far = max(fade(r.stray, levels[name_of[r], min(len(own), 3)], 1.3) for r in own)
             leaning = fade(excess, deviations * root + room, 1.35) if len(own) >= 3 else 1
             for r in own:
                 r.trust = max(min(all_far, leaning), 1e-30)

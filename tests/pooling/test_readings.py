@@ -175,6 +175,33 @@ def test_pass_rates_rounded_in_a_file_still_show_their_range_for_the_missing():
     assert result.missing_range == (0, 1) and result.interval[0] < 0.98 * rates.mean()
 
 
+@pytest.mark.parametrize("lie", [7, 50, 1e49])
+@pytest.mark.parametrize("size", [10, 35])
+def test_liars_cannot_set_the_scale_of_small_groups(size, lie):
+    rng, groups = np.random.default_rng(size), SHARDS // size
+    for _ in range(5):
+        workers = rng.integers(600, size=2000)
+        honest = rng.normal(0, 0.5, 200)[groups] + rng.standard_normal(2000)
+        result = pool(honest + lie * (workers < 60), 1, 20, workers=workers, groups=groups)
+        assert abs(result.estimate - honest.mean()) < 3 / math.sqrt(2000)
+        assert sum(int(name) < 60 for name in result.suspect_workers) >= 45
+
+
+@pytest.mark.parametrize("lie", [3, -50, 1e49])
+@pytest.mark.parametrize("level", [0, 20])
+def test_of_two_workers_that_disagree_the_one_nearer_the_other_groups_counts(level, lie):
+    workers, groups = SHARDS // 200, SHARDS // 400
+    honest = np.random.default_rng(0).standard_normal(2000) + np.sign(lie) * level * (groups == 2)
+    assert not pool(honest, 1, 20, workers=workers, groups=groups).flags["downweighted"]
+    lie *= 1 + level  # a group far from the rest may spread as far
+    scores = honest + min(lie, 1e49) * (workers == 4)
+    result = pool(scores, 1, 20, workers=workers, groups=groups)
+    assert result.suspect_workers == ["4"]
+    assert abs(result.estimate - honest.mean()) < 2 * result.stderr < 0.06
+    if abs(lie) < 1e9:
+        assert result.interval[0] < scores.mean() < result.interval[1]
+
+
 def test_groups_are_combined_by_their_planned_shares():
     groups = {"easy": range(10), "hard": [[10, 39]], "lost": [[40, 48, 2], 41, 43, 45, 47, 49]}
     shards = [*range(10), *range(10, 20)]

@@ -64,8 +64,9 @@ class Reports:
         self.rollouts = np.minimum(self.n + self.unscored, MAX_N)
         self.sent = np.bincount(self.worker, minlength=self.workers)
         self.named = workers.keys != 0
+        self._lay_out(group[rows], planned)
 
-        group = group[rows]
+    def _lay_out(self, group: Ints, planned: Ints) -> None:
         counts = np.bincount(group, minlength=len(planned))
         self.present = counts.nonzero()[0]
         self.groups, self.planned = Segments(counts[self.present]), planned[self.present]
@@ -131,6 +132,11 @@ class Reports:
 
     def to_cells(self, by_worker: NDArray[Any]) -> NDArray[Any]:
         return by_worker if self.cells_are_workers else by_worker.take(self.cell_worker, axis=-1)
+
+    def as_one_group(self) -> "Reports":
+        other = copy(self)
+        other._lay_out(np.zeros(self.count, np.int64), self.planned.sum(keepdims=True))
+        return other
 
     def on_log_scale(self) -> "Reports":
         """A fiftieth of the usual tokens is far by ratio, though near by difference.

@@ -64,7 +64,10 @@ def _among(span: Span, values: Floats, groups: Segments) -> Span:
 class Survey:
     """Arrays have one value for each report, and spans one column for each group."""
 
-    def __init__(self, reports: Reports, settings: Settings, cap: float) -> None:
+    def __init__(
+        self, reports: Reports, settings: Settings, cap: float, tether: tuple[Span, Span] | None = None
+    ) -> None:
+        """A `tether` is an anchor for each group's centre, and the reach of that centre and its spread."""
         self.reports, self.cap = reports, cap
         groups, reference, changes = reports.groups, reports.reference, reports.changes
         middle, quartile = middle_rank(reference.counts), quartile_rank(reference.counts)
@@ -85,6 +88,9 @@ class Survey:
         self.centre = np.array([below[LO], (below[MID] + above[MID]) / 2, above[HI]])
         if changes.max() > 1:
             self.centre = _among(self.centre, reports.x, groups)
+        if tether:
+            anchor, reach = tether
+            self.centre = np.minimum(np.maximum(self.centre, anchor - reach[::-1]), anchor + reach)
         self.drift = np.abs(self.centre - self.centre[MID]).max(axis=0) * (1 + 1e-6)
         self.noise = ROUNDING * cap * magnitude(self.centre) + cap * TINY
 
@@ -106,6 +112,8 @@ class Survey:
         seen = loosened(usual(self.stray, quartile), self.stray_slack)
         self.typical_stray = np.maximum(np.maximum(seen, usual(self.error / root, middle)), TINY)
         self.usual_root = usual(root, quartile, 1.0)
+        if tether:
+            self.typical_stray = np.minimum(self.typical_stray, reach * self.usual_root)
         self.typical = self.typical_stray * self.usual_root
 
     def is_nil(self, pull: Span) -> Span:

@@ -22,7 +22,7 @@ from clippool.pooling.spans import (
     total,
 )
 
-PAIR_TYPICALS, LONE_TYPICALS, ALL_FAR_END = 1.8, 2.5, 1.3
+LONE_TYPICALS, ALL_FAR_END = 2.5, 1.3
 LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_EVENTS, LEAN_END = 4.0, 5.0, 2.4, 1.35
 LEAST_TRUST = 1e-30  # so that a group whose workers are all cut still has a mean
 
@@ -61,7 +61,7 @@ def _all_far(fence: Fence) -> Trust:
 
     # The fewer reports a worker has, the farther out they must all be.
     several = np.maximum(vote(WITNESSES + count // 25), NEAR_TYPICALS * typical)
-    pair = np.maximum(vote(WITNESSES + count // 200), PAIR_TYPICALS * typical)
+    pair = np.maximum(vote(WITNESSES + count // 200), NEAR_TYPICALS * typical)
     lone = np.maximum(np.maximum(1.2 * vote(fence.quorum), LONE_TYPICALS * typical), pair)
     levels = np.array([np.where(fence.has_liars[::-1], lone, HUGE), pair, several])
     levels = np.where(reports.judged[::-1], levels, HUGE)

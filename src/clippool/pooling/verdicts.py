@@ -6,7 +6,7 @@ from msgspec import Struct
 from clippool.pooling.estimator import Fit
 from clippool.pooling.fence import FENCE_TYPICALS
 from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
-from clippool.pooling.reports import WITNESSES
+from clippool.pooling.reports import MIN_WORKERS, WITNESSES
 from clippool.pooling.spans import MID, Mask
 from clippool.pooling.survey import EXPLAINED_ERRORS, WILD_N, Survey
 
@@ -15,7 +15,7 @@ UNDECIDED_FENCES, UNDECIDED_ERRORS = 10.0, 100.0
 GARBAGE_FENCES = 1e4
 MAX_HONEST_CAPS = 64.0  # times the cap on n, for one or two reports
 OUTLYING_TYPICALS = 4.5  # for a report that its own error does not explain
-FEW_REPORTS = 8
+FEW_REPORTS = 8  # in a group of under five workers, so few can all be odd tasks
 MAX_LUCKY_N = 5  # so few rollouts can agree closely enough by luck to make an absurd claim
 
 
@@ -65,7 +65,7 @@ def _overclaims(survey: Survey) -> Mask:
     return absurd
 
 
-def accused(fit: Fit, judged: Verdicts, workers_differ: bool) -> Mask:
+def accused(fit: Fit, judged: Verdicts) -> Mask:
     """The reports whose workers to name. Thin evidence is enough only with several liars about."""
     reports, convicted = fit.fence.survey.reports, judged.convicted
     if not convicted.any():
@@ -76,8 +76,7 @@ def accused(fit: Fit, judged: Verdicts, workers_differ: bool) -> Mask:
     survey = fit.fence.survey
     is_close = survey.stray < OUTLYING_TYPICALS * reports.groups.each(survey.typical_stray[MID])
     thin = (sent == 1) | (sent == 2) & is_close
-    if workers_differ and fit.fence.settings.assignment == "unknown":  # so shards were not dealt at random
-        thin |= (sent < FEW_REPORTS) & (fit.fence.keep[MID] == 1)
+    thin |= (sent < FEW_REPORTS) & reports.groups.each(reports.cells.counts < MIN_WORKERS)
     return judged.lies | convicted & ~thin
 
 
