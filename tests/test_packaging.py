@@ -139,6 +139,7 @@ def test_the_light_client_needs_no_compiler_and_nothing_of_the_server(source, tm
         "psutil",
         "pyeclib",
         "uvloop",
+        "xxhash",
         "server",
         "node",
     }
