@@ -23,11 +23,9 @@ class ShardSet(Set[int]):
         self._edges: Any = None  # the same as an array of (first, last), which a large set may have instead
 
     @classmethod
-    def _of_edges(cls, firsts: "NDArray[Any]", lasts: "NDArray[Any]") -> "ShardSet":
-        import numpy as np
-
+    def _of_edges(cls, edges: "NDArray[Any]") -> "ShardSet":
         made = cls()
-        made._ranges, made._edges = None, np.column_stack((firsts, lasts)).astype(np.int64)
+        made._ranges, made._edges = None, edges
         return made
 
     @property
@@ -65,15 +63,18 @@ class ShardSet(Set[int]):
         import numpy as np
 
         gaps = (shards[1:] - shards[:-1] != 1).nonzero()[0]
-        return cls._of_edges(np.append(first, shards[gaps + 1]), np.append(shards[gaps], last))
+        edges = np.empty((len(gaps) + 1, 2), np.int64)
+        edges[0, 0], edges[:-1, 1], edges[1:, 0], edges[-1, 1] = first, shards[gaps], shards[1:][gaps], last
+        return cls._of_edges(edges)
 
     def complement(self, shards: int) -> "ShardSet":
         """The ids from 0 to `shards` - 1 that are not in this set."""
         if self._edges is not None:
             import numpy as np
 
-            firsts, lasts = np.append(0, self._edges[:, 1] + 1), np.append(self._edges[:, 0] - 1, shards - 1)
-            return self._of_edges(firsts[firsts <= lasts], lasts[firsts <= lasts])
+            edges = np.concatenate([[-1], self._edges.ravel(), [shards]]).reshape(-1, 2)
+            edges += 1, -1
+            return self._of_edges(edges.compress(edges[:, 0] <= edges[:, 1], axis=0))
         starts = [0, *(last + 1 for _, last in self.ranges)]
         ends = [*(first - 1 for first, _ in self.ranges), shards - 1]
         return ShardSet([first, last] for first, last in zip(starts, ends, strict=True) if first <= last)

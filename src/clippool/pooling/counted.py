@@ -19,7 +19,7 @@ from clippool.pooling.estimator import Fit, clip_bound, fit
 from clippool.pooling.missing import rollout_coverage, widen
 from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
 from clippool.pooling.reports import MAX_N, Range, Reports, Settings, Workers
-from clippool.pooling.spans import HI, HUGE, LO, MID, Floats, Ints, Mask, total
+from clippool.pooling.spans import HI, HUGE, LO, MID, Floats, Ints, Mask, every, total
 from clippool.pooling.verdicts import accused, flags, verdicts
 
 # Raise it with any change that alters a result's bits: `clippool verify` recomputes stored results.
@@ -140,13 +140,15 @@ def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
             Doubt("missing", float(interval.low[-1] - low[-1]), float(high[-1] - interval.high[-1]))
         )
     ends = reports.value_range
-    if not ends and (low.min() < 0 or high.max() > 1) and reports.are_pass_rates().all():
+    if not ends and (low.min() < 0 or high.max() > 1) and every(reports.are_pass_rates()):
         ends = 0.0, 1.0
     if ends:
         low, high = np.maximum(low, ends[0]), np.minimum(high, ends[1])
 
     def shards_of(flagged: Mask) -> ShardSet:
-        return ShardSet.of_sorted(np.sort(reports.shard[flagged])) if flagged.any() else ShardSet()
+        shards = reports.shard[flagged]
+        shards.sort()
+        return ShardSet.of_sorted(shards)
 
     flagged = flags(fit, judged) | {"undecided": interval.undecided}
     claim, n = float(fit.high_claim.max()), np.minimum(reports.n + reports.unscored, 1e200)
@@ -181,13 +183,13 @@ def _by_group(fit: Fit, plan: Plan, stderr: Floats, low: Floats, high: Floats) -
     shares = (rollouts / total(rollouts)).tolist()
     found = [GroupResult(coverage=0.0, rollout_coverage=0.0, share=share) for share in shares]
     means = fit.means.clip(groups.min(reports.x), groups.max(reports.x))
-    for place, index in enumerate(reports.present.tolist()):
-        own, planned = slice(groups.starts[place], groups.ends[place]), int(reports.planned[place])
+    for place, (index, own) in enumerate(zip(reports.present.tolist(), groups.slices, strict=True)):
+        planned = int(reports.planned[place])
         found[index] = GroupResult(
             estimate=float(means[place]),
             stderr=float(stderr[place]),
             interval=(float(low[place]), float(high[place])),
-            coverage=int(groups.counts[place]) / planned,
+            coverage=(own.stop - own.start) / planned,
             rollout_coverage=rollout_coverage(reports.n[own], reports.unscored[own], planned),
             share=shares[index],
         )

@@ -7,19 +7,20 @@ each for its largest pull, and the fence stands beyond both the third vote and s
 import numpy as np
 
 from clippool.pooling.reports import MIN_WORKERS, WITNESSES, Settings
-from clippool.pooling.spans import HI, HUGE, LO, SIDES, Floats, Segments, Span, fade, loosened, middle_rank
+from clippool.pooling.spans import HI, HUGE, LO, SIDES, Floats, Span, every, fade, loosened, middle_rank, some
 from clippool.pooling.survey import EXPLAINED_ERRORS, Survey
 
 NEAR_TYPICALS = 1.55
 FENCE_TYPICALS, FENCE_UNITS, FENCE_END = 7.0, 4.0, 2.0
 FENCE_VOTES, MAX_FENCE_VOTES = 2.5, 25.0
 FAR_TYPICALS = 3.0
+SCALE_VOTES = 2 * WITNESSES + 1  # where shards tie, fewer give no scale
 GARBAGE_TYPICALS = 1e4  # no witness can bear out a pull past this, unless its own error explains it
 CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
 SMALL_JOB, SMALL_GROUP = 1000, 200
 # A change can take two workers' votes away. It can add only the gainer's, since `sound[HI]` already has each
 # worker that losing a report would make sound.
-TOUCHED = np.array([[2], [0], [1]])
+TOUCHED = (2, 1)
 
 
 class Fence:
@@ -39,7 +40,7 @@ class Fence:
         self.keep = self.keep_in_suite = np.minimum(self.keep, for_claim)
 
         # If a report proves to lie in a suite, any three workers are witnesses, or one that is busy.
-        if settings.assignment == "unknown" and reports.named.any():
+        if settings.assignment == "unknown" and some(reports.named):
             third = self._loosened(reports.cells.nth(self.largest, WITNESSES))
             third = np.maximum(third, self.common * reports.busy.any(axis=1, keepdims=True))
             limit = np.maximum(FENCE_VOTES * np.minimum(third, self.garbage), self.limit)
@@ -59,10 +60,12 @@ class Fence:
         self.sound = reports.to_cells(sound) & reports.cells.each(reports.judged)
 
         # Some liars look sound by luck, so the more there are, the more votes it takes.
-        liars = (several & (near[::-1] == 0)).sum(axis=1, keepdims=True) + 2 * SIDES - CHANCE_ALL_FAR
-        share = np.minimum((groups.counts + SIDES) / np.maximum(reports.count - SIDES, 1), 1)
+        liars = reports.fleet.count(several & (near == 0))[::-1] + 2 * SIDES - CHANCE_ALL_FAR
         self.liars, self.has_liars = np.maximum(liars, 0), liars > 0
-        self.quorum = (WITNESSES + self.liars * share // 2).astype(np.int64)[::-1]
+        self.quorum: Span | int = WITNESSES
+        if some(self.has_liars):
+            share = np.minimum((groups.counts + SIDES) / np.maximum(reports.count - SIDES, 1), 1)
+            self.quorum = (WITNESSES + self.liars * share // 2).astype(np.int64)[::-1]
 
     def _measure_pulls(self) -> None:
         survey, groups = self.survey, self.survey.reports.groups
@@ -70,48 +73,53 @@ class Fence:
         rank = np.minimum(WITNESSES + groups.counts // 100, np.maximum(middle, 2))
         self.common = self._loosened(groups.at(self.pulls, rank))  # reached by a hundredth of the reports
         self.mostly_tied = survey.is_nil(self._loosened(groups.at(self.pulls, middle)))
-        self.tied, self.unit = survey.is_nil(survey.typical), survey.unit()
+        self.tied = survey.is_nil(survey.typical)
+        self.may_tie = some(self.tied)
+        self.unit = survey.unit() if self.may_tie else np.zeros(self.tied.shape)  # used only where tied
         self.garbage = np.where(self.tied, HUGE, GARBAGE_TYPICALS * survey.typical)
 
     def _count_votes(self) -> None:
         survey, reports = self.survey, self.survey.reports
-        groups, cells, seventh = reports.groups, reports.cells, 2 * WITNESSES + 1
+        groups, cells = reports.groups, reports.cells
         self.largest = reports.cell_max(survey.pull)
-        votes = cells.sorted(self.largest * self.sound)
-        self.vouched = np.minimum(self._loosened(cells.at(votes, self.quorum, TOUCHED)), self.garbage)
-        self.seventh = self._loosened(cells.at(votes, seventh, TOUCHED))
+        self.votes = cells.sorted(self.largest * self.sound)
+        self.vouched = np.minimum(self._loosened(cells.at(self.votes, self.quorum, TOUCHED)), self.garbage)
 
         # Three votes always suffice for as much of a pull as its own error explains.
         explained = np.minimum(survey.pull, EXPLAINED_ERRORS * survey.error)
-        if (self.quorum[LO] > WITNESSES).any() or (self.vouched >= self.garbage[LO]).any():
+        if some(self.quorum > WITNESSES) or some(self.vouched >= self.garbage[LO]):
             third = cells.nth(reports.cell_max(explained) * self.sound, WITNESSES, TOUCHED)
             self.vouched = np.maximum(self.vouched, self._loosened(third))
 
         # With no workers to judge, every report votes. Liars can too, so votes are held to a common pull.
-        if (unjudged := ~reports.judged[::-1]).any():
+        if not every(reports.judged):
             third = np.minimum(self._loosened(groups.at(self.pulls, WITNESSES)), self.garbage)
             if self.settings.weighting != "shards":
                 third = np.minimum(third, WITNESSES * self.common)
             third = np.maximum(third, self._loosened(groups.nth(explained, WITNESSES)))
-            self.vouched = np.maximum(self.vouched, third * unjudged)
-            self.seventh = np.maximum(self.seventh, self._loosened(groups.at(self.pulls, seventh)) * unjudged)
+            self.vouched = np.maximum(self.vouched, third * ~reports.judged[::-1])
 
     def _limit(self) -> Span:
-        survey, factor = self.survey, FENCE_VOTES
+        survey, reports, factor = self.survey, self.survey.reports, FENCE_VOTES
         # A single rollout cannot claim the error that would explain it, and nor can a runaway task. Where
         # shards weigh 1, the heavier the tail up to the third vote, the farther it may run on.
-        if (runs_on := ~self.tied[::-1] & (survey.usual_root[::-1] <= 1)).any():
+        if survey.usual_root.min() <= 1:
+            runs_on = ~self.tied[::-1] & (survey.usual_root[::-1] <= 1)
             factor = (runs_on * self.vouched / survey.typical[::-1]).clip(FENCE_VOTES, MAX_FENCE_VOTES)
-        no_scale = self.tied & survey.is_nil(self.seventh)
-        usual = np.maximum(FENCE_TYPICALS * survey.typical, FENCE_UNITS * self.unit * no_scale)
-        return np.maximum(usual, factor * self.vouched)
+        limit = np.maximum(FENCE_TYPICALS * survey.typical, factor * self.vouched)
+        if not self.may_tie:
+            return limit
+        of_workers = self._loosened(reports.cells.at(self.votes, SCALE_VOTES, TOUCHED))
+        of_reports = self._loosened(reports.groups.at(self.pulls, SCALE_VOTES)) * ~reports.judged[::-1]
+        no_scale = self.tied & survey.is_nil(np.maximum(of_workers, of_reports))
+        return np.maximum(limit, FENCE_UNITS * self.unit * no_scale)
 
     def _lend_to_small_groups(self, limit: Span) -> Span:
         """A small group seldom has three extremes of its own, so the whole job votes for it too."""
         survey, reports, groups = self.survey, self.survey.reports, self.survey.reports.groups
-        if not self.small.any():
+        if not some(self.small):
             return limit
-        fleet, job = Segments(np.array([reports.workers])), Segments(np.array([reports.count]))
+        fleet, job = reports.fleet, reports.job
         largest = reports.worker_max(loosened(self.largest, reports.cells.each(survey.pull_slack)), 0.0)
         of_workers = fleet.nth(largest * self.sound_workers, WITNESSES + self.liars[::-1], TOUCHED)
         pulls = job.sorted(loosened(survey.pull, groups.each(survey.pull_slack)))
@@ -132,12 +140,12 @@ class Fence:
         """
         survey, reports = self.survey, self.survey.reports
         spares, (low, high) = self.mostly_tied, reports.value_range or (0.0, 1.0)
-        if not reports.value_range:
+        if not reports.value_range and some(spares):
             spares = spares & (survey.centre[::-1] <= high) & (survey.centre >= low)
             if self.settings.weighting != "shards":
                 spares &= ~reports.judged[::-1] | (reports.count - SIDES <= SMALL_JOB)
         self.spared = np.zeros((3, 1), bool)
-        if spares.any():
+        if some(spares):
             in_range = True if reports.value_range else reports.are_pass_rates()
             self.spared = reports.groups.each(spares) & in_range
             self.keep = np.maximum(self.keep, self.spared)
@@ -146,7 +154,7 @@ class Fence:
 
     def _doubt_absurd_claims(self) -> Span:
         survey, groups = self.survey, self.survey.reports.groups
-        if (survey.claims_ascending[groups.ends - 1] <= survey.absurd_claim[LO]).all():
+        if every(survey.claims_ascending[groups.ends - 1] <= survey.absurd_claim[LO]):
             return np.ones((3, 1))
         believable = (survey.claim <= groups.each(survey.absurd_claim)) | survey.reports.are_in_proportion()
         return np.maximum(self._within(FAR_TYPICALS * survey.typical, 1.3), believable)
@@ -156,6 +164,6 @@ class Fence:
 
     def _within(self, limit: Span, end: float = FENCE_END) -> Span:
         survey, groups = self.survey, self.survey.reports.groups
-        if (self.pulls[groups.ends - 1] + survey.pull_slack <= limit[LO]).all():
+        if every(self.pulls[groups.ends - 1] + survey.pull_slack <= limit[LO]):
             return np.ones((3, 1))
         return fade(loosened(survey.pull, groups.each(survey.pull_slack)), groups.each(limit), end)

@@ -24,9 +24,9 @@ class Lean:
 
         totals = self.sums + SIDES * reports.cell_sum(self.slack)
         lowest, highest = self._usual_rates(totals)
-        up = self._by_worker(totals - cells.each(highest[::-1]) * self.hefts)
-        down = self._by_worker(cells.each(lowest) * self.hefts - totals[::-1])
-        self.excess = np.maximum(np.maximum(up, down), 0.0)
+        self.up = self._by_worker(totals - cells.each(highest[::-1]) * self.hefts)
+        self.down = self._by_worker(cells.each(lowest) * self.hefts - totals[::-1])
+        self.excess = np.maximum(np.maximum(self.up, self.down), 0.0)
         self.event = (np.minimum(clip, fence.vouched) * self.scale).max(axis=1, keepdims=True)
 
         # A new report moves a total by at most `step`. Taking one away moves it by that report's own pull,
@@ -35,8 +35,12 @@ class Lean:
         self.step = ((clip[HI] + np.maximum(above, below)) * self.scale[HI]).max()
         rise = ((groups.max(self.slack - self.pull) + above) * self.scale[HI]).max()
         fall = ((groups.max(self.slack + self.pull) + below) * self.scale[HI]).max()
-        moves = self.step + np.maximum([[fall], [0], [rise]], 0.0)
-        self.if_touched = np.maximum(np.maximum(up + SIDES * moves, down + SIDES * moves[::-1]), 0.0)
+        self.rise, self.fall = self.step + max(rise, 0.0), self.step + max(fall, 0.0)
+
+    def if_touched(self, side: int) -> Floats:
+        """The most that `excess` can be for a worker whose report changes, or with side -1 the least."""
+        up, down = (self.rise, self.fall) if side > 0 else (-self.fall, -self.rise)
+        return np.maximum(np.maximum(self.up[MID + side] + up, self.down[MID + side] + down), 0.0)
 
     def _reference_sum(self, values: Floats) -> Floats:
         reports = self.fence.survey.reports

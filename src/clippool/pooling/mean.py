@@ -5,7 +5,7 @@ from msgspec import Struct
 
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.pooling.fence import FENCE_END, Fence
-from clippool.pooling.spans import HI, LO, MID, Floats, Mask, Span, total
+from clippool.pooling.spans import HI, LO, MID, Floats, Mask, Span, every, some, total
 from clippool.pooling.survey import Survey
 from clippool.pooling.trust import Trust
 
@@ -18,7 +18,7 @@ class Kept:
         worker, least, most = reports.worker, fence.keep[LO], fence.keep_in_suite[HI]
         self.trust = trust.level[MID].take(worker)
         self.here = self.if_broken = fence.keep[MID] * self.trust
-        if excused.any():
+        if some(excused):
             in_suite = fence.keep_in_suite[MID] * trust.in_suite[MID].take(worker)
             self.here = np.maximum(self.here, excused * in_suite)
         highest = (trust.in_suite if fence.settings.assignment == "unknown" else trust.level)[HI]
@@ -50,9 +50,9 @@ def planned_shares(survey: Survey) -> Shares:
     count = groups.count(believed)
     mean = np.where(count > 0, groups.sum(survey.size * believed) / np.maximum(count, 1), cap)
     rollouts = reports.planned * mean
-    whole = total(rollouts)
     if len(groups) == 1:
         return Shares(rollouts, np.ones(1), np.zeros(1))
+    whole = total(rollouts)
     smallest, largest = groups.min(survey.size), groups.max(survey.size)
     leverage = reports.planned / np.maximum(count - 1, 1)
     replaced = leverage * np.maximum(cap - smallest, largest - 1)
@@ -66,18 +66,18 @@ def group_means(survey: Survey, weights: Floats) -> tuple[Floats, Floats]:
     """And each group's total weight. Offsets are summed, so that a large common part costs no digits."""
     groups = survey.reports.groups
     weight = groups.sum(weights)
-    return survey.centre[MID] + groups.sum(weights * survey.offset) / np.where(weight > 0, weight, 1), weight
+    return survey.centre[MID] + groups.sum(weights * survey.offset) / (weight + (weight == 0)), weight
 
 
 def combined(means: Floats, shares: Shares) -> float:
-    return float(means[0] + total(shares.of_job * (means - means[0])))
+    return float(means[0] + (total(shares.of_job * (means - means[0])) if len(means) > 1 else 0.0))
 
 
 def mean_span(
     survey: Survey,
     shares: Shares,
     kept: Kept,
-    full: Span,
+    full: Span | list[Floats],
     max_pull: Floats,
     max_weight: float,
     reach: Floats,
@@ -99,29 +99,32 @@ def mean_span(
     sure = groups.sum(low) - groups.max(reports.cell_sum(losing).take(reports.cell) + left)
     sure -= cells.max(reports.cell_sum(gaining))
     steady = sure > np.minimum(weight / 8, 1e-6 * weight + 4)
-    leverage = np.where(steady, shares.of_job / np.where(steady, sure, 1), 0.0)
+    leverage = shares.of_job / np.where(steady, sure, np.inf)
     residual = (survey.offset - groups.each(means - survey.centre[MID])) * groups.each(leverage)
-    above, below = np.maximum(residual, 0.0), np.maximum(-residual, 0.0)
+    above = np.maximum(residual, 0.0)
+    below, more, less = above - residual, high - weights, weights - low
     ends = reports.value_range or (-MAX_ESTIMATE, MAX_ESTIMATE)
 
-    def farthest(side: int, helps: Floats, hinders: Floats, extreme: Floats) -> float:
-        moved = total((high - weights) * helps + (weights - low) * hinders)
+    def farthest(side: int, helps: Floats, hinders: Floats) -> float:
+        moved = total(more * helps + less * hinders)
         restored = regained * helps
         loser = np.bincount(reports.worker, losing * hinders + restored).take(reports.worker) + left * hinders
         gainer = np.bincount(reports.worker, gaining * hinders + restored)
         centre = side * (survey.centre[MID + side] - means)
         new = leverage * (max_pull + max_weight * np.maximum(centre, 0.0))
-        if not steady.all():
+        if not every(steady):
             # Little weight is sure to remain. The mean still lies among the reports, and within the fence.
             anywhere = np.minimum(centre + FENCE_END * reach, side * (ends[side > 0] - means)) * ~steady
-            among_reports = np.minimum(side * (extreme - means), anywhere) * ~steady
+            among_reports = np.minimum(groups.max(side * reports.x) - side * means, anywhere) * ~steady
             moved += total(shares.of_job * among_reports)
             new = np.maximum(new, shares.of_job * (anywhere - among_reports))
         return float(moved + loser.max() + gainer.max() + new.max())
 
-    fall = farthest(-1, below, above, groups.min(reports.x))
-    rise = farthest(1, above, below, groups.max(reports.x))
-    # The changed group's share moves too, with its mean size.
-    reshared = (shares.slack * (np.abs(means - estimate) + max(fall, rise) * (1 + 1 / shares.of_job))).max()
+    fall = farthest(-1, below, above)
+    rise = farthest(1, above, below)
+    reshared = 0.0
+    if len(groups) > 1:  # the changed group's share moves too, with its mean size
+        apart = np.abs(means - estimate) + max(fall, rise) * (1 + 1 / shares.of_job)
+        reshared = (shares.slack * apart).max()
     lowest, highest = max(estimate - fall - reshared, ends[0]), min(estimate + rise + reshared, ends[1])
     return np.array([lowest, estimate, highest]), means

@@ -25,6 +25,7 @@ from clippool.pooling.spans import (
     loosened,
     magnitude,
     quartile_rank,
+    some,
     total,
 )
 from clippool.pooling.survey import Survey
@@ -71,19 +72,19 @@ def precision_weights(survey: Survey, high: Span, forced: bool) -> tuple[Span, F
 def leash_and_shift(fence: Fence, kept: Kept, high: Span) -> tuple[Span, Span] | None:
     """How far from N the estimate may go, and the correction of P for skew. None if it surely stays."""
     survey, reports, groups = fence.survey, fence.survey.reports, fence.survey.reports.groups
-    count, no_spread = reports.count + SIDES, reports.count - survey.claims.sum() - SIDES
+    count, no_spread = reports.count + SIDES, reports.count - survey.all_claims - SIDES
     usable = (count >= MIN_REPORTS) & (no_spread <= MAX_NO_SPREAD * count)
-    if not usable.any():
+    if not some(usable):
         return None
     claims, ascending = survey.claims, survey.claims_ascending
     noisy = groups.at(ascending, claims - claims * NOISIEST // 100)
     sharp = groups.at(ascending, claims * SHARPEST // 100 + 1)
     usable = usable & (sharp > CHANCE_SPREAD * noisy[::-1]).any(axis=1, keepdims=True)
-    if not usable.any():
+    if not some(usable):
         return None
     skew = _skew(survey, kept, noisy, sharp)
     usable = usable * fade(magnitude(skew), np.array(SKEW_CLEAR), 1.5)
-    if not usable.any():
+    if not some(usable):
         return None
 
     def kept_norm(terms: Span, new: Floats) -> Span:
@@ -126,7 +127,7 @@ def _skew(survey: Survey, kept: Kept, noisy_claim: Span, sharp_claim: Span) -> S
     tested, moves = noisy + sharp, np.minimum(groups.each(survey.drift) * sharpness, 4.0)
     slack = groups.sum(moves * tested[HI] + errors * (tested[HI] - tested[LO])).max() + 4
     slack += kept.slack(np.minimum(errors + moves, 2.0) * tested[HI])
-    count = max(int(survey.claims.sum()), 2)
+    count = max(survey.all_claims, 2)
     deviation = math.sqrt((NOISIEST + SHARP_WEIGHT * SHARP_WEIGHT * SHARPEST) / 100 * count)
     z = (contrast + SIDES * (slack + (abs(contrast) + slack) / count)) / deviation
     # Many liars drag the median, which would pass for skew.

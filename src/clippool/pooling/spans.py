@@ -7,6 +7,8 @@ leaves alone. A rising function maps a span to a span, and a falling one does if
 `[::-1]`. To learn what the estimator does, ignore the flips and every term in `SIDES`.
 """
 
+from functools import cached_property
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -27,9 +29,11 @@ TINY = 1e-150
 
 def fade(value: Span, start: Span, end: float) -> Span:
     """1 up to `start`, 0 from `end` times `start`, and linear between."""
-    faded = (end * start - value[::-1]) / ((end - 1) * start)
+    faded = end * start - value[::-1]
+    faded /= (end - 1) * start
     np.copyto(faded, 1.0, where=value[::-1] <= start)  # exactly, whatever the rounding
-    return np.maximum(faded, 0.0, out=faded)
+    np.copyto(faded, 0.0, where=faded < 0)
+    return faded
 
 
 def loosened(value: Floats, slack: Any) -> Span:
@@ -43,15 +47,27 @@ def magnitude(span: Span) -> Span:
 
 
 class Segments:
-    """Consecutive parts of an array, none empty, such as each group's reports. All work on the last axis."""
+    """Consecutive parts of an array, none empty, such as each group's reports. All work on the last axis.
 
-    def __init__(self, counts: Ints) -> None:
-        self.counts, self.ends = counts, counts.cumsum()
-        self.starts = self.ends - counts
-        self.is_one, self.total = len(counts) == 1, int(self.ends[-1])
+    With one segment, counts and the ranks made from them are plain ints: numpy takes a microsecond for any
+    operation, however small the array.
+    """
+
+    def __init__(self, counts: Ints | int) -> None:
+        if isinstance(counts, np.ndarray) and len(counts) > 1:
+            self.counts: Any = counts
+            self.ends: Any = counts.cumsum()
+            self.is_one, self.starts, self.total = False, self.ends - counts, int(self.ends[-1])
+        else:
+            self.total = self.counts = self.ends = counts if isinstance(counts, int) else counts.item()
+            self.is_one, self.starts = True, _START
 
     def __len__(self) -> int:
-        return len(self.counts)
+        return len(self.starts)
+
+    @cached_property
+    def slices(self) -> list[slice]:
+        return [slice(start, end) for start, end in pairwise([*self.starts.tolist(), self.total])]
 
     def each(self, values: NDArray[Any]) -> NDArray[Any]:
         """Repeat each segment's value for its members. One segment is left to broadcasting."""
@@ -61,7 +77,9 @@ class Segments:
         """Unlike `np.sum` and `@`, this adds in the same order on every processor and release of numpy."""
         return np.add.reduceat(values, self.starts, axis=-1)
 
-    def count(self, mask: Mask) -> Ints:
+    def count(self, mask: Mask) -> Any:
+        if self.is_one and mask.ndim == 1:
+            return int(np.count_nonzero(mask))
         return np.add.reduceat(mask, self.starts, axis=-1, dtype=np.int64)
 
     def max(self, values: Floats) -> Floats:
@@ -75,23 +93,29 @@ class Segments:
         if self.is_one:
             values.sort()
             return values
-        for start, end in zip(self.starts.tolist(), self.ends.tolist(), strict=True):
-            values[..., start:end].sort()
+        for part in self.slices:
+            values[..., part].sort()
         return values
 
     def at(self, ascending: Floats, rank: Any, changes: Any = 1, past_end: float = 0.0) -> Span:
-        """Each segment's value at a rank, where the largest has rank 1. The values may be a span.
+        """Each segment's value at a rank, where the largest has rank 1. The values or the rank may be a span.
 
         Adding, removing or changing a value moves the value at a rank by at most one place. That holds too
-        where the rank grows with the count, by at most 1 for each value.
+        where the rank grows with the count, by at most 1 for each value. `changes` may be a pair: how many
+        places it can move down, and how many up.
         """
-        ranks = rank - SIDES * changes
+        down, up = changes if isinstance(changes, tuple) else (changes, changes)
+        if self.is_one:
+            low, here, high = rank.ravel().tolist() if isinstance(rank, np.ndarray) else (rank,) * 3
+            low, high = low + down, high - up
+            if min(low, here, high) > 0 and max(low, here, high) <= self.total:
+                lows, values, highs = (ascending,) * 3 if ascending.ndim == 1 else ascending
+                return np.array([lows[-low], values[-here], highs[-high]])[:, None]
+        ranks = rank - (SIDES * up if down is up else np.array([[-down], [0], [up]]))
         places = self.ends - ranks
         if ascending.ndim == 2:
             places += _ROWS * self.total
         found: Span = ascending.take(places, mode="clip")
-        if self.is_one and all(0 < one <= self.total for (one,) in ranks.tolist()):
-            return found  # the usual case, which these two checks would make twice as slow
         np.copyto(found, HUGE, where=ranks < 1)
         found[ranks > self.counts] = past_end
         return found
@@ -100,9 +124,23 @@ class Segments:
         return self.at(self.sorted(values), rank, changes, past_end)
 
 
+def some(values: Any) -> bool:
+    """`values.any()`, without the setting up that is most of its cost for a small array."""
+    return bool(np.count_nonzero(values))
+
+
+def every(values: NDArray[Any]) -> bool:
+    return bool(np.count_nonzero(values) == values.size)
+
+
 def total(values: Floats) -> Any:
     """The sum over the last axis, which must not be empty, in the same order as `Segments.sum`."""
     return np.add.reduceat(values, _START, axis=-1)[..., 0]
+
+
+def with_job(of_groups: Floats, of_job: float) -> Floats:
+    """`np.append`, in half the time."""
+    return np.array([*of_groups.tolist(), of_job])
 
 
 def middle_rank(count: Any) -> Any:
@@ -111,4 +149,4 @@ def middle_rank(count: Any) -> Any:
 
 def quartile_rank(count: Any) -> Any:
     """The upper quartile. Never the largest, which one report could set."""
-    return np.maximum(count // 4 + 1, 2)
+    return count // 4 + 1 + (count < 4)

@@ -20,6 +20,7 @@ from clippool.pooling.spans import (
     magnitude,
     middle_rank,
     quartile_rank,
+    some,
 )
 
 WILD_N = 1000.0  # times the upper quartile: no number of witnesses makes it believed
@@ -35,25 +36,28 @@ def size_caps(reports: Reports, settings: Settings) -> list[float]:
     """
     if settings.weighting == "shards":
         return [1.0]
-    n, count = reports.rollouts, reports.count
-    if n.min() == n.max():
-        believed = [float(n[0])] * 3
-    else:
-        # The most of: the usual n, one that three workers show, and any group's median.
-        job, fleet = Segments(np.array([count])), Segments(np.array([reports.workers]))
-        usual = job.nth(n, quartile_rank(count), past_end=1.0)
-        plausible = n * (n <= WILD_N * usual)
-        largest = reports.worker_max(np.array([reports.cell_max(row) for row in plausible]), 0.0)
-        rank = WITNESSES + (np.count_nonzero(reports.sent == 1) - 2 * SIDES) // 100
-        vouched = fleet.nth(largest, rank)
-        few_workers = np.count_nonzero(reports.sent) - SIDES < MIN_WORKERS
-        common = job.nth(plausible, WITNESSES + count // 100) * few_workers
-        groups = reports.groups
-        of_groups = groups.nth(plausible, np.maximum(middle_rank(groups.counts), 2))
-        believed = np.hstack([usual, vouched, common, of_groups]).max(axis=1).tolist()
-    lowest, here, highest = (math.frexp(1.5 * min(value, MAX_N))[1] for value in believed)
-    powers = [here, *range(lowest, highest + 1)] if count >= WITNESSES else [here]
-    return list(dict.fromkeys(min(2.0**power, settings.rollouts_per_shard or math.inf) for power in powers))
+    n, count, declared = reports.rollouts, reports.count, settings.rollouts_per_shard or math.inf
+
+    def caps(*believed: float) -> list[float]:
+        lowest, here, highest = (math.frexp(1.5 * min(value, MAX_N))[1] for value in believed)
+        powers = [here, *range(lowest, highest + 1)] if count >= WITNESSES else [here]
+        return list(dict.fromkeys(min(2.0**power, declared) for power in powers))
+
+    least, most = float(n.min()), float(n.max())
+    if len(whatever_is_believed := caps(least, least, most)) == 1 and (count >= WITNESSES or least == most):
+        return whatever_is_believed
+    # The most of: the usual n, one that three workers show, and any group's median.
+    job, groups = reports.job, reports.groups
+    usual = job.nth(n, quartile_rank(count), past_end=1.0)
+    plausible = n * (n <= WILD_N * usual)
+    largest = reports.worker_max(np.array([reports.cell_max(row) for row in plausible]), 0.0)
+    rank = WITNESSES + (np.count_nonzero(reports.sent == 1) - 2 * SIDES) // 100
+    believed = np.maximum(usual, reports.fleet.nth(largest, rank))
+    if some(few_workers := np.count_nonzero(reports.sent) - SIDES < MIN_WORKERS):
+        believed = np.maximum(believed, job.nth(plausible, WITNESSES + count // 100) * few_workers)
+    if len(groups) > 1:
+        believed = np.maximum(believed, groups.nth(plausible, np.maximum(middle_rank(groups.counts), 2)))
+    return caps(*believed.max(axis=1).tolist())
 
 
 def _among(span: Span, values: Floats, groups: Segments) -> Span:
@@ -74,7 +78,7 @@ class Survey:
 
         def usual(values: Floats, rank: Ints, past_end: float = 0.0) -> Span:
             span = reference.nth(values[reports.in_reference], rank, changes, past_end)
-            return _among(span, values, groups) if changes.max() > 1 else span
+            return _among(span, values, groups) if reference is not groups else span
 
         # A report weighs `size`. It is judged by `heft`, so that a shard known to be large is not far for it.
         self.size_cap = cap if settings.weighting == "shards" else float(settings.rollouts_per_shard or cap)
@@ -86,7 +90,7 @@ class Survey:
         above = reference.at(ascending, middle, changes, -HUGE)
         below = reference.at(ascending, reference.counts // 2 + 1, changes, -HUGE)
         self.centre = np.array([below[LO], (below[MID] + above[MID]) / 2, above[HI]])
-        if changes.max() > 1:
+        if reference is not groups:
             self.centre = _among(self.centre, reports.x, groups)
         if tether:
             anchor, reach = tether
@@ -100,11 +104,13 @@ class Survey:
         self.stray_slack, self.pull_slack = np.sqrt(self.heaviest) * self.drift, self.heaviest * self.drift
 
         # A precision too fine for a float to bear out says "no spread", as inf does.
-        sharpness = np.sqrt(np.maximum(reports.precision, 1e-100))
+        precision = np.maximum(reports.precision, 1e-100)
+        sharpness = np.sqrt(precision)
         self.has_claim = sharpness * (ROUNDING * np.abs(reports.x) + 1e-34) < 1
         self.error = self.has_claim * self.heft / sharpness  # the pull that its own noise accounts for
-        self.claim = np.where(self.has_claim, np.maximum(reports.precision, 1e-100) / reports.n, 0.0)
+        self.claim = np.where(self.has_claim, precision / reports.n, 0.0)
         self.claims, self.claims_ascending = groups.count(self.has_claim), groups.sorted(self.claim)
+        self.all_claims = reports.job.count(self.has_claim)
         usual_claim = groups.at(self.claims_ascending, quartile_rank(self.claims))
         self.absurd_claim = ABSURD_CLAIM * usual_claim
         self.absurd_claim[self.claims - SIDES < 2] = np.inf

@@ -14,11 +14,11 @@ from clippool.pooling.spans import (
     MID,
     SIDES,
     Floats,
-    Segments,
     Span,
     fade,
     loosened,
     middle_rank,
+    some,
     total,
 )
 
@@ -43,7 +43,7 @@ class Trust(Struct, frozen=True):
 
 def judge(fence: Fence) -> Trust:
     reports = fence.survey.reports
-    if reports.sent.max() == 1:
+    if reports.most_sent == 1:
         ones = np.ones((3, reports.workers))
         return Trust(ones, ones, *ones)
     trust = _all_far(fence).least(_leaning(fence))
@@ -56,15 +56,17 @@ def _all_far(fence: Fence) -> Trust:
     cells, typical, count = reports.cells, survey.typical_stray, reports.groups.counts - SIDES
     votes = cells.sorted(reports.cell_max(survey.stray) * fence.sound)
 
-    def vote(rank: Span) -> Span:
+    def vote(rank: Span | int) -> Span:
         return loosened(cells.at(votes, rank, TOUCHED), survey.stray_slack)
 
     # The fewer reports a worker has, the farther out they must all be.
     several = np.maximum(vote(WITNESSES + count // 25), NEAR_TYPICALS * typical)
     pair = np.maximum(vote(WITNESSES + count // 200), NEAR_TYPICALS * typical)
-    lone = np.maximum(np.maximum(1.2 * vote(fence.quorum), LONE_TYPICALS * typical), pair)
-    levels = np.array([np.where(fence.has_liars[::-1], lone, HUGE), pair, several])
-    levels = np.where(reports.judged[::-1], levels, HUGE)
+    lone = np.full(pair.shape, HUGE)
+    if some(fence.has_liars):
+        among_liars = np.maximum(np.maximum(1.2 * vote(fence.quorum), LONE_TYPICALS * typical), pair)
+        lone = np.where(fence.has_liars[::-1], among_liars, HUGE)
+    levels = np.where(reports.judged[::-1], np.array([lone, pair, several]), HUGE)
 
     sent, nearest = reports.to_cells(reports.sent), -reports.cell_max(-survey.stray)
     nearest = loosened(nearest, cells.each(survey.stray_slack))
@@ -81,27 +83,33 @@ def _all_far(fence: Fence) -> Trust:
 def _leaning(fence: Fence) -> Trust:
     """Cut a worker whose pulls add up to more than chance allows. With many reports, a small shift shows."""
     survey, reports, lean = fence.survey, fence.survey.reports, Lean(fence)
-    fleet, sent = Segments(np.array([reports.workers])), reports.sent
+    fleet, sent = reports.fleet, reports.sent
     # A worker with large shards counts as having its share of the rollouts' worth of reports.
     per_heft = (reports.count + SIDES) / np.maximum(total(survey.heft) - SIDES * survey.cap, 1)
     heft = reports.worker_sum(lean.hefts)
     root = np.sqrt(np.maximum(np.maximum(sent, 1), heft * per_heft))
-    touched_root = np.sqrt(np.maximum(np.maximum(sent + SIDES, 1), (heft + SIDES * survey.cap) * per_heft))
 
     usual = fleet.nth(lean.excess / root[::-1], middle_rank(np.count_nonzero(sent)), 2)
     deviations = np.maximum(LEAN_DEVIATIONS, LEAN_MEDIANS * usual)  # workers who all differ accuse nobody
     room = LEAN_EVENTS * np.maximum(lean.event - 1.5, 1.0)  # for a few rare events at one worker
     allowed = deviations * root + room
     level = np.maximum(fade(lean.excess, allowed, LEAN_END), sent < WITNESSES)
-    touched = fade(lean.if_touched, deviations * touched_root + room, LEAN_END)
     if_gaining = fade(lean.excess[HI:] + lean.step, allowed[:MID], LEAN_END)[0]
-    most = np.maximum(touched[HI], sent <= WITNESSES)
+
+    def if_touched(side: int) -> Floats:
+        row, step = slice(side, side + 1), side - MID
+        root = np.sqrt(np.maximum(np.maximum(sent + step, 1), (heft + step * survey.cap) * per_heft[side]))
+        return fade(lean.if_touched(-step)[None], deviations[row] * root + room[row], LEAN_END)[0]
+
+    if level[MID].min() == 1:  # nobody is cut, so nobody has anything to regain
+        return Trust(level, level, if_touched(LO), if_gaining, level[HI])
+    if_losing, most = if_touched(LO), np.maximum(if_touched(HI), sent <= WITNESSES)
     if fence.settings.assignment == "random":
-        return Trust(level, level, touched[LO], if_gaining, most)
+        return Trust(level, level, if_losing, if_gaining, most)
 
     # A suite takes three workers, so none of them leans more than twice as far as the third, but by volume.
-    third = fleet.nth(np.array([*lean.excess[:HI], lean.if_touched[HI]]), WITNESSES, TOUCHED) + 1e-9
+    third = fleet.nth(np.array([*lean.excess[:HI], lean.if_touched(1)]), WITNESSES, TOUCHED) + 1e-9
     in_suite = np.maximum(np.maximum(fade(lean.excess, 2 * third, LEAN_END), level), reports.busy)
-    most = np.maximum(most, fade(lean.if_touched[:MID], 2 * third[HI:], LEAN_END)[0])
+    most = np.maximum(most, fade(lean.if_touched(-1)[None], 2 * third[HI:], LEAN_END)[0])
     most = np.maximum(most, reports.busy[HI])
-    return Trust(level, in_suite, touched[LO], if_gaining, most)
+    return Trust(level, in_suite, if_losing, if_gaining, most)

@@ -7,7 +7,7 @@ from clippool.pooling.estimator import Fit
 from clippool.pooling.fence import FENCE_TYPICALS
 from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
 from clippool.pooling.reports import MIN_WORKERS, WITNESSES
-from clippool.pooling.spans import MID, Mask
+from clippool.pooling.spans import MID, Mask, some
 from clippool.pooling.survey import EXPLAINED_ERRORS, WILD_N, Survey
 
 # One or two cut reports may still be honest within so many fences, or so many of their own errors.
@@ -32,12 +32,12 @@ def verdicts(fit: Fit) -> Verdicts:
     each, settings = reports.groups.each, fence.settings
     unexplained = survey.pull > EXPLAINED_ERRORS * survey.error + each(survey.noise[MID])
     lies = _overclaims(survey) & unexplained & (survey.pull > each(survey.typical[MID]) / 2)
-    if settings.weighting != "shards":
-        large = reports.rollouts > MAX_HONEST_CAPS * survey.size_cap
+    large = reports.rollouts > MAX_HONEST_CAPS * survey.size_cap
+    if settings.weighting != "shards" and some(large):
         plausible = large & (reports.rollouts <= WILD_N * survey.size_cap)
         lies |= large & ~(plausible & (np.count_nonzero(plausible) >= WITNESSES))
     doubtful = (fit.kept.here < 1) & ~lies
-    if not doubtful.any():
+    if not some(doubtful):
         return Verdicts(unexplained, doubtful, doubtful, lies, doubtful)
 
     convicted = (fit.kept.trust < 0.5) & (fit.kept.here < 0.5)
@@ -58,7 +58,7 @@ def _overclaims(survey: Survey) -> Mask:
     """Absurd claims that are lies. Those that scatter among ordinary workers come of quiet tasks."""
     reports = survey.reports
     absurd: Mask = (survey.claim > reports.groups.each(survey.absurd_claim[MID])) & (reports.n > MAX_LUCKY_N)
-    if absurd.any():
+    if some(absurd):
         made = np.bincount(reports.worker, absurd, reports.workers)
         scattered = np.count_nonzero((made > 0) & (2 * made <= reports.sent)) >= WITNESSES
         absurd &= ~reports.are_in_proportion() & (not scattered)
@@ -68,10 +68,10 @@ def _overclaims(survey: Survey) -> Mask:
 def accused(fit: Fit, judged: Verdicts) -> Mask:
     """The reports whose workers to name. Thin evidence is enough only with several liars about."""
     reports, convicted = fit.fence.survey.reports, judged.convicted
-    if not convicted.any():
+    if not some(convicted):
         return judged.lies
     sent = reports.sent.take(reports.worker)
-    if len(np.unique(reports.worker[convicted & (sent > 1)])) >= WITNESSES:
+    if reports.workers_among(convicted & (sent > 1)) >= WITNESSES:
         return judged.lies | convicted
     survey = fit.fence.survey
     is_close = survey.stray < OUTLYING_TYPICALS * reports.groups.each(survey.typical_stray[MID])
@@ -87,7 +87,7 @@ def flags(fit: Fit, judged: Verdicts) -> dict[str, Mask]:
     outlying = (survey.stray > FENCE_TYPICALS * typical) | (
         (survey.stray > OUTLYING_TYPICALS * typical) & judged.unexplained
     )
-    if fence.tied[MID].any():  # every event is far from shards that tie
+    if some(fence.tied[MID]):  # every event is far from shards that tie
         odd = judged.unexplained & (reports.n > 1) | (survey.pull > each(fence.limit[MID]))
         outlying = np.where(each(fence.tied[MID]), odd, outlying)
 
@@ -98,7 +98,7 @@ def flags(fit: Fit, judged: Verdicts) -> dict[str, Mask]:
             certain, CAP_HEADROOM, np.minimum(survey.claim / each(fit.high_claim), CAP_HEADROOM)
         )
         downweighted |= fit.full_weights < survey.size * relative
-    elif certain.any():
+    elif some(certain):
         # No spread is routine in a single rollout, at an end of the range, or where many shards have none.
         low, high = reports.value_range or (0.0, 1.0)
         unusual = certain & (reports.n > 1) & ((reports.x != low) & (reports.x != high) | outlying)
