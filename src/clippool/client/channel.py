@@ -295,11 +295,16 @@ class Channel:
         if overdue:
             self._close_dead_links()
 
+    @property
+    def late_after_s(self) -> float:
+        """A receipt that takes longer is later than usual."""
+        return USUAL_MARGIN * self._usual_s
+
     def _check_on(self, link: Link, overdue: list[Request]) -> None:
         now = self._ticker.now
         if (
             link.transport
-            and now - min(request.sent_at for request in overdue) >= USUAL_MARGIN * self._usual_s
+            and now - min(request.sent_at for request in overdue) >= self.late_after_s
         ):
             # The gap between pings doubles for as long as no new request falls overdue.
             waited_s = link.pinged_at - max(request.sent_at for request in overdue)

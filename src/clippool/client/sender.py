@@ -98,7 +98,8 @@ class Sender:
         count = len(self._requests)
         if self._newest is None or self._requests[self._newest] is not request:
             return
-        if count < MAX_BATCHES_IN_FLIGHT and waited_s > min(count * BATCH_GAP_S, MAX_BATCH_GAP_S):
+        gap_s = max(count * BATCH_GAP_S, self._channel.late_after_s)  # a busy node needs fewer messages
+        if count < MAX_BATCHES_IN_FLIGHT and waited_s > min(gap_s, MAX_BATCH_GAP_S):
             self._newest = None
             self.send_next()
 
