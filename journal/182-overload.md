@@ -26,11 +26,29 @@ Each effect is one run, on a machine that others were using.
 | **Cut once for each episode, by the share of a job's life spent waiting** | Kept. By Little's law, that share is just the excess. |
 
 Growth had the opposite fault. Half of a job's cost comes when it closes, so delay stayed at 0.02 s while the limit grew
-to over twice what the machine could clear. It now grows freely only up to 1.25 times what the reducer has lately
+to over twice what the machine could clear. It now grows freely only up to 1.2 times what the reducer has lately
 cleared in a lifetime, and past that only in proportion to idle time.
+
+That rule alone failed a surge of five times: 81 and 85% of capacity finished, with queues of 8 to 14 s. Jobs that get in
+together close together, a cut then leaves a hole, and the hole is refilled at once. `tests/protocol/test_admission.py` has the load in
+virtual time, at 100, 200 and 300 jobs a second:
+
+| Rule | Of capacity finished | Longest wait |
+|---|---|---|
+| Admissions paced near the limit, and no cut below what it has cleared | 0.84 to 0.90 | 1.6 to 11.6 s |
+| And a busy reducer forgets its first limit, once it has cleared jobs | 0.88 to 0.90 | 1.9 to 2.3 s |
+| And a cut leaves 5% more than that, or 10% | 0.96; 0.97 to 0.98 | 2.7; 2.3 s |
+| And the limit stretches 1.2 times, not 1.25, and decays by 1% a second, not 3% (kept) | 0.97 to 0.98 | 1.7 s |
 
 A refusal cost a quorum read, since an existing id is never refused. The replica that refuses has already voted
 "unknown", so one more is asked, and that is often the asker itself.
+
+## Fewer messages when busy
+
+A reporter sent its next batch after 50 ms with no receipt, so longer rounds saved no messages. It now waits as long as its
+receipts have lately taken, and a busy loop stretches its rounds up to 0.1 s. On 12 cores with nine reducers, 420 jobs a second went
+from a 4 s queue to p99 0.53 s, one run each. Twelve reducers held 480 with p99 0.85 s before, and 0.53 s after. So the default is now one
+reducer for each core.
 
 ## Wrong guess
 

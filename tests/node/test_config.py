@@ -62,7 +62,7 @@ def test_a_bad_layout_is_refused_and_writes_nothing(tmp_path, hosts, options, ca
     assert not any(tmp_path.iterdir())
 
 
-@pytest.mark.parametrize(("cores", "nodes", "reducers"), [(2, 1, 1), (2, 3, 1), (12, 3, 3), (64, 1, 4)])
+@pytest.mark.parametrize(("cores", "nodes", "reducers"), [(2, 1, 2), (2, 3, 1), (12, 3, 4), (64, 1, 4)])
 def test_default_reducers_follow_the_cores(monkeypatch, cores, nodes, reducers):
     monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(cores)))
     assert config.default_reducers(nodes) == reducers

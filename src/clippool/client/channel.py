@@ -302,10 +302,7 @@ class Channel:
 
     def _check_on(self, link: Link, overdue: list[Request]) -> None:
         now = self._ticker.now
-        if (
-            link.transport
-            and now - min(request.sent_at for request in overdue) >= self.late_after_s
-        ):
+        if link.transport and now - min(request.sent_at for request in overdue) >= self.late_after_s:
             # The gap between pings doubles for as long as no new request falls overdue.
             waited_s = link.pinged_at - max(request.sent_at for request in overdue)
             if now - link.pinged_at >= max(

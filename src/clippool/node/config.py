@@ -186,8 +186,8 @@ def check_node(node: Node, others: Sequence[Node], tls: bool) -> None:
 
 
 def default_reducers(nodes_on_machine: int) -> int:
-    """Three quarters of a node's cores: the rest go to etcd, the kernel and whatever else runs there."""
-    return max(1, min(MAX_DEFAULT_REDUCERS, 3 * len(os.sched_getaffinity(0)) // (4 * nodes_on_machine)))
+    """One for each core, since etcd has next to nothing to do."""
+    return max(1, min(MAX_DEFAULT_REDUCERS, len(os.sched_getaffinity(0)) // nodes_on_machine))
 
 
 def is_loopback(host: str) -> bool:

@@ -23,7 +23,10 @@ WINDOW_BYTES = 2**21  # on their way at once, so that a replica's turn of the lo
 # longer than a burst, and the longer the more reducers there are.
 MIN_GATHER_S, MIN_TIMER_S = 0.002, 0.001
 GATHER_S, GATHER_S_PER_REDUCER = 0.0145, 0.0005
-STRETCH_BELOW_IDLE_SHARES, STRETCH_SLACK = (0.6, 0.45, 0.35, 0.25), 0.1  # a busy loop takes several rounds as one
+STRETCH_BELOW_IDLE_SHARES, STRETCH_SLACK = (
+    (0.6, 0.45, 0.35, 0.25),
+    0.1,
+)  # a busy loop takes several rounds as one
 MAX_ROUND_S = 0.1  # under the quiet that ends a job's drain
 LULL_SHARE, TRICKLE_AFTER_S = 0.5, 0.1
 TRICKLE_REQUESTS = 16  # in one batch, for `on_trickle`
