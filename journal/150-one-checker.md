@@ -85,7 +85,9 @@ share copied cannot be seen from outside.
 
 The trials keep their names, but for three that named SQLite's kinds of page. `other_pages_rot` is `first_pages_rot`, which zeroes each
 of the first six pages in turn. `an_index_page_rots_on_every_node` and `the_same_jobs_rot_on_every_node` are
-`the_same_page_rots_on_every_node`, at three places. New: `a_bit_flips_in_each_file` and `two_of_five_nodes_are_away`.
+`the_same_page_rots_on_every_node`, at three places. Results now lie in the archive too, so it accepts a loss that an operator is asked about,
+and bounds it by half of the jobs, not by 30. Two trials add their fourth node after the damage, since a healthy one would now take its copies at once.
+ New: `a_bit_flips_in_each_file` and `two_of_five_nodes_are_away`.
 
 ## What is promised, and what checks it
 

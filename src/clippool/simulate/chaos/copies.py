@@ -22,7 +22,7 @@ Held = dict[str, tuple[str, str | None]]
 
 COPY_WITHIN_S = 25  # for a closed job to reach its last replica
 READS_AT_ONCE = 32
-READ_TIMEOUT_S = 20
+READ_TIMEOUT_S, SHORT_TIMEOUT_S = 20, 8
 RECOVER_TIMEOUT_S = 180
 SIGNAL_S = 0.1  # a signal takes a moment to land
 
@@ -49,7 +49,7 @@ def held_by(cluster: LocalCluster, node: str | None = None) -> Held:
         try:
             answer = await client.call("GET", target)
         except Unavailable:
-            client.timeout = 1  # something is lost, so the rest get little patience
+            client.timeout = SHORT_TIMEOUT_S  # something is lost, so the rest get less patience
             return None
         return digest_of(answer.body.decode()) if answer.status == 200 else None
 
