@@ -48,3 +48,10 @@ On the old core, an hour earlier, the new rules also found a 500 from the gate o
 - A reducer that starts on a full disk logs a traceback and is started again. No promise breaks.
 - In run 10 the load's own processes logged hundreds of uvloop's "Fatal error on SSL protocol", for writes to connections that were already closed. I did not trace which client made them.
 - `nodes_roll_back`, and the `rolling` and `and-back` upgrades, have not been run: there is no earlier release with this core's format.
+
+## A listing that ended early
+
+`test_every_promise_holds_through_faults[network and a full disk]` failed once in a full test run: a walk skipped its 46 oldest jobs and was not
+`partial`. A job that is being archived was listed twice by its replica, from memory and from the archive. The two filled the
+replica's page, so the merged page looked like the last. Replicas now list each job once. A test that stages that moment fails without the fix;
+that this was the failing run's cause is inferred, since its record was not kept.

@@ -160,8 +160,9 @@ class Answers:
             stored, unreadable = await self._archive.search(search)
         except OSError:
             return None
-        listed += stored
+        once = {job.key: job for job in listed + stored}  # one that is being archived is in both
         partitions = sorted(set(partitions).difference(map(partition_of, unreadable)))
         return Found(
-            heapq.nlargest(search.limit, listed, key=lambda job: (job.accepted_ms, job.key)), partitions
+            heapq.nlargest(search.limit, once.values(), key=lambda job: (job.accepted_ms, job.key)),
+            partitions,
         )
