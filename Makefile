@@ -12,7 +12,7 @@ demo: $(VENV)/installed
 	$(BIN)/clippool demo
 
 test: $(VENV)/installed-dev
-	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadfile -ra
+	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadgroup -ra
 
 lint: $(VENV)/installed-dev
 	$(BIN)/ruff check .
