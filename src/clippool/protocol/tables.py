@@ -23,8 +23,6 @@ from clippool.protocol._place import place
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
 
-Ints = NDArray[np.int64]
-Words = NDArray[np.uint64]
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
 NEVER = 2**62
@@ -105,7 +103,6 @@ class Tables:
         self.wake_at_count = np.full(FIRST_JOBS, NEVER)
         self.changed_at = np.zeros(FIRST_JOBS)
         self._swept = np.zeros(FIRST_JOBS, np.int64)  # the edit that `paused` last gave
-        self.redone_jobs = 0
 
     def open(
         self, key: int, shards: int, kind: int, ranges: list[tuple[float, float]], headline: int, now: float
@@ -133,7 +130,6 @@ class Tables:
         self._seen.clear(start, start + table.shards)
         if table.generation:
             self._floors.clear(start, start + table.shards)
-            self.redone_jobs -= 1
         self._release(start, start + table.shards)
 
     def _shift(self, start: int, end: int, to: int) -> None:
@@ -328,7 +324,6 @@ class Table:
     def redo(self, ranges: list[tuple[int, int]], now: float) -> None:
         tables = self.tables
         self._settle()
-        tables.redone_jobs += not self.generation
         self.generation += 1
         for first, last in ranges:
             self._own(tables._floors)[first : last + 1] = self.generation

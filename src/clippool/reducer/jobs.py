@@ -41,10 +41,6 @@ class _SurelyNew(Overloaded):
     """A quorum has no job with the id."""
 
 
-def spec_of(job: Entry | Closed) -> Spec:
-    return job.spec
-
-
 def id_of(job: Entry | Closed) -> str:
     return job.summary.id if isinstance(job, Closed) else job.id
 
@@ -127,7 +123,7 @@ class Jobs:
                     f"job id {job_id} has the same 64-bit hash as job {id_of(found)}; choose another id"
                 )
             asked.check_same(
-                job_id, spec_of(found), found.format if isinstance(found, Closed) else found.stored.format
+                job_id, found.spec, found.format if isinstance(found, Closed) else found.stored.format
             )
         return found.nonce == nonce, found
 
@@ -224,12 +220,12 @@ class Jobs:
 
     async def end_map(self, job_id: str, expect: int | Ranges | None = None) -> None:
         found = await self.find(job_id)
-        check_expected(expect, spec_of(found).shards)
+        check_expected(expect, found.spec.shards)
         if isinstance(found, Entry):
             await self.note(key_of(job_id), Note(map_ended=True, expect=expect))
 
     async def record_failure(self, job_id: str, failure: Failure) -> None:
-        shards = spec_of(await self.find(job_id)).shards
+        shards = (await self.find(job_id)).spec.shards
         if not 0 <= failure.shard < shards:
             raise Invalid(f"shard {failure.shard} is out of range: the job's shards are 0 to {shards - 1}")
         if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
@@ -240,7 +236,7 @@ class Jobs:
         await self.note(key_of(job_id), Note(failures=[failure]))
 
     async def cancel(self, job_id: str) -> Closed:
-        key, shards = key_of(job_id), spec_of(await self.find(job_id)).shards
+        key, shards = key_of(job_id), (await self.find(job_id)).spec.shards
         closed = await self.note(key, Note(cancelled=True))
         if closed := closed or await self._quorum.wait_closed(
             key, CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD
@@ -249,7 +245,7 @@ class Jobs:
         raise self._quorum.unavailable(key)
 
     async def redo(self, job_id: str, shards: Ranges, workers: Sequence[str], request: str = "") -> Redone:
-        key, total = key_of(job_id), spec_of(await self.find(job_id)).shards
+        key, total = key_of(job_id), (await self.find(job_id)).spec.shards
         if not shards and not workers:
             raise Invalid("redo needs shards or workers")
         ranges = [(first, last) for first, last in shard_set(shards, total, "shards").ranges]

@@ -26,7 +26,7 @@ from clippool.protocol.outcome import pool_reports, redone, running
 from clippool.protocol.tables import merged
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
 from clippool.protocol.values import Closed, Entry, Listed, Reports, Search
-from clippool.reducer.jobs import Jobs, spec_of
+from clippool.reducer.jobs import Jobs
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Offload
@@ -66,7 +66,7 @@ class Reading:
 
     async def peek(self, job_id: str) -> Peek:
         spec, answer = (
-            spec_of(await self._jobs.find(job_id)),
+            (await self._jobs.find(job_id)).spec,
             await self._jobs.look(key_of(job_id), "reports"),
         )
         if isinstance(answer, Closed):
@@ -76,7 +76,7 @@ class Reading:
         return stories.peek(job_id, spec, pooled, max(one.age_s for one in answer))
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
-        spec = spec_of(await self._jobs.find(job_id))
+        spec = (await self._jobs.find(job_id)).spec
         if not 0 <= shard < spec.shards:
             raise Invalid(f"shard {shard} is out of range: the job's shards are 0 to {spec.shards - 1}")
         answer = await self._jobs.look(key_of(job_id), "reports", shard)

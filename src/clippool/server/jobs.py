@@ -14,7 +14,7 @@ from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.model.views import Close, Redo
 from clippool.protocol.values import Closed, Entry, Search
-from clippool.reducer.jobs import owner_of, spec_of
+from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.reading import with_progress
 from clippool.server import rendering
@@ -77,7 +77,7 @@ def routes(reducer: Reducer) -> list[Route]:
         return job_id
 
     async def turn_for(request: Request) -> AbstractAsyncContextManager[None]:
-        return turns if _is_large(spec_of(await jobs.find(request.params["id"]))) else nullcontext()
+        return turns if _is_large((await jobs.find(request.params["id"])).spec) else nullcontext()
 
     async def submit(request: Request) -> Response:
         job_id, caller = request.params["id"], request.caller

@@ -21,7 +21,6 @@ from clippool.protocol.notes import Note, keep_end
 from clippool.protocol.outcome import redone
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
-from clippool.reducer.jobs import spec_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.reading import reports_in
 from clippool.server.scheduling_port import Facts, Listener, OpenJob, SoFar
@@ -175,7 +174,7 @@ class ScheduledJobs:
 
     async def so_far(self, job: str) -> SoFar:
         """Only shards that a whole quorum holds. One on a single disk is not saved, and may yet be lost."""
-        key, shards = key_of(job), spec_of(await self._jobs.find(job)).shards
+        key, shards = key_of(job), (await self._jobs.find(job)).spec.shards
         for tries_left in reversed(range(MAX_LOOKS)):
             if isinstance(found := await self._jobs.look(key, "reports"), Closed):
                 raise Conflict(f"job {job} is closed")
@@ -191,7 +190,7 @@ class ScheduledJobs:
         return SoFar(len(redone(answer[0].redos)), rows["shard"].tolist(), workers)
 
     async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
-        metrics = spec_of(await self._jobs.find(job)).metric_names
+        metrics = (await self._jobs.find(job)).spec.metric_names
         size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(workers)
         settled = asyncio.Event()
 

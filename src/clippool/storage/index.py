@@ -131,12 +131,6 @@ class Index:
             self._parts.pop(partition, None)
             self._digests[partition] = 0
 
-    def keys_between(self, first: int, end: int) -> list[int]:
-        """Within one partition."""
-        with self._lock:
-            keys = self._part(first >> PARTITION_SHIFT)[0]
-            return keys[bisect_left(keys, first) : bisect_left(keys, end)].tolist()
-
     def entries(self, partition: int) -> tuple[Keys, Keys]:
         return self.scan([partition], 0, sys.maxsize // 2)
 
