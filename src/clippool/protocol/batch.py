@@ -16,7 +16,7 @@ from clippool.model import limits
 from clippool.model.report import Refusal, RefusalCode, why_invalid
 from clippool.model.rows import Rows, are_valid, report_dtype
 from clippool.model.spec import key_of
-from clippool.protocol.health import Health
+from clippool.protocol.health import Health, has_lost_quorum
 from clippool.protocol.messages import Ack, Append, Doubt, Forward, Vote
 from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap, majority
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, TAKEOVER_S
@@ -249,7 +249,7 @@ class Batch:
                     self.unsent += filter(len, [self._conclude(part)])
                 continue
             lag_s = max(map(health.lag_s, part.reducers))
-            is_hopeless = sum(not health.is_lost(name) for name in part.reducers) < part.quorum
+            is_hopeless = has_lost_quorum(health, part.reducers)
             if is_hopeless or part.is_stuck(health) or now - part.sent_at > 2 * TAKEOVER_S + 4 * lag_s:
                 places = self._conclude(part)
                 if is_hopeless or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:

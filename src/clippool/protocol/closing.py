@@ -198,6 +198,11 @@ class Arrivals:
         return dry_at
 
 
+def infers_end(spec: Spec) -> bool:
+    """A job with a task is ended by its scheduler, which knows."""
+    return spec.close == "auto" and not spec.task
+
+
 def check_expected(expect: int | Ranges | None, shards: int) -> None:
     if isinstance(expect, list):
         ids_in(expect, shards, "expect")
@@ -237,8 +242,7 @@ class Ending:
         `changed_at` is when it last gained a shard, and `seen()` says by shard whether it has a report.
         """
         if self.ended_at is None:
-            infers = self._spec.close == "auto" and not self._spec.task
-            return arrivals.dried_up_at() if infers else math.inf, "inferred"
+            return arrivals.dried_up_at() if infers_end(self._spec) else math.inf, "inferred"
         # After an early `close`, the reports just behind the one that reached the minimum drain too.
         self._covered_at = min(self._covered_at, changed_at)
         drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at))

@@ -1,6 +1,9 @@
 """What the state machines ask about other reducers. The answers bear on time, and never on safety."""
 
+from collections.abc import Sequence
 from typing import Protocol
+
+from clippool.protocol.partitions import majority
 
 
 class Health(Protocol):
@@ -20,3 +23,8 @@ class Health(Protocol):
 
     def delay_s(self, reducer: str) -> float:
         """How long a job waits for it, which includes that lag."""
+
+
+def has_lost_quorum(health: Health, reducers: Sequence[str]) -> bool:
+    """So a call to these replicas may as well fail now."""
+    return sum(not health.is_lost(name) for name in reducers) < majority(len(reducers))

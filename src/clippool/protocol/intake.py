@@ -166,10 +166,14 @@ def _void(job_id: str, row: Row, generation: int) -> Verdict:
     )
 
 
+def out_of_range(spec: Spec, shard: int) -> str:
+    return f"shard {shard} is out of range: the job's shards are 0 to {spec.shards - 1}"
+
+
 def _why_unfit(spec: Spec, metrics: tuple[str, ...], row: Row) -> str:
     """What is wrong with a well-formed report for this job, if anything."""
     if row[_SHARD] >= spec.shards:
-        return f"shard {row[_SHARD]} is out of range: the job's shards are 0 to {spec.shards - 1}"
+        return out_of_range(spec, int(row[_SHARD]))
     if not spec.metrics:
         if metrics:
             return f"metrics: the job has one unnamed metric, not {metrics[0]!r}"

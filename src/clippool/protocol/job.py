@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from clippool.model.job import Cause, Failure
 from clippool.model.spec import Spec
 from clippool.pooling import rollout_coverage
-from clippool.protocol.closing import Arrivals, Ending
+from clippool.protocol.closing import Arrivals, Ending, infers_end
 from clippool.protocol.comparing import from_bitmap, to_bitmap
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.names import Names
@@ -85,7 +85,7 @@ class JobReplica:
 
     @property
     def infers_end(self) -> bool:
-        return self.spec.close == "auto" and not self.spec.task
+        return infers_end(self.spec)
 
     def arrivals(self) -> Arrivals:
         """The shards that came since the last call are noted as if they had come together."""

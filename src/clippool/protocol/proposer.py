@@ -30,7 +30,7 @@ from clippool.protocol.redo import decide_redo
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import NEVER
-from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD
+from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD, backoff_s
 from clippool.protocol.values import Closed, Redo, Reports
 
 # A sealed job turns reports away, and they come again and again. So a due job stays open until it can be
@@ -258,7 +258,7 @@ class Proposer:
         """Each slot backs off for another time, so that two proposers do not outbid each other for ever."""
         place = self._replica.map.placement_of(job.key).reducers.index(self._replica.name)
         turn.round, turn.failures = None, turn.failures + 1
-        turn.not_before = now + min(RETRY_S * 2 ** min(turn.failures - 1, 10), TAKEOVER_S) * (1 + place)
+        turn.not_before = now + backoff_s(turn.failures, TAKEOVER_S) * (1 + place)
 
     def _start(self, job: JobReplica, turn: Turn, reason: Reason | None, now: float) -> None:
         replica, placement = self._replica, self._replica.map.placement_of(job.key)

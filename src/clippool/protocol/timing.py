@@ -1,4 +1,4 @@
-"""The protocol's times. All but the last follow from how long a silence it takes for a failure."""
+"""The protocol's times. All but the rate of transfer follow from how long a silence it takes for a failure."""
 
 FAILURE_TIMEOUT_S = 0.12
 
@@ -8,3 +8,8 @@ TAKEOVER_S = 4 * FAILURE_TIMEOUT_S  # from a replica that seems well, and yet do
 SLOW_TICK_S = 4 * FAILURE_TIMEOUT_S  # for upkeep, and a heartbeat to every other reducer
 CALL_TIMEOUT_S = 16 * FAILURE_TIMEOUT_S  # after this, a client hears 503
 TRANSFER_S_PER_SHARD = 5e-6
+
+
+def backoff_s(failures: int, most_s: float = FAILURE_TIMEOUT_S) -> float:
+    """The wait before the next try, which doubles with each failure."""
+    return min(RETRY_S * 2.0 ** min(failures - 1, 10), most_s)

@@ -11,7 +11,7 @@ from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.report import Refusal
 from clippool.protocol.batch import Batch, Part, Routes
 from clippool.protocol.partitions import PartitionMap
-from clippool.protocol.timing import FAILURE_TIMEOUT_S, RETRY_S, TICK_S
+from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S, backoff_s
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
 from clippool.reducer.tasks import resolve
@@ -171,8 +171,7 @@ class Ingest:
                 self._answer(batch)
             elif is_stuck and batch not in self._retrying:
                 self._retrying.add(batch)
-                wait_s = min(RETRY_S * 2 ** min(batch.tries - 1, 10), FAILURE_TIMEOUT_S)
-                self._loop.call_later(wait_s, self._review, batch)
+                self._loop.call_later(backoff_s(batch.tries), self._review, batch)
         batch.awaited.discard(reducer)
         if not any(map(self._peers.is_live, batch.awaited)):
             self._leave_window(batch)

@@ -19,6 +19,7 @@ from clippool.model.spec import Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission
 from clippool.model.takeover import are_taken_over, spec_taking_over
 from clippool.protocol.closing import check_expected
+from clippool.protocol.intake import out_of_range
 from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fetched, Look, Standing, Submit
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Note, RedoRequest, keep_end
@@ -39,6 +40,11 @@ MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 
 class _SurelyNew(Overloaded):
     """A quorum has no job with the id."""
+
+
+def check_shard(spec: Spec, shard: int) -> None:
+    if not 0 <= shard < spec.shards:
+        raise Invalid(out_of_range(spec, shard))
 
 
 def id_of(job: Entry | Closed) -> str:
@@ -225,9 +231,7 @@ class Jobs:
             await self.note(key_of(job_id), Note(map_ended=True, expect=expect))
 
     async def record_failure(self, job_id: str, failure: Failure) -> None:
-        shards = (await self.find(job_id)).spec.shards
-        if not 0 <= failure.shard < shards:
-            raise Invalid(f"shard {failure.shard} is out of range: the job's shards are 0 to {shards - 1}")
+        check_shard((await self.find(job_id)).spec, failure.shard)
         if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
             raise Invalid(f"attempt must be from 0 to {limits.MAX_ATTEMPT}, not {failure.attempt}")
         failure = replace(

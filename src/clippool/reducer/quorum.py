@@ -5,9 +5,15 @@ from collections.abc import Callable, Hashable
 from typing import Any
 
 from clippool.model.errors import Unavailable
+from clippool.protocol.health import has_lost_quorum
 from clippool.protocol.messages import Decide, Doubt, Message, Nothing, Watch
 from clippool.protocol.partitions import Placement
-from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S, SLOW_TICK_S, TICK_S
+from clippool.protocol.timing import (
+    CALL_TIMEOUT_S,
+    SLOW_TICK_S,
+    TICK_S,
+    backoff_s,
+)
 from clippool.protocol.values import Closed
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
@@ -32,7 +38,7 @@ class Quorum:
         return CALL_TIMEOUT_S + 8 * max(map(self._peers.lag_s, placement.reducers))
 
     def is_hopeless(self, placement: Placement) -> bool:
-        return sum(not self._peers.is_lost(name) for name in placement.reducers) < placement.quorum
+        return has_lost_quorum(self._peers, placement.reducers)
 
     def unavailable(self, key: int) -> Unavailable:
         return Unavailable(f"fewer than {self.placement(key).quorum} of the job's replicas can answer now")
@@ -67,7 +73,7 @@ class Quorum:
             if (tries := tries + 1) >= DOUBT_FROM_TRY:
                 for reducer in placement.reducers:
                     self._peers.tell(reducer, Doubt([key]))
-            await asyncio.sleep(min(RETRY_S * 2 ** min(tries - 1, 10), FAILURE_TIMEOUT_S))
+            await asyncio.sleep(backoff_s(tries))
 
     async def wait_closed(self, key: int, wait_s: float) -> Closed | None:
         future: asyncio.Future[Closed | None] = asyncio.get_running_loop().create_future()

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.model.errors import Conflict, Expired, Invalid, Unavailable
+from clippool.model.errors import Conflict, Expired, Unavailable
 from clippool.model.job import Job, JobPage, JobSummary, Progress
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
@@ -26,7 +26,7 @@ from clippool.protocol.outcome import pool_reports, redone, running
 from clippool.protocol.tables import merged
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
 from clippool.protocol.values import Closed, Entry, Listed, Reports, Search
-from clippool.reducer.jobs import Jobs
+from clippool.reducer.jobs import Jobs, check_shard
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Offload
@@ -77,8 +77,7 @@ class Reading:
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
         spec = (await self._jobs.find(job_id)).spec
-        if not 0 <= shard < spec.shards:
-            raise Invalid(f"shard {shard} is out of range: the job's shards are 0 to {spec.shards - 1}")
+        check_shard(spec, shard)
         answer = await self._jobs.look(key_of(job_id), "reports", shard)
         if isinstance(answer, Closed):
             fetch = self._jobs.counted if shard in answer.counted else self._jobs.late

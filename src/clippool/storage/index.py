@@ -10,8 +10,8 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-PARTITION_SHIFT = 54  # a key's top 10 bits are its partition
-PARTITIONS = 1 << 64 - PARTITION_SHIFT
+from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
+
 MASK = 2**64 - 1
 LOAD_BATCH = 1 << 19  # entries sorted at once while loading
 

@@ -15,9 +15,10 @@ import msgspec
 import numpy as np
 
 from clippool.model.errors import Unavailable
+from clippool.protocol.partitions import PARTITION_SHIFT
 from clippool.storage.archive import Archive, Item, Kind
 from clippool.storage.folder import verified, with_checksum
-from clippool.storage.index import PARTITION_SHIFT, Index, Keys
+from clippool.storage.index import Index, Keys
 
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
