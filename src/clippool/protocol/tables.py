@@ -8,9 +8,7 @@ have seen the same reports hold the same bytes.
 import bisect
 import hashlib
 import io
-import mmap
 from collections.abc import Iterator, Sequence
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -20,6 +18,7 @@ from numpy.typing import NDArray
 from clippool.model.rows import Rows
 from clippool.protocol import values
 from clippool.protocol._place import place
+from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
 
@@ -31,7 +30,6 @@ _NOT_CHOSEN = -1, Reports(), b""
 MAX_RIVALS = 1_000  # of one job
 BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
-RETURN_PAGES_FROM_BYTES = 2**20  # smaller tables are reused, since a first touch of a page is costly
 
 
 def _gate_dtype(metrics: int) -> np.dtype[np.void]:
@@ -51,47 +49,16 @@ def _gate_dtype(metrics: int) -> np.dtype[np.void]:
     )
 
 
-class _Column:
-    """An array in pages that take no memory until they are written."""
-
-    def __init__(self, dtype: np.dtype[Any], cells: int, huge_pages: bool = False) -> None:
-        self._pages = mmap.mmap(-1, cells * dtype.itemsize, flags=mmap.MAP_PRIVATE)
-        if huge_pages:  # a frame's rows land all over it, and each would miss the TLB
-            with suppress(OSError):
-                self._pages.madvise(mmap.MADV_HUGEPAGE)
-        self.array: NDArray[Any] = np.frombuffer(self._pages, dtype)
-
-    def grow(self, cells: int) -> None:
-        dtype = self.array.dtype
-        del self.array  # a mapping cannot move while an array shows it
-        self._pages.resize(cells * dtype.itemsize)
-        self.array = np.frombuffer(self._pages, dtype)
-
-    def give_back(self, start: int, end: int) -> tuple[int, int]:
-        """Return the whole pages among these cells to the system, and say which cells are now surely zero."""
-        size = self.array.itemsize
-        first, last = -(-start * size // mmap.PAGESIZE), end * size // mmap.PAGESIZE
-        self._pages.madvise(mmap.MADV_DONTNEED, first * mmap.PAGESIZE, (last - first) * mmap.PAGESIZE)
-        return -(-first * mmap.PAGESIZE // size), last * mmap.PAGESIZE // size
-
-    def clear(self, start: int, end: int, needs_zeros: bool = True) -> None:
-        first = last = end
-        if (end - start) * self.array.itemsize >= RETURN_PAGES_FROM_BYTES:
-            first, last = self.give_back(start, end)
-        if needs_zeros:
-            self.array[start:first] = self.array[last:end] = 0
-
-
 class Tables:
     """A job's `handle` indexes `count`, `wake_at_count`, `changed_at` and `edits`."""
 
     def __init__(self, metrics: int) -> None:
         self.metrics, self.dtype = metrics, row_dtype(metrics)
         self.cell_dtype = np.dtype([("row", self.dtype), ("stamp", "<u8")])  # one cache line, for one metric
-        self._cells = _Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
-        self._seen = _Column(np.dtype(bool), FIRST_CELLS)
+        self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
+        self._seen = Column(np.dtype(bool), FIRST_CELLS)
         self._rivals: dict[int, list[bytes]] = {}  # by handle: cells that met another in their place
-        self._floors = _Column(np.dtype("<u4"), FIRST_CELLS)  # the least generation that is not void
+        self._floors = Column(np.dtype("<u4"), FIRST_CELLS)  # the least generation that is not void
         self._free = [(0, FIRST_CELLS)]
         self._edit = 0
         self.keys: list[int] = []  # ascending, as the first of `_gates` are
@@ -245,7 +212,7 @@ class Table:
     def open_from(self, version: int) -> None:
         self.tables.gate(self.key)["open_from"] = version
 
-    def _own(self, column: _Column) -> NDArray[Any]:
+    def _own(self, column: Column) -> NDArray[Any]:
         return column.array[self.base : self.base + self.shards]
 
     def seen(self) -> NDArray[np.bool_]:
