@@ -1,7 +1,7 @@
 import pytest
 
 from clippool.protocol.partitions import PARTITIONS, Placement, Run, Slot
-from clippool.protocol.recovery import Disk, History, Verdict, judge
+from clippool.protocol.recovery import Disk, DiskHistory, Verdict, judge
 from tests.protocol.cluster import NAMES, A, B, C, first_map
 
 BLANK, UNSURE, SURE = Disk
@@ -77,13 +77,13 @@ def test_a_leaver_that_never_recovered_is_no_proof_that_nothing_is_missing():
 
 
 def test_a_disk_is_sure_only_under_its_voucher_and_whole_only_for_the_slot_that_it_recovered():
-    history = History(whole={7: (3, "voucher")})
+    history = DiskHistory(whole={7: (3, "voucher")})
     assert [history.disk(7, 3, "voucher"), history.disk(7, 3, "another")] == [SURE, UNSURE]
     assert history.disk(7, 9, "voucher") == history.disk(8, 3, "voucher") == BLANK
 
 
 def test_a_disk_that_has_not_heard_of_the_last_run_is_blank():
-    history = History([11], {7: (3, "voucher")})
+    history = DiskHistory([11], {7: (3, "voucher")})
     history.check(Run(5, 11))
     assert history.disk(7, 3, "voucher") == SURE
     history.check(Run(6, 12))

@@ -13,14 +13,14 @@ from msgspec.structs import replace
 from clippool.protocol.job import JobReplica
 from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
 from clippool.protocol.proposer import Proposer
-from clippool.protocol.recovery import Disk, History, Verdict
+from clippool.protocol.recovery import Disk, DiskHistory, Verdict
 from clippool.protocol.register import NO_BALLOT, Proposal, Register
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
 from clippool.protocol.tables import Table
 from clippool.reducer import driver, process, rejoin
 from clippool.reducer.quorum import Quorum
-from clippool.reducer.reading import Reading
+from clippool.reducer.reading import JobReader
 from clippool.reducer.rejoin import Rejoin
 from clippool.scheduler import job as dealing
 from clippool.storage.repair import Repair
@@ -74,12 +74,12 @@ async def recovers_no_closed_jobs(real, repair, donor, partitions):
     pass
 
 
-@planted(History, "disk", f"{LOSS}|{FORGOT}")
+@planted(DiskHistory, "disk", f"{LOSS}|{FORGOT}")
 def trusts_any_disk(real, *args):
     return Disk.SURE
 
 
-@planted(History, "disk", f"{LOSS}|{FORGOT}")
+@planted(DiskHistory, "disk", f"{LOSS}|{FORGOT}")
 def trusts_an_old_disk(real, *args):
     return Disk.SURE if real(*args) else Disk.BLANK
 
@@ -153,7 +153,7 @@ def reads_past_an_accepted_value(real, replica, look, now):
         return real(replica, look, now)
 
 
-@planted(Reading, "page", "lost job")
+@planted(JobReader, "page", "lost job")
 async def never_says_partial(real, reading, search):
     return replace(await real(reading, search), partial=False)
 

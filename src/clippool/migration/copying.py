@@ -24,7 +24,7 @@ from clippool.protocol.notes import Note
 from clippool.protocol.partitions import majority
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports
 from clippool.storage.archive import Archive
-from clippool.storage.encoding import Saved, checked
+from clippool.storage.encoding import CheckedJob, checked
 from clippool.storage.folder import verified, with_checksum
 
 PAGE_JOBS = 500
@@ -120,7 +120,7 @@ async def copy_closed(
         return len(spill)
 
 
-async def _read_back(archive: Archive, keys: list[int]) -> dict[int, Saved]:
+async def _read_back(archive: Archive, keys: list[int]) -> dict[int, CheckedJob]:
     jobs = await archive.export_jobs(keys, sys.maxsize)
     return await asyncio.to_thread(
         lambda: {key: checked(job) for key, job in zip(keys, jobs, strict=True) if job}

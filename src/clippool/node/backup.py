@@ -26,7 +26,7 @@ from clippool.protocol.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server import scheduled_jobs, verdicts
 from clippool.server.supervised import Export, Listing, ListJobs, Outcome, Restore
-from clippool.storage.encoding import PackedJob, Saved, checked
+from clippool.storage.encoding import CheckedJob, PackedJob, checked
 from clippool.storage.index import Keys
 
 PAGE_JOBS = 1000
@@ -59,7 +59,7 @@ def _lacks_reports(operator: Operator, closed: Closed, packed: PackedJob) -> boo
     return not packed.counted and closed.digest != NO_REPORTS and closed.closed_ms / 1000 >= expired_before_s
 
 
-def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, Saved | None]:
+def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
     return {key: job and checked(job) for key, job in jobs.items()}
 
 
@@ -154,8 +154,8 @@ class _Backup:
         summary.jobs = self._writer.header.jobs
         return summary
 
-    async def _best_copies(self, homes: list[Home], keys: list[int]) -> dict[int, Saved | None]:
-        best: dict[int, Saved | None] = dict.fromkeys(keys)
+    async def _best_copies(self, homes: list[Home], keys: list[int]) -> dict[int, CheckedJob | None]:
+        best: dict[int, CheckedJob | None] = dict.fromkeys(keys)
         for home in list(homes):
             keys = [key for key, saved in best.items() if not saved or not saved.packed.counted]
             try:
@@ -175,7 +175,7 @@ async def restore(operator: Operator, path: Path) -> Summary:
         await operator.ledger.commit(Txn({key: 0}, {key: value}))
     for page in _pages(backup_file.read(path), summary):
         homes, partition_map = await _cluster(operator)
-        groups: dict[tuple[str, ...], list[Saved]] = {}
+        groups: dict[tuple[str, ...], list[CheckedJob]] = {}
         for saved in page:
             groups.setdefault(
                 partition_map.placement_of(key_of(saved.closed.summary.id)).reducers, []
@@ -197,7 +197,7 @@ async def restore(operator: Operator, path: Path) -> Summary:
     return summary
 
 
-def _pages(jobs: Iterator[Saved | None], summary: Summary) -> Iterator[list[Saved]]:
+def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list[CheckedJob]]:
     page, shards = [], 0
     for saved in jobs:
         if not saved:
@@ -213,11 +213,11 @@ def _pages(jobs: Iterator[Saved | None], summary: Summary) -> Iterator[list[Save
 
 
 async def _restore_to(
-    operator: Operator, homes: dict[str, Home], jobs: list[Saved], silent: set[str]
+    operator: Operator, homes: dict[str, Home], jobs: list[CheckedJob], silent: set[str]
 ) -> list[Outcome]:
     """Through any one replica. What that adds to its own archive alone then goes to the others."""
 
-    async def send(name: str, some: list[Saved]) -> list[Outcome]:
+    async def send(name: str, some: list[CheckedJob]) -> list[Outcome]:
         node, index = homes[name]
         return await operator.link.call(node, Restore(index, [saved.packed for saved in some]), list[Outcome])
 

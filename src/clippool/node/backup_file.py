@@ -18,8 +18,8 @@ from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
 from clippool.model.spec import key_of
 from clippool.storage.encoding import (
+    CheckedJob,
     PackedJob,
-    Saved,
     checked,
     pack_closed,
     pack_reports,
@@ -106,7 +106,7 @@ def read_ledger(path: Path) -> dict[bytes, bytes]:
         return (_header(path, db) or Header()).ledger
 
 
-def read(path: Path) -> Iterator[Saved | None]:
+def read(path: Path) -> Iterator[CheckedJob | None]:
     """Each job whose result is sound, and a None for each job with any damage."""
     with _opened(path, "ro") as db:
         if not (header := _header(path, db)):
@@ -125,7 +125,7 @@ def read(path: Path) -> Iterator[Saved | None]:
                 yield None
 
 
-def _read_format_1(db: sqlite3.Connection) -> Iterator[Saved | None]:
+def _read_format_1(db: sqlite3.Connection) -> Iterator[CheckedJob | None]:
     """Its results have no checksums, so only their form can be checked, and their reports' digests."""
     by_time = "SELECT job FROM jobs ORDER BY (SELECT max(key) FROM indexes WHERE job = jobs.job) DESC"
     query = "SELECT CAST(closed AS BLOB), CAST(reports AS BLOB) FROM jobs WHERE job = ?"
@@ -140,7 +140,7 @@ def _read_format_1(db: sqlite3.Connection) -> Iterator[Saved | None]:
             yield None
             continue
         packed = PackedJob(pack_closed(closed), pack_reports(new) if new and new.rows else None, None)
-        yield Saved(closed, packed) if job == b"%016x" % key_of(old.job.id) else None
+        yield CheckedJob(closed, packed) if job == b"%016x" % key_of(old.job.id) else None
 
 
 @contextlib.contextmanager

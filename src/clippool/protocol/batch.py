@@ -16,7 +16,7 @@ from clippool.model import limits
 from clippool.model.report import Refusal, RefusalCode, why_invalid
 from clippool.model.rows import Rows, are_valid, report_dtype
 from clippool.model.spec import key_of
-from clippool.protocol.health import Health, has_lost_quorum
+from clippool.protocol.health import PeerHealth, has_lost_quorum
 from clippool.protocol.messages import Ack, Append, Doubt, Forward, Vote
 from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap, majority
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, TAKEOVER_S
@@ -82,7 +82,7 @@ class Part:
         votes = [vote for vote, _ in exceptions if vote != Vote.RETRY]
         return next((one for one in exceptions if votes.count(one[0]) >= self.quorum), None)
 
-    def is_stuck(self, health: Health) -> bool:
+    def is_stuck(self, health: PeerHealth) -> bool:
         """Whether a replica has said no, and the answers still expected will not settle every row."""
         expected = sum(map(health.is_live, self.awaited))
         has_no = bool(self.exceptions) or self.acks + len(self.awaited) < len(self.reducers)
@@ -94,7 +94,7 @@ class RelayedPart(Part):
 
     __slots__ = ()
 
-    def is_overdue(self, health: Health, now: float) -> bool:
+    def is_overdue(self, health: PeerHealth, now: float) -> bool:
         (relay,), waited_s = self.reducers, now - self.sent_at
         lag_s = health.lag_s(relay)
         is_silent = min(waited_s, health.unheard_s(relay)) > RELAY_SILENT_S + 2 * lag_s
@@ -202,7 +202,7 @@ class Batch:
                     Forward(self._metrics, self._assigned, rows[start * size : end * size], *workers),
                 )
 
-    def on_answer(self, reducer: str, parts: list[Part], answer: object, health: Health) -> bool:
+    def on_answer(self, reducer: str, parts: list[Part], answer: object, health: PeerHealth) -> bool:
         """Count one reducer's answer to its frame. True if some rows are now stuck."""
         at, offset, is_stuck = 0, 0, False
         for part in parts:
@@ -240,7 +240,7 @@ class Batch:
                 self._refuse(part.places.item(row), code, verdict[1])
         return part.places[unsettled]
 
-    def review(self, health: Health, now: float) -> list[tuple[str, Doubt]]:
+    def review(self, health: PeerHealth, now: float) -> list[tuple[str, Doubt]]:
         """Make the rows that are stuck `unsent` again, or give them up."""
         doubts = []
         for part in list(self._parts):

@@ -6,7 +6,7 @@ from typing import Protocol
 from clippool.protocol.partitions import majority
 
 
-class Health(Protocol):
+class PeerHealth(Protocol):
     def is_live(self, reducer: str) -> bool: ...
 
     def is_able(self, reducer: str, partition: int) -> bool:
@@ -25,6 +25,6 @@ class Health(Protocol):
         """How long a job waits for it, which includes that lag."""
 
 
-def has_lost_quorum(health: Health, reducers: Sequence[str]) -> bool:
+def has_lost_quorum(health: PeerHealth, reducers: Sequence[str]) -> bool:
     """So a call to these replicas may as well fail now."""
     return sum(not health.is_lost(name) for name in reducers) < majority(len(reducers))

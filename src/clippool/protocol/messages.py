@@ -10,7 +10,7 @@ import msgspec
 
 from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PartitionMap
-from clippool.protocol.recovery import Disk, History
+from clippool.protocol.recovery import Disk, DiskHistory
 from clippool.protocol.register import Ballot, Proposal, Register
 from clippool.protocol.values import Decision, Entry, Listed, Redo, Reports, Search
 
@@ -330,7 +330,7 @@ class Forget(Message, tag=33):
 
 
 class Checkpoint(Message, tag=34):
-    history: History
+    history: DiskHistory
 
 
 Record = Append | Late | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint

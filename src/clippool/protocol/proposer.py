@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from clippool.model.job import Cause
 from clippool.protocol import values
 from clippool.protocol.comparing import holds, lacked, to_bitmap
-from clippool.protocol.health import Health
+from clippool.protocol.health import PeerHealth
 from clippool.protocol.job import JobReplica, Reason
 from clippool.protocol.messages import (
     Accept,
@@ -79,7 +79,7 @@ class Proposer:
     For each round in `to_snapshot`, it makes the job's table quick to choose, and then calls `go_on`.
     """
 
-    def __init__(self, replica: Replica, health: Health) -> None:
+    def __init__(self, replica: Replica, health: PeerHealth) -> None:
         self._replica, self._state, self._out, self._health = replica, replica.state, replica.out, health
         self._turns: dict[int, Turn] = {}
         self._timers: list[tuple[float, int]] = []

@@ -72,7 +72,7 @@ def judge(
     return Verdict.ASK_OPERATOR
 
 
-class History(msgspec.Struct):
+class DiskHistory(msgspec.Struct):
     """Logged: what lets the next run judge this disk."""
 
     runs: list[int] = []  # the ids of the latest runs

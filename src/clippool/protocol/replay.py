@@ -21,14 +21,14 @@ from clippool.protocol.messages import (
     Record,
 )
 from clippool.protocol.partitions import partition_of
-from clippool.protocol.recovery import History
+from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.state import State
 from clippool.protocol.values import Unreadable
 
 
-def replay(state: State, records: Iterable[Record], now: float) -> tuple[History, set[int]]:
+def replay(state: State, records: Iterable[Record], now: float) -> tuple[DiskHistory, set[int]]:
     """The latest history, and the keys of the jobs that their records did not rebuild."""
-    history, misfits = History(), set[int]()
+    history, misfits = DiskHistory(), set[int]()
     for record in records:
         match record:
             case Append():

@@ -1,6 +1,6 @@
 """One reducer as a replica of its partitions: where it may vote, and how it answers for registers and reads.
 
-Methods take a message and the time, change the `State`, and leave their effects in the `Outbox`. What they
+Methods take a message and the time, change the `State`, and add what they cause to `Effects`. What they
 return is the answer, which like every vote may leave only once the log is on disk.
 """
 
@@ -37,7 +37,7 @@ from clippool.protocol.values import Closed, Decision, Unreadable
 
 
 @dataclass
-class Outbox:
+class Effects:
     records: list[Record] = field(default_factory=list)  # for the log, in order
     messages: list[tuple[str, Message]] = field(default_factory=list)  # may leave at once
     votes: list[tuple[str, Message]] = field(default_factory=list)  # may leave once the log is on disk
@@ -48,7 +48,7 @@ class Outbox:
 
 class Replica:
     def __init__(self, name: str, state: State) -> None:
-        self.name, self.state, self.out = name, state, Outbox()
+        self.name, self.state, self.out = name, state, Effects()
         self.map = PartitionMap(0, [], [], [])
         self.run_id = 0
         self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes

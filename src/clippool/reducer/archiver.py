@@ -8,7 +8,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol import values
 from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import Ages, Checkpoint, Copy
-from clippool.protocol.recovery import History
+from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.tables import WHOLE
 from clippool.reducer.driver import Driver
 from clippool.reducer.ports import Ports
@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 
 
 class Archiver:
-    def __init__(self, driver: Driver, history: History, ports: Ports) -> None:
+    def __init__(self, driver: Driver, history: DiskHistory, ports: Ports) -> None:
         self._driver, self._state, self._history = driver, driver.replica.state, history
         self._log, self._archive, self._now = ports.log, ports.archive, ports.clock.now
         self._turn = asyncio.Lock()

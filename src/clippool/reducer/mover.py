@@ -7,7 +7,7 @@ from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.protocol.layout import next_step, plan, reducers_of, replicas_for, settle
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, node_of
-from clippool.protocol.recovery import History
+from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import Driver
@@ -26,7 +26,7 @@ class Mover:
     def __init__(
         self,
         driver: Driver,
-        history: History,
+        history: DiskHistory,
         archiver: Archiver,
         repair: Repair,
         maps: Maps,

@@ -27,7 +27,7 @@ from clippool.reducer.mover import Mover
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
-from clippool.reducer.reading import Reading
+from clippool.reducer.reading import JobReader
 from clippool.reducer.rejoin import Rejoin
 from clippool.reducer.relay import RelayingIngest
 from clippool.reducer.tasks import Tasks
@@ -79,7 +79,7 @@ class Reducer:
         self.ingest = RelayingIngest(peers, ports.clock)
         self._quorum = Quorum(peers, maps, ports.clock)
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
-        self.reading = Reading(self.jobs, maps, peers, ports.offload)
+        self.reading = JobReader(self.jobs, maps, peers, ports.offload)
         self._answers = Answers(driver, self.admission, peers, ports)
         self._repair = Repair(ports.archive, self._ask_for_repair)
         self._rejoin = Rejoin(driver, history, voucher, archiver, self._repair, maps, peers, ports, tasks)

@@ -42,7 +42,7 @@ def reports_in(standings: list[Standing]) -> Reports:
     return merged([one.reports for one in standings if one.reports]) or Reports()
 
 
-class Reading:
+class JobReader:
     def __init__(self, jobs: Jobs, maps: Maps, peers: Peers, offload: Offload) -> None:
         self._jobs, self._maps, self._peers, self._offload = jobs, maps, peers, offload
         self.fleet: Callable[[str, Spec], Awaitable[Fleet]] = _no_fleet

@@ -9,7 +9,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.donating import Receiver, donate
 from clippool.protocol.messages import Decide, Donation, Recover
 from clippool.protocol.partitions import Placement, node_of
-from clippool.protocol.recovery import Disk, History, Verdict, donors, judge, missing_donors
+from clippool.protocol.recovery import Disk, DiskHistory, Verdict, donors, judge, missing_donors
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
 from clippool.protocol.values import Unreadable
 from clippool.reducer.archiver import Archiver
@@ -29,7 +29,7 @@ class Rejoin:
     def __init__(
         self,
         driver: Driver,
-        history: History,
+        history: DiskHistory,
         voucher: str,
         archiver: Archiver,
         repair: Repair,

@@ -16,7 +16,7 @@ from clippool.scheduler import tickets
 from clippool.scheduler.job import Job
 from clippool.scheduler.outbox import Note, Read, Redo, Save, Step
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
-from clippool.server.scheduling_port import Facts, Fleet, OpenJob, SchedulingPort
+from clippool.server.scheduling_port import Facts, FleetView, OpenJob, SchedulingPort
 from clippool.server.verdicts import Verdicts
 from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
 
@@ -130,13 +130,13 @@ class Schedulers:
     def parity_peers(self, worker: WorkerInfo) -> list[Mailbox]:
         return self._task(worker.task).scheduler.fleet.parity_peers(worker)
 
-    def fleet(self, name: str, version: str | None, job_id: str) -> Fleet:
+    def fleet(self, name: str, version: str | None, job_id: str) -> FleetView:
         if not (task := self._tasks.get(name)):
-            return Fleet(0)
+            return FleetView(0)
         fleet, job = task.scheduler.fleet, task.scheduler.jobs.get(job_id)
         members = (fleet.known.get(member) for member in (job.paces.members if job else ()))
         slow = sorted(worker.name for worker in members if worker and worker.is_shown_slow)
-        return Fleet(fleet.census(version, self._port.now()).workers, slow[:MAX_LISTED_SLOW_WORKERS])
+        return FleetView(fleet.census(version, self._port.now()).workers, slow[:MAX_LISTED_SLOW_WORKERS])
 
     def statuses(self) -> list[WorkerStatus]:
         return [status for task in self._tasks.values() for status in task.scheduler.standings.statuses()]

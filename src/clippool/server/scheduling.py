@@ -16,7 +16,7 @@ from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
 from clippool.model.spec import Spec
 from clippool.server.routing import Request, Response, Route
 from clippool.server.schedulers import Schedulers
-from clippool.server.scheduling_port import Fleet, OpenJob, SchedulingPort
+from clippool.server.scheduling_port import FleetView, OpenJob, SchedulingPort
 from clippool.server.verdicts import Verdicts
 from clippool.wire.work import MAX_POLL_S, Order, Take, TaskName, Tell, WorkerInfo, encode
 
@@ -122,12 +122,12 @@ class Scheduling:
     def on_closed(self, job: str) -> None:
         self._schedulers.on_closed(job)
 
-    async def fleet(self, job: str, spec: Spec) -> Fleet:
+    async def fleet(self, job: str, spec: Spec) -> FleetView:
         with suppress(Unavailable):
             if reducer := self._port.scheduler_of(task := spec.task or ""):
                 answer = await self._ask(reducer, _Fleet(task, spec.task_version, job), FLEET_TIMEOUT_S)
-                return msgspec.json.decode(answer, type=Fleet)
-        return Fleet()
+                return msgspec.json.decode(answer, type=FleetView)
+        return FleetView()
 
     async def on_ask(self, body: bytes) -> bytes:
         message = _message(body)

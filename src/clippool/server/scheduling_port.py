@@ -43,7 +43,7 @@ class Facts(msgspec.Struct, frozen=True, omit_defaults=True):
     map_ended: bool = False
 
 
-class Fleet(msgspec.Struct, frozen=True):
+class FleetView(msgspec.Struct, frozen=True):
     """For a running job's progress."""
 
     workers: int | None = None  # the live ones that may run it; None if the scheduler did not answer
@@ -65,7 +65,7 @@ class Listener(Protocol):
     async def on_ask(self, body: bytes) -> bytes:
         """Answer another reducer's `ask`. It may take a few seconds."""
 
-    async def fleet(self, job: str, spec: Spec) -> Fleet:
+    async def fleet(self, job: str, spec: Spec) -> FleetView:
         """Any reducer may call this, for a job with a task. It never raises."""
 
 

@@ -89,13 +89,13 @@ class PackedJob(NamedTuple):
     late: bytes | None
 
 
-class Saved(NamedTuple):
+class CheckedJob(NamedTuple):
     closed: Closed
     packed: PackedJob  # without any reports that failed their check
 
 
-def checked(packed: PackedJob) -> Saved:
+def checked(packed: PackedJob) -> CheckedJob:
     closed = unpack_closed(packed.closed)
     if packed.counted and unpack_reports(packed.counted).digest() != closed.digest:
         packed = packed._replace(counted=None)
-    return Saved(closed, packed)
+    return CheckedJob(closed, packed)

@@ -24,7 +24,7 @@ JOB_WEIGHT_SHARDS = 70  # what a cached job takes beside its shards
 Late = tuple[int, int, Reports]  # a job's key, when it closed, and reports
 
 
-class Link(msgspec.Struct, array_like=True, gc=False):
+class ChainLink(msgspec.Struct, array_like=True, gc=False):
     previous: int  # a place, or 0
     rows: bytes  # in any order
     names: dict[int, str]
@@ -37,7 +37,7 @@ class Chain(NamedTuple):
     shards: "array[int]"
 
 
-_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Link).decode
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(ChainLink).decode
 
 
 @cache
@@ -129,12 +129,12 @@ class LateReports:
             self.digests.drop(partition)
 
 
-def _new_in(parts: list[Late], chain: Chain) -> tuple[Sequence[int], Link]:
+def _new_in(parts: list[Late], chain: Chain) -> tuple[Sequence[int], ChainLink]:
     first = parts[0][2]
     row = _shard_of_row(first.metrics)
     if len(parts) == 1 and len(first.rows) == row.size:  # the usual case
         shard = row.unpack(first.rows)
-        return () if shard[0] in chain.shards else shard, Link(
+        return () if shard[0] in chain.shards else shard, ChainLink(
             chain.place, first.rows, first.names, first.metrics
         )
     held, names = set(chain.shards), dict[int, str]()
@@ -144,4 +144,4 @@ def _new_in(parts: list[Late], chain: Chain) -> tuple[Sequence[int], Link]:
         for at, (one,) in enumerate(row.iter_unpack(reports.rows)):
             if one not in held and one not in new:
                 new[one] = reports.rows[at * row.size : (at + 1) * row.size]
-    return list(new), Link(chain.place, b"".join(new.values()), names, first.metrics)
+    return list(new), ChainLink(chain.place, b"".join(new.values()), names, first.metrics)

@@ -30,7 +30,7 @@ LAST_KEY = 2**64 - 1
 logger = logging.getLogger(__name__)
 
 
-class Survey(msgspec.Struct, tag=3):
+class ComparePartitions(msgspec.Struct, tag=3):
     """Answered with the partitions whose digests differ."""
 
     kind: Kind
@@ -52,12 +52,12 @@ class Differing(msgspec.Struct):
     last: int  # how far the donor got
 
 
-class Fetch(msgspec.Struct, tag=2):
+class FetchItems(msgspec.Struct, tag=2):
     kind: Kind
     keys: list[int]
 
 
-class Fetched(msgspec.Struct):
+class FetchedItems(msgspec.Struct):
     items: list[Item]
     done: int  # how many of the keys this answers
 
@@ -99,8 +99,8 @@ class Repair:
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
-        request = msgspec.msgpack.decode(_opened(body), type=Survey | Compare | Fetch)
-        if isinstance(request, Survey):
+        request = msgspec.msgpack.decode(_opened(body), type=ComparePartitions | Compare | FetchItems)
+        if isinstance(request, ComparePartitions):
             own = self._archive.index(request.kind).digests(request.partitions)
             return _seal(
                 [p for p, a, b in zip(request.partitions, request.digests, own, strict=True) if a != b]
@@ -108,7 +108,9 @@ class Repair:
         if isinstance(request, Compare):
             return _seal(self._compare(request))
         with _unless_disk_fails():
-            return _seal(Fetched(*await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)))
+            return _seal(
+                FetchedItems(*await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES))
+            )
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -124,7 +126,7 @@ class Repair:
     ) -> AsyncIterator[tuple[Keys, Keys]]:
         """The entries of the donor's index that ours lacks."""
         index, start, wanted = self._archive.index(kind), 0, sorted(set(partitions))
-        survey = _seal(Survey(kind, wanted, index.digests(wanted)))
+        survey = _seal(ComparePartitions(kind, wanted, index.digests(wanted)))
         wanted = msgspec.msgpack.decode(_opened(await self._ask(donor, survey)), type=list[int])
         while wanted and start <= LAST_KEY:
             keys, values = index.scan(wanted, start, MAX_COMPARED_KEYS)
@@ -150,13 +152,15 @@ class Repair:
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS])
             body, stored = await asyncio.gather(
-                self._ask(donor, _seal(Fetch(kind, page))), self._absorb(kind, items), return_exceptions=True
+                self._ask(donor, _seal(FetchItems(kind, page))),
+                self._absorb(kind, items),
+                return_exceptions=True,
             )
             if isinstance(stored, BaseException):
                 raise stored
             if isinstance(body, BaseException):
                 raise body
-            reply = msgspec.msgpack.decode(_opened(body), type=Fetched)
+            reply = msgspec.msgpack.decode(_opened(body), type=FetchedItems)
             items, given = reply.items, {item[0] for item in reply.items}
             refused += [key for key in page[: reply.done] if key not in given]
             at += reply.done
@@ -201,7 +205,7 @@ class Repair:
             await self._copy(donor, "late", chunks.tolist())
 
     async def copy_reports(self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int) -> int:
-        """Fetch rotten results, lacking reports and late ones, from a partition's other replicas.
+        """FetchItems rotten results, lacking reports and late ones, from a partition's other replicas.
 
         Returns how many are still lacking because a holder did not answer.
         """
