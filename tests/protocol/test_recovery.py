@@ -76,15 +76,15 @@ def test_a_leaver_that_never_recovered_is_no_proof_that_nothing_is_missing():
     assert verdict(BLANK, {A: BLANK, B: UNSURE, C: SURE}, moved(leaver_settled=False), NEW) == ASK_OPERATOR
 
 
-def test_a_disk_is_sure_only_under_its_voucher_and_whole_only_for_the_slot_that_it_recovered():
-    history = DiskHistory(whole={7: (3, "voucher")})
-    assert [history.disk(7, 3, "voucher"), history.disk(7, 3, "another")] == [SURE, UNSURE]
-    assert history.disk(7, 9, "voucher") == history.disk(8, 3, "voucher") == BLANK
+def test_a_disk_is_sure_only_under_its_supervision_id_and_whole_only_for_the_slot_that_it_recovered():
+    history = DiskHistory(whole={7: (3, "supervision_id")})
+    assert [history.disk(7, 3, "supervision_id"), history.disk(7, 3, "another")] == [SURE, UNSURE]
+    assert history.disk(7, 9, "supervision_id") == history.disk(8, 3, "supervision_id") == BLANK
 
 
 def test_a_disk_that_has_not_heard_of_the_last_run_is_blank():
-    history = DiskHistory([11], {7: (3, "voucher")})
+    history = DiskHistory([11], {7: (3, "supervision_id")})
     history.check(Run(5, 11))
-    assert history.disk(7, 3, "voucher") == SURE
+    assert history.disk(7, 3, "supervision_id") == SURE
     history.check(Run(6, 12))
-    assert history.disk(7, 3, "voucher") == BLANK
+    assert history.disk(7, 3, "supervision_id") == BLANK

@@ -32,7 +32,7 @@ class Machine:
         self.name = name
         self.disks = {f"{name}/{index}": fakes.Disk() for index in range(reducers)}
         self.troubles = Counter()  # the faults of each kind that are in force; they may overlap
-        self.voucher = None  # None while its supervisor is not running
+        self.supervision_id = None  # None while its supervisor is not running
         self.skew_s = 0.0
         self.has_rot = False
         self.is_spoiled = False  # from a fault of its disks until the cluster is well again
@@ -57,7 +57,9 @@ class Process:
             offload=self._offload,
             random=Random(world.random.getrandbits(64)),
         )
-        self.reducer = Reducer(self.name, world.membership.nodes, world.tuning, self.machine.voucher, ports)
+        self.reducer = Reducer(
+            self.name, world.membership.nodes, world.tuning, self.machine.supervision_id, ports
+        )
         world.on_start(self)
         scheduling = Scheduling(ScheduledJobs(self.reducer), "secret", ports.random)
         world.routes[self.reducer] = {route.pattern: route.handler for route in scheduling.routes()}
@@ -147,7 +149,7 @@ class World:
     def boot(self, machine):
         """Start whatever of the machine is not running, unless it is held down."""
         if machine.name in self.machines and not machine.troubles["down"]:
-            machine.voucher = machine.voucher or f"{self.random.getrandbits(32):x}"
+            machine.supervision_id = machine.supervision_id or f"{self.random.getrandbits(32):x}"
             for name in machine.disks:
                 if name not in self.processes:
                     self.trace(f"start {name}")
@@ -165,7 +167,7 @@ class World:
             process.loop.call_later(self.weather.delay_s(self.random, usual_s), process.network.on_lost, lost)
 
     def shut_down(self, machine):
-        is_noticed, machine.voucher = self.random.random() < 0.5, None
+        is_noticed, machine.supervision_id = self.random.random() < 0.5, None
         for name, disk in machine.disks.items():
             self.kill(name, is_noticed)
             disk.archive.lose_power()

@@ -11,7 +11,7 @@ PORTS_PER_NODE = 16
 MAX_REDUCERS_PER_NODE = PORTS_PER_NODE - 4
 
 # What a supervisor and its reducers agree on, beside `ReducerSettings`.
-EXIT_LOG_UNTRUSTED = 70  # a write failed, so the next start gets a new voucher
+EXIT_LOG_UNTRUSTED = 70  # a write failed, so the next start gets a new `supervision_id`
 WAITING_FILE = "waiting"  # in the node's folder, while the supervisor has a reason for /healthz to show
 
 
@@ -95,7 +95,7 @@ class ReducerSettings(msgspec.Struct, frozen=True, kw_only=True):
     tls: Tls | None  # for clients and peers; None only on loopback
     tuning: Tuning = Tuning()
     # Random, and the same only for starts between which one supervisor has watched over this reducer's log.
-    voucher: str
+    supervision_id: str  # the same across restarts for as long as the supervisor has watched over the disk
 
 
 class ReducerHealth(msgspec.Struct, frozen=True, kw_only=True):

@@ -35,11 +35,11 @@ class ReducerProcess:
         self._exchange: asyncio.Task[bytes] | None = None
 
     async def run(self) -> None:
-        backoff, voucher = Backoff(), secrets.token_hex(16)
+        backoff, supervision_id = Backoff(), secrets.token_hex(16)
         while True:
-            code = await self._run_once(voucher)
+            code = await self._run_once(supervision_id)
             if code == EXIT_LOG_UNTRUSTED:
-                voucher = secrets.token_hex(16)
+                supervision_id = secrets.token_hex(16)
             log.warning(
                 "a reducer ended, and will restart", extra={"reducer": self._index, "exit_code": code}
             )
@@ -70,20 +70,20 @@ class ReducerProcess:
         self._exchange = asyncio.create_task(exchange())
         return await asyncio.shield(self._exchange)
 
-    async def _run_once(self, voucher: str) -> int:
+    async def _run_once(self, supervision_id: str) -> int:
         command = [sys.executable, "-P", "-m", "clippool.server"]
         env, lock_fd = ALLOCATOR | os.environ | {"OPENBLAS_NUM_THREADS": "1"}, self._folder.lock_fd
         ours, theirs = socket.socketpair()
         reader, writer = await asyncio.open_connection(sock=ours)
         with theirs, contextlib.closing(writer):
-            writer.write(msgspec.json.encode(self._settings(voucher)) + b"\n")
+            writer.write(msgspec.json.encode(self._settings(supervision_id)) + b"\n")
             async with running(command, env, lock_fd, STOP_TIMEOUT_S, stdin=theirs.fileno()) as child:
                 self._streams = reader, writer
                 code = await child.wait()
                 self._streams = None
         return code
 
-    def _settings(self, voucher: str) -> ReducerSettings:
+    def _settings(self, supervision_id: str) -> ReducerSettings:
         config, name, known = self._config, self._node.name, self._folder.known.nodes
         return ReducerSettings(
             node=name,
@@ -95,5 +95,5 @@ class ReducerProcess:
             ledger_tls=config.tls(name),
             tls=config.tls(name) if config.settings.tls else None,
             tuning=config.settings.tuning,
-            voucher=voucher,
+            supervision_id=supervision_id,
         )

@@ -1,14 +1,16 @@
 """When a job's map phase has ended, judged from the times at which its shards arrive.
 
-Each new shard buys time, and the map phase has ended when that time runs out. The most that can be bought
-ahead is the job's *patience*, the longest of:
+Each new shard extends an idle time-out, and the map phase has ended when that expires. The time-out never
+reaches further ahead than the job's *patience*, the longest of:
 
 - `MIN_PATIENCE_S`;
 - the time that the latest shards took, which grows as a map tails off and scales to a map of hours;
 - the job's longest pause, such as the one between two waves of shards, with a margin.
 
-`TRICKLE_SHARE` of the shards buy one patience less `DISCOUNT_S`, so a few slow workers cannot keep a large
-job open. A silence longer than the patience is either a pause or the wait for a straggler. It counts only
+It takes `TRICKLE_SHARE` of the shards to extend it by the patience less `DISCOUNT_S`, so a few slow workers
+cannot keep a large job open.
+
+A silence longer than the patience is either a pause or the wait for a straggler. It counts only
 once enough shards have followed it, or while too many are missing for stragglers to explain.
 
 Two signs suggest that more will come after that: a recorded failure, which a second pass may mend, and a
@@ -116,9 +118,9 @@ class Arrivals:
             self._doubt_s = 0.0
 
         patience_s = self._renew_patience()
-        bought_s = worth * (patience_s - DISCOUNT_S)
+        added_s = worth * (patience_s - DISCOUNT_S)
         self._dry_at = (
-            now + patience_s if self._dry_at < now else min(self._dry_at + bought_s, now + patience_s)
+            now + patience_s if self._dry_at < now else min(self._dry_at + added_s, now + patience_s)
         )
         self._drained_at = min(max(self._drained_at, now) + worth * DRAIN_QUIET_S, now + DRAIN_QUIET_S)
 
@@ -188,7 +190,7 @@ class Arrivals:
     def _quiet_at(self) -> float:
         if not self._counted:
             return math.inf
-        # Reports held up by a fault are resent, so a short quiet after it vouches for the whole silence.
+        # Reports held up by a fault are resent, so a short quiet after it shows that none is waiting.
         dry_at = max(self._dry_at, self._retried_at + min(self._patience_s / 2, MAX_RESEND_S))
         if self._lacks_many:
             silence_s = FIRST_PAUSE_MARGIN * max(self._lead_in_s, self._doubt_s)

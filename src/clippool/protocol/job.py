@@ -171,7 +171,7 @@ class JobReplica:
             ending = self.ending.due(arrivals, table.changed_at, table.count, table.seen)
         return ending if ending[0] < deadline[0] and self.is_covered() else deadline
 
-    def next_telling_count(self) -> int:
+    def next_count_to_check(self) -> int:
         """The count of reports at which `due` may next come sooner."""
         count, expect = self.table.count, self.ending.expect
         if count < self.min_shards:

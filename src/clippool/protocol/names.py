@@ -45,7 +45,7 @@ class Names:
         return names
 
     @property
-    def is_crowded(self) -> bool:
+    def needs_pruning(self) -> bool:
         return len(self.by_key) > self._prune_at
 
     def keep_only(self, workers: list[NDArray[np.uint64]]) -> None:

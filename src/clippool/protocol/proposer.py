@@ -176,7 +176,7 @@ class Proposer:
         if self._replica.epochs[job.partition] == NEVER:
             return
         if job.entry:
-            job.table.wake_at(job.next_telling_count())
+            job.table.wake_at(job.next_count_to_check())
         at, reason = (
             (self._give_up_at(job, turn.round), None) if turn.round else self._start_at(job, turn, now)
         )
@@ -205,7 +205,7 @@ class Proposer:
         return turn
 
     def _patience_s(self, job: JobReplica, reducers: list[str]) -> float:
-        """Busy is not dead: a peer gets the longer, the longer its queues are."""
+        """The wait grows with the peers' queues, so that a busy one is not taken for dead."""
         size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
         return TAKEOVER_S + size_s + 3 * max(map(self._health.delay_s, reducers))
 

@@ -65,9 +65,8 @@ def judge(
         return Verdict.WAIT
     # The slot's last settled holder was never asked, so its disk and an old one could be a majority.
     skipped_a_holder = not slot.leaver_settled and copied.get(slot.leaver) == Disk.BLANK
-    if (whole == placement.quorum and not skipped_a_holder) or partition_map.epoch(
-        placement
-    ) < partition_map.accept_loss_before:
+    is_loss_accepted = partition_map.epoch(placement) < partition_map.accept_loss_before
+    if (whole == placement.quorum and not skipped_a_holder) or is_loss_accepted:
         return Verdict.VOTE
     return Verdict.ASK_OPERATOR
 
@@ -76,7 +75,7 @@ class DiskHistory(msgspec.Struct):
     """Logged: what lets the next run judge this disk."""
 
     runs: list[int] = []  # the ids of the latest runs
-    # For each partition whose history is here: the slot's `since`, and the voucher of the run that knew so.
+    # For each partition whose history is here: the slot's `since`, and that run's `supervision_id`.
     whole: dict[int, tuple[int, str]] = {}
     archive_sequence: int = 0
     partition_map: PartitionMap | None = None  # in case etcd loses it
@@ -90,8 +89,8 @@ class DiskHistory(msgspec.Struct):
             self.whole = {}
         return is_old
 
-    def disk(self, partition: int, since: int | None, voucher: str) -> Disk:
-        known_since, known_voucher = self.whole.get(partition, (-1, ""))
+    def disk(self, partition: int, since: int | None, supervision_id: str) -> Disk:
+        known_since, known_supervision_id = self.whole.get(partition, (-1, ""))
         if known_since != since:
             return Disk.BLANK
-        return Disk.SURE if known_voucher == voucher else Disk.UNSURE
+        return Disk.SURE if known_supervision_id == supervision_id else Disk.UNSURE

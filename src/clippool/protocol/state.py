@@ -92,7 +92,7 @@ class State:
         return job
 
     def prune_names(self) -> None:
-        if self.names.is_crowded:
+        if self.names.needs_pruning:
             self.names.keep_only([job.table.column("worker") for job in self.jobs.values() if job.entry])
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
@@ -193,7 +193,7 @@ class State:
         self.late_segment = min(self.late_segment, self.segment)
 
     def new_late(self, offered: list[tuple[int, int, Reports]]) -> list[tuple[int, int, Reports]]:
-        """Replicas that recover from each other get their own back, which would double at each try."""
+        """Those not held yet. Replicas that recover from each other are also offered their own."""
         held = {(key, reports.rows) for key, _, reports in self.late} if offered else set()
         return [one for one in offered if (one[0], one[2].rows) not in held]
 

@@ -1,4 +1,4 @@
-"""The protocol's times. All but the rate of transfer follow from how long a silence it takes for a failure."""
+"""The protocol's time-outs, as multiples of the silence that it takes for a failure."""
 
 FAILURE_TIMEOUT_S = 0.12
 

@@ -23,12 +23,8 @@ from clippool.reducer.ports import Ports
 class Answers:
     def __init__(self, driver: Driver, admission: Admission, peers: Peers, ports: Ports) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
-        self._admission, self._peers, self._archive, self._now = (
-            admission,
-            peers,
-            ports.archive,
-            ports.clock.now,
-        )
+        self._admission, self._peers = admission, peers
+        self._archive, self._now = ports.archive, ports.clock.now
         self.on_result: Callable[[int, Closed], None] = lambda key, closed: None
         # Each has two generations, since callers ask again for as long as they care.
         self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}

@@ -19,8 +19,8 @@ from clippool.reducer.tasks import resolve
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
 WINDOW_BYTES = 2**21  # on their way at once, so that a replica's turn of the loop stays short
-# A batch costs each replica a frame and a sync. So a trickle, which goes on with no lull, is gathered for
-# longer than a burst, and the longer the more reducers there are.
+# A batch costs each replica a frame and a sync. So a trickle (requests that keep coming with no lull) is
+# gathered for longer than a burst. The time grows with the number of reducers.
 MIN_GATHER_S, MIN_TIMER_S = 0.002, 0.001
 GATHER_S, GATHER_S_PER_REDUCER = 0.0145, 0.0005
 STRETCH_BELOW_IDLE_SHARES, STRETCH_SLACK = (

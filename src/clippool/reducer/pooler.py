@@ -11,7 +11,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
 MAX_INLINE_BYTES = 2**19  # of reports; a larger job is pooled beside the event loop, one at a time
-# Closing comes before new work, so it gets as long as all else has had since. But peers must hear from us.
+# A turn of pooling lasts as long as other work has had since the last, but must not delay heartbeats.
 MIN_TURN_S, MAX_TURN_S = 0.005, 0.1
 
 

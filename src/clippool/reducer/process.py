@@ -52,17 +52,12 @@ class Reducer:
         name: str,
         nodes: Sequence[Node],
         tuning: Tuning,
-        voucher: str,
+        supervision_id: str,
         ports: Ports,
         prepare: Callable[["Reducer"], Awaitable[None]] | None = None,
     ) -> None:
-        self.name, self.tuning, self.ports, self._prepare, self._now = (
-            name,
-            tuning,
-            ports,
-            prepare,
-            ports.clock.now,
-        )
+        self.name, self.tuning, self.ports = name, tuning, ports
+        self._prepare, self._now = prepare, ports.clock.now
         self.state = state = State(ports.archive.lookup)
         state.segment = ports.log.oldest_segment
         records, is_log_whole = ports.log.replay()
@@ -82,7 +77,9 @@ class Reducer:
         self.reading = JobReader(self.jobs, maps, peers, ports.offload)
         self._answers = Answers(driver, self.admission, peers, ports)
         self._repair = Repair(ports.archive, self._ask_for_repair)
-        self._rejoin = Rejoin(driver, history, voucher, archiver, self._repair, maps, peers, ports, tasks)
+        self._rejoin = Rejoin(
+            driver, history, supervision_id, archiver, self._repair, maps, peers, ports, tasks
+        )
         self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
         self.lag_s = 0.0  # how late its timers have fired lately
         self._ticks, self._ticked_at = 0, self._now()
@@ -101,7 +98,7 @@ class Reducer:
         self._rejoin.on_recovered = self._on_recovered
 
     def _judge_disk(self, is_log_whole: bool, misfits: set[int]) -> None:
-        """One odd job may be odd on every replica, so it must not cost more than its own partition."""
+        """A job that does not replay may fail so on every replica, so it blanks only its own partition."""
         history, archive = self._history, self.ports.archive
         if not is_log_whole or misfits:
             self.archiver.first_sound_segment = self.ports.log.segment

@@ -30,7 +30,7 @@ class Rejoin:
         self,
         driver: Driver,
         history: DiskHistory,
-        voucher: str,
+        supervision_id: str,
         archiver: Archiver,
         repair: Repair,
         maps: Maps,
@@ -39,7 +39,12 @@ class Rejoin:
         tasks: Tasks,
     ) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
-        self._history, self._voucher, self._archiver, self._repair = history, voucher, archiver, repair
+        self._history, self._supervision_id, self._archiver, self._repair = (
+            history,
+            supervision_id,
+            archiver,
+            repair,
+        )
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
         self.on_recovered: Callable[[], None] = lambda: None
@@ -59,7 +64,7 @@ class Rejoin:
                     logger.error("this disk counts as lost: it is a copy from before the last run")
                 for placement, partitions in latest.grouped if not last.incarnation else ():
                     if placement.kept_since(name) == 0:  # it has never voted, so it has forgotten nothing
-                        history.whole |= dict.fromkeys(partitions, (0, self._voucher))
+                        history.whole |= dict.fromkeys(partitions, (0, self._supervision_id))
                 await self._archiver.checkpoint()
                 await self._maps.swap(stored, latest.claim(name, run_id))
                 if self._maps.current.run_of(name).id == run_id:
@@ -69,9 +74,11 @@ class Rejoin:
         self._replica.adopt(self._maps.current)
 
     def _disks(self, partitions: list[int]) -> list[Disk]:
-        partition_map, disk, voucher = self._replica.map, self._history.disk, self._voucher
+        partition_map, disk, supervision_id = self._replica.map, self._history.disk, self._supervision_id
         since = [placement.kept_since(self._replica.name) for placement in partition_map.placements]
-        return [disk(partition, since[partition_map.index[partition]], voucher) for partition in partitions]
+        return [
+            disk(partition, since[partition_map.index[partition]], supervision_id) for partition in partitions
+        ]
 
     async def _on_recover(self, _sender: str, recover: Recover) -> Donation | None:
         """By having the asker's map, this replica has left the old epoch."""
@@ -180,7 +187,7 @@ class Rejoin:
         if not stands():
             return
         self._history.whole |= dict.fromkeys(
-            partitions, (placement.kept_since(replica.name) or 0, self._voucher)
+            partitions, (placement.kept_since(replica.name) or 0, self._supervision_id)
         )
         await self._archiver.checkpoint()
         if stands():

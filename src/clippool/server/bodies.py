@@ -50,7 +50,7 @@ Body = bytes | LargeBody
 
 
 def slices(body: Body) -> Iterator[tuple[bytes, int]]:
-    """Each comes with the memory that its reader is to blame for."""
+    """Each comes with the memory that counts against its reader."""
     if isinstance(body, LargeBody):
         return body.slices()
     return ((body[at : at + SLICE_BYTES], len(body)) for at in range(0, len(body), SLICE_BYTES))

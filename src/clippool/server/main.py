@@ -102,7 +102,7 @@ async def _serve(settings: ReducerSettings) -> None:
     network = TcpNetwork(name, settings.secret, settings.tls)
     ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random())
     prepare = partial(migrate, Path(settings.data_dir), settings.ledger_tls)
-    reducer = Reducer(name, settings.nodes, settings.tuning, settings.voucher, ports, prepare)
+    reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
     reducer.maps.on_membership = store.set_nodes
     reducer.ingest.on_trickle = Coalescer().keep_on
     router = _router(reducer, settings)

@@ -52,7 +52,7 @@ class Route(NamedTuple):
     pattern: str
     role: Needed
     handler: Callable[[Request], Awaitable[Response]]
-    bulky: bool = False  # its answer is large and costly, so a connection's take turns
+    bulky: bool = False  # its answer is large and costly, so a connection runs one such call at a time
     query: tuple[str, ...] = ()  # under /v1/, any other parameter is an error
 
 

@@ -51,7 +51,7 @@ class Schedulers:
         self._task_of: dict[str, str] = {}
         self._away_since: dict[str, float] = {}
         self._tasks: dict[str, _Task] = {}
-        self._stirred: dict[str, _Task] = {}
+        self._changed: dict[str, _Task] = {}
         self._looking_up: set[str] = set()
         self._waiters = 0
         self._steps_at_once = asyncio.Semaphore(MAX_STEPS_AT_ONCE)
@@ -82,7 +82,7 @@ class Schedulers:
         task.scheduler.open(
             job.id, job.spec, job.accepted_ms, job.owner, job.generation, age_s, self._port.now()
         )
-        self._stir(task)
+        self._act_soon(task)
 
     def _task(self, name: str) -> _Task:
         if self._port.scheduler_of(name) != self._port.name:
@@ -98,7 +98,7 @@ class Schedulers:
                 self._open(task, job)
             self._port.spawn(self._restore(task))
         task.away_since = None
-        self._stir(task)
+        self._act_soon(task)
         return task
 
     def tell(self, tell: Tell) -> list[Order]:
@@ -144,19 +144,19 @@ class Schedulers:
     def _on_verdicts(self) -> None:
         for task in self._tasks.values():
             task.scheduler.set_verdicts(self._verdicts.all, self._port.now())
-            self._stir(task)
+            self._act_soon(task)
 
-    def _stir(self, task: _Task) -> None:
-        if not self._stirred:
+    def _act_soon(self, task: _Task) -> None:
+        if not self._changed:
             self._loop.call_soon(self._act)
-        self._stirred[task.name] = task
+        self._changed[task.name] = task
         if not self._is_ticking:
             self._is_ticking = True
             self._port.spawn(self._tick())
 
     def _act(self) -> None:
-        stirred, self._stirred, now = self._stirred, {}, self._port.now()
-        for task in stirred.values():
+        changed, self._changed, now = self._changed, {}, self._port.now()
+        for task in changed.values():
             if self._tasks.get(task.name) is not task or task.away_since is not None:
                 continue
             scheduler = task.scheduler
@@ -173,7 +173,7 @@ class Schedulers:
             for task in (task for task in busy if task.away_since is None):
                 task.busy_at = now
                 task.scheduler.tick(now)
-                self._stir(task)
+                self._act_soon(task)
                 for job in sorted(task.scheduler.unknown_jobs.keys() - self._looking_up):
                     self._looking_up.add(job)
                     self._port.spawn(self._look_up(task, job))
@@ -203,7 +203,7 @@ class Schedulers:
             scheduler.failed(job, step, port.now())
         except (Conflict, NotFound):
             self.on_closed(job.id)
-        self._stir(task)
+        self._act_soon(task)
 
     async def _look_up(self, task: _Task, job: str) -> None:
         try:

@@ -99,7 +99,7 @@ async def _answer(reducer: Reducer, request: Request) -> object:
 
 
 async def _paced(reducer: Reducer, work: Awaitable[T]) -> T:
-    """While jobs are open, rest after the work, and the longer the busier the process was with anything."""
+    """While jobs are open, sleep after the work, in proportion to the CPU that the process used in it."""
     cpu_s = time.process_time()
     done = await work
     if any(job.entry for job in reducer.state.jobs.values()):
