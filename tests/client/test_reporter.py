@@ -161,7 +161,8 @@ async def test_memory_and_batches_are_bounded(nodes):
         with pytest.raises(clippool.Overloaded, match="did not take"):
             report(reporter, 0)
     assert reporter.saved == MAX_PENDING_REPORTS
-    assert max(len(batch.rows) for batch in nodes[0].batches) <= MAX_BATCH_BYTES
+    sizes = sorted(len(batch.rows) for batch in nodes[0].batches)
+    assert 0.99 * MAX_BATCH_BYTES < sizes[1] <= sizes[-1] <= MAX_BATCH_BYTES  # all but one are full
 
 
 @on_fakes(2)

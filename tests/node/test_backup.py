@@ -88,6 +88,23 @@ def test_a_result_that_rots_on_every_node_spoils_no_listing_and_a_restore_mends_
     assert contents(file) == contents(backup)
 
 
+def test_a_running_node_whose_archive_has_gone_is_unwell_until_it_has_the_copies_again(own, backup):
+    others = [pid for name in ("n2", "n3") for pid in own.reducer_pids(name)]
+    [before] = own.reducer_pids("n1")
+    for pid in others:
+        os.kill(pid, signal.SIGSTOP)
+    archive = own.data_dir("n1") / "reducer-0" / "archive"
+    shutil.rmtree(archive.rename(backup.with_name("gone")))
+    eventually(lambda: own.reducer_pids("n1") not in ([], [before]), "a restart of its reducer")
+    assert own.trouble("n1")
+    for pid in others:
+        os.kill(pid, signal.SIGCONT)
+    own.wait_healthy()
+    own.kill("n2", "n3")
+    with clippool.Client(own.urls[0], own.token) as client:
+        assert all(len(client.job(f"job-{number}").reports()) == 20 for number in range(1, JOBS))
+
+
 def test_both_outlast_the_restart_of_every_reducer(own, backup):
     for verb, file in ("restore", backup), ("backup", backup.with_name("second.db")):
         for name in own.names:

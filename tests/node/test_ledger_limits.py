@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -75,6 +76,18 @@ def test_a_flipped_bit_in_one_members_database_is_never_read_and_is_mended(own, 
 
     eventually(is_mended, "the repair")
     own.wait_healthy()
+
+
+def test_old_revisions_are_dropped(own, writer):
+    async def first_revision_is_gone(ledger):
+        try:
+            await (await ledger.leader()).member.call(admin.rpc.RangeRequest(key=b"test/", revision=2))
+        except Unavailable as error:
+            return "compacted" in str(error)
+
+    time.sleep(60)  # etcd's retention
+    eventually(lambda: time.sleep(1) or with_ledger(own, first_revision_is_gone))
+    writer.check()
 
 
 def test_raising_a_quota_that_was_passed_lets_writes_go_on(tmp_path):
