@@ -49,6 +49,12 @@ The copy alone, for a million reports: one stall of 74 to 78 ms became 54 slices
 | After | 80 ms | 231 ms | 0 | 865 MB |
 | Before | 146 ms | infinite | 49 | 925 MB |
 
+## Idle work is no load
+
+The median then stayed near 75 ms, even on a RAM disk. A busy reducer gathers reports for two or three rounds, and making
+the JSON of a million reports keeps the loop busy for seconds, although it gives way after every part. That time is no
+longer counted as busy. Alone, in one run each at a load of 30 to 70, this took p50 from 74 to 29 ms and p99 from 220 to 134 ms.
+
 ## Left
 
 - Pooling a million reports takes 322 MB in some forty arrays, beside the table and its copy. That is the memory's peak.

@@ -20,7 +20,7 @@ class Clock(Protocol):
         """May be minutes off."""
 
     def busy_s(self) -> float:
-        """The processor time that the event loop has used."""
+        """The processor time that the event loop has used, without work that only fills its idle time."""
 
 
 class Network(Protocol):

@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+import time
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
@@ -18,6 +19,8 @@ WAIT_FOR_TURN_S = 30
 
 
 class LargeBody:
+    making_s = 0.0  # the processor time that all of them have taken to make
+
     def __init__(self) -> None:
         self.kept_bytes = self._size = self._readers = 0
         self._blocks: list[bytes] = []
@@ -25,12 +28,14 @@ class LargeBody:
     @classmethod
     async def of(cls, parts: Iterable[bytes]) -> "LargeBody":
         """Other work goes on between the parts. A thread would hold it up more, by contending for the GIL."""
-        body = cls()
+        body, since = cls(), time.thread_time()
         for part in parts:
             body._blocks.append(block := zstd.compress(part, 1))
             body._size += len(part)
             body.kept_bytes += len(block)
+            LargeBody.making_s += time.thread_time() - since
             await asyncio.sleep(0)
+            since = time.thread_time()
         return body
 
     def __len__(self) -> int:

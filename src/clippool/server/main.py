@@ -27,6 +27,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
 from clippool.server.auth import Auth
+from clippool.server.bodies import LargeBody
 from clippool.server.coalescing import Coalescer
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
@@ -52,7 +53,11 @@ logger = logging.getLogger("clippool.server")
 class SystemClock:
     now = staticmethod(time.monotonic)
     wall_ns = staticmethod(time.time_ns)
-    busy_s = staticmethod(time.thread_time)
+
+    @staticmethod
+    def busy_s() -> float:
+        """A large answer fills the loop's idle time and gives way to all else, so it is no sign of load."""
+        return time.thread_time() - LargeBody.making_s
 
 
 def _offload(work: Callable[[], T], /) -> Awaitable[T]:
