@@ -142,7 +142,7 @@ The reviewer wrote none of them, and planted each bug below in a copy of the sou
   *replaced* under an idle reducer is no longer tested, only one that is deleted. The promises assume that this does not happen.
   Also, `pytest.fail` as `on_damage` fails no test, since the event loop logs what a callback raises.
 - **`spoil_old_page`** failed its own set-up assertion, not one about the product. A start rewrites the newest 100 jobs and
-  verifies the next 100, so of 300 it could meet the page of job 100. The helper now spoils the pages of jobs 0, 25 and 50. At 19
+  verifies the next 100, so of 300 it could meet the page of job 100. It now spoils the pages of jobs 0, 25 and 50. At 19
   jobs a page, those are still three different pages, and no assertion changed.
 - **One test was too weak, before and after.** With `on_damage` never called, `test_meeting_a_damaged_archive_...` passed in 4 of 4
   runs on `814d08e`, and in 1 of 3 on `ad31cb4`. The likely cause is the repair that follows a start, which fills the new file
@@ -292,3 +292,57 @@ with both cases and the limit of 65 s.** It passes, at 58 s and 60 s. Real nodes
 
 So it again catches the two planted bugs in the 40 s case. `Fleet` keeps the change that was judged right above, and forgets a dead worker
 after 5 s. Both cases now depend on that. If that worker is busy with another job instead, real nodes take 78 s for the 40 s case.
+
+## The tests that changed with the partitioned core
+
+Each was read beside its form at `2ec590d` by a model that wrote none of them. No bugs were planted for this reading.
+
+### Weaker, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `test_a_ticket_holds_for_one_assignment_only`, `test_mates_come_from_other_zones_first` | They went with `test_desk.py`, but their code did not. No test called `is_genuine` or `parity_peers` directly. | `tests/scheduler/test_assigning.py`, with a redo's generation and a worker that leaves |
+| `test_memory_and_batches_are_bounded` | The limit in bytes is right, but batches of one report would have passed. | All but one must be 99% full |
+| `test_old_revisions_are_dropped` | Our compactor went, but the ledger must still not grow. | Back, waiting out etcd's minute of retention |
+| `test_supervised.py`, `test_a_restore_says_why_an_archive_cannot_be_written` | A failed disk must not be answered as "none" or "done". | Both rules are tested on the reducer's answer. That the command prints it is still untested |
+| `test_a_node_whose_archive_has_gone_is_unwell...` | It went unlisted, and was the suite's one test of `on_damage` on a running node. | Back in `test_backup.py`: the node restarts, is unwell while its peers are paused, and then serves every job alone |
+
+### The old expectation was outdated, or the new one is as strict
+
+| Change | Why it stands |
+|---|---|
+| `test_silence_during_a_disturbance...` | A fleet that stops at full speed now gets an extension. Still an equality, and two new tests pin both sides. |
+| `test_http_api.py`: `close` is manual; `interval_with_missing` equals `interval` | Both are intended and documented. Equalities. |
+| `test_a_resent_wait...`: four pings | Set-up only. |
+| `test_a_batch_that_a_dying_node...` | An overdue batch no longer holds up the next, which a new test pins. The survivor still gets each report once. |
+| `test_lying_fragments...`, `test_a_job_taken_over...` | Set-up only. |
+| The seeded fleet's answered `tell` | The scheduler saves only the first attempt to finish, so the lowest attempt is no longer promised there. The shard still is. |
+| Stretch over the fault-free job that finished in the same place, gated at 1.1 | With jobs finishing in turn, the median job is no yardstick: the last would fail with no fault. The gate is tighter. |
+| Planted bugs in `test_chaos.py` | The three rules in `LOST_REPORT` are the three cases of the old "lost report". |
+| `wrong_clock` leaves grpc's clock true | The fake shifted one of the two clocks that grpc compares, which no real clock does. Judged from its description. |
+| The torn tail | Stricter: it tears whole sectors in each combination, and a new test flips every bit. |
+| `test_rot.py` | The same property on opaque files, and the disk must serve alone. Its "anywhere" case does not show that a bit hit a report. |
+| `test_operations.py`: a last copy blocks `remove` | Stricter: it also requires 503 meanwhile, and the same bytes afterwards. |
+| The trial `an_archive_is_deleted_while...` | A node can now refill from its log. It must hold every job when it says 200, which is the reason behind the old check. |
+| A trial's last step waits 25 s for a third copy | The step is new, and repair runs every 10 s. |
+| Tests of leases, squeezed runs, the ledger's index and paging; `test_given_up.py` | Their mechanisms are gone. Giving up a node is now a fault of every schedule. Judged from the lists of names. |
+
+### Looser, and left so
+
+| Change | What is no longer held |
+|---|---|
+| `test_uneven_rollouts_cost_few_backups` | It changed after seed 1 gave 5.3% against a limit of 5%. The mean of 8 seeds under 4% is the better test of cost (3.35% over 12 seeds, against 3.43% before), but no single job is held to 5%. |
+| `test_once_a_dead_node_is_removed...` | It checks that the stand-in has the jobs after `remove`, but no longer blocks the copy to show that `remove` waits. A `remove` that returned early could win the race. |
+| The trial `the_same_page_rots_on_every_node` | A page may take under half of the jobs, where it was 30. It gains that every loss is named or accepted. |
+| 100 quick schedules, from 300 | The long run has to make up for it. |
+| Four behaviours of the old reducer | Pooling its own jobs first, telling peers at once of a lost archive, and two rules on when lost reports are sought and logged. They were dropped, not ported. |
+
+### The estimator's tests
+
+These had their own second reading.
+
+| Change | Verdict |
+|---|---|
+| No coverage from `estimate` ± 1.96 `stderr`; shuffled reports keep their ids; a NaN precision is valid; `test_kernels.py`; Inspect's n | Outdated. |
+| The block test's tolerance; the pinned digest; `compare`'s coverage floor | Weaker, and restored. |
+| `obvious.py` runs only with random assignment and one metric; the benchmark of planted mistakes is gone | Still weaker. |
