@@ -54,6 +54,7 @@ The copy alone, for a million reports: one stall of 74 to 78 ms became 54 slices
 The median then stayed near 75 ms, even on a RAM disk. A busy reducer gathers reports for two or three rounds, and making
 the JSON of a million reports keeps the loop busy for seconds, although it gives way after every part. That time is no
 longer counted as busy. Alone, in one run each at a load of 30 to 70, this took p50 from 74 to 29 ms and p99 from 220 to 134 ms.
+With no longer rounds at all, one run gave 25 and 100 ms. They stay, since they buy capacity.
 
 ## Left
 

@@ -54,6 +54,8 @@ class JobReplica:
         self.min_shards = self.spec.min_shards
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
         self._covered: tuple[int, bool] = -1, False
+        if entry.task_code:
+            self.notes.add(Note(task_code=entry.task_code))
         self._next_step()
         self.start_map(now)
 

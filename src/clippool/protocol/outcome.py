@@ -111,7 +111,17 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         workers,
         entry.stored.format,
         [redo.request for redo in sealed.redos if redo.request],
+        next(iter(note.task_code)) if len(note.task_code) == 1 else "",
     )
+
+
+def task_code_of(closed: Closed, reports: Reports) -> dict[str, list[str]]:
+    """What the workers of these of its reports ran, so that a job that takes them over shows a mixture."""
+    workers = {reports.names[key] for key in distinct(reports.array["worker"]).tolist()}
+    if closed.only_task_code:
+        return {closed.only_task_code: sorted(workers)} if workers else {}
+    ran = result.task_code if (result := closed.job.result) else {}
+    return {code: both for code, names in ran.items() if (both := sorted(workers.intersection(names)))}
 
 
 def running(entry: Entry) -> Job:

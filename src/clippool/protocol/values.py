@@ -54,6 +54,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     nonce: int  # tells a submitter its own write from a twin's
     owner: str | None = None
     digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
+    task_code: dict[str, list[str]] = {}  # what the workers of those reports ran
 
     @property
     def spec(self) -> Spec:
@@ -84,6 +85,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     workers: bytes = b""  # for a job with a task: the keys of its counted workers, as ascending uint64
     format: int = FORMAT  # of the release that accepted it
     redo_requests: list[str] = []  # of each of the result's `redone`, so that a repeat gets the same answer
+    only_task_code: str = ""  # if all its workers ran the same, which the result then does not show
 
     @property
     def job(self) -> Job:

@@ -23,7 +23,7 @@ from clippool.protocol.intake import out_of_range
 from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fetched, Look, Standing, Submit
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Note, RedoRequest, keep_end
-from clippool.protocol.outcome import redone
+from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.partitions import majority, partition_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State, ranges_of
@@ -138,17 +138,22 @@ class Jobs:
         return await self._decide_first(key_of(closed.summary.id), Proposal(closed, reports or Reports()))
 
     async def _proposal(self, job_id: str, asked: Submission, owner: str | None, nonce: int) -> Proposal:
-        spec, reports = await self._take_over(asked) if asked.spec.from_job else (asked.spec, Reports())
+        spec, reports, task_code = (
+            await self._take_over(asked) if asked.spec.from_job else (asked.spec, Reports(), {})
+        )
         if spec.seed is None:
             spec = replace(spec, seed=self._random.getrandbits(53))
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
         digest = reports.digest() if reports.rows else NO_REPORTS
         return Proposal(
-            Entry(job_id, StoredSpec.of(spec), self._clock.wall_ns() // 10**6, nonce, owner, digest), reports
+            Entry(
+                job_id, StoredSpec.of(spec), self._clock.wall_ns() // 10**6, nonce, owner, digest, task_code
+            ),
+            reports,
         )
 
-    async def _take_over(self, asked: Submission) -> tuple[Spec, Reports]:
+    async def _take_over(self, asked: Submission) -> tuple[Spec, Reports, dict[str, list[str]]]:
         old_id = asked.spec.from_job or ""
         old = await self.look(key_of(old_id), "count")
         if not isinstance(old, Closed):
@@ -164,7 +169,7 @@ class Jobs:
             if len(rows)
         ]
         if not taken:
-            return spec, Reports()
+            return spec, Reports(), {}
         rows = np.concatenate(taken)
         rows = rows.take(np.unique(rows["shard"], return_index=True)[1])
         rows["generation"] = 0
@@ -172,7 +177,8 @@ class Jobs:
             estimate, _, n = rows["values"][:, column].T
             if value_range:
                 rows = rows.compress(((estimate >= value_range[0]) & (estimate <= value_range[1])) | (n == 0))
-        return spec, reports_of(rows, Names(names))
+        reports = reports_of(rows, Names(names))
+        return spec, reports, task_code_of(old, reports)
 
     async def _decide_first(self, key: int, proposal: Proposal) -> Entry | Closed:
         """Ask the first replica that is able, and the next as well whenever one is silent for long."""
