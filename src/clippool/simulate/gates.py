@@ -156,8 +156,10 @@ def saved_gate(lost: int) -> Gate:
     return Gate("saved", not lost, f"{lost:,} saved reports are missing from results")
 
 
-def judge(audits: list[Audit], jobs: int, nodes: int, final: int | None = None) -> list[Gate]:
-    """`final` is how many of the jobs are, if not all of those were audited."""
+def judge(
+    audits: list[Audit], jobs: int, nodes: int, final: int | None = None, *, older: bool = False
+) -> list[Gate]:
+    """`final` is how many of the jobs are, if not all of those were audited. `older`: so is the release."""
     final = len(audits) if final is None else final
     wrong = [one.wrong for one in audits if one.wrong]
     healthy, lost = sum(one.healthy for one in audits), sum(one.saved_but_missing for one in audits)
@@ -169,7 +171,7 @@ def judge(audits: list[Audit], jobs: int, nodes: int, final: int | None = None) 
         exact += f", but {others:,} are another estimator's, so only their reports were checked"
     return [
         Gate("final", final == jobs, f"{final:,} of {jobs:,} jobs are final"),
-        Gate("exact", not wrong, "; ".join([exact, *wrong[:MAX_SHOWN_FAULTS]])),
+        Gate("exact", not wrong and (older or not others), "; ".join([exact, *wrong[:MAX_SHOWN_FAULTS]])),
         Gate("coverage", share >= MIN_HEALTHY_COUNTED, f"{share:.3%} of healthy workers' shards are counted"),
         saved_gate(lost),
         Gate("error", ratio <= MAX_ERROR_RATIO, f"without lies, {ratio:.3f} x the error of a fault-free run"),

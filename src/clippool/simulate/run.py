@@ -193,7 +193,7 @@ def _as_the_cluster_takes(load: Workload) -> Workload:
         if b'"expect"' not in schema.read():
             if load.close == "expect":
                 raise Invalid("this cluster's release has no close(expect=): give another --close")
-            return replace(load, transport="json" if load.transport == "json" else "stream-0.3")
+            return replace(load, transport="json" if load.transport == "json" else "stream-0.3", older=True)
     return load
 
 
@@ -333,7 +333,8 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
         nodes = len(client.cluster().nodes)
     # A surge is meant to be refused in part.
     owed = [one for one in outcomes if not (rounds[0].load.surge_s and one.status == "overloaded")]
-    verdicts = gates.judge(audits, len(owed), nodes, sum(one.status == "final" for one in owed))
+    final = sum(one.status == "final" for one in owed)
+    verdicts = gates.judge(audits, len(owed), nodes, final, older=rounds[0].load.older)
     submits_s = [
         o.accepted_s - one.load.submit_s(o.job)
         for one in rounds

@@ -32,10 +32,12 @@ def _typed(job: Story) -> tuple[Job, list[CountedReport]]:
 
 
 @for_closed_jobs
-def figures_follow_from_reports(job: Story, _: History) -> Findings:
+def figures_follow_from_reports(job: Story, history: History) -> Findings:
     """To the bit, as `clippool.pool` gives them. The simple ones are also worked out here."""
     if not _has_figures(job):
         return
+    if not _can_pool(job) and not history.lacking:
+        yield f"it names estimator {job.result['estimator_version']}, and no older release was running"
     reports, planned = job.counted_reports, job.spec["rollouts_per_shard"]
     typed, rows = _typed(job)
     if _can_pool(job) and typed.result and (why := why_not_pooled(typed.result, typed.spec, rows)):
