@@ -15,6 +15,7 @@ MIN_LAG_S = 0.1
 MISSED_BEATS = 2
 LATENESS_MARGIN = 8
 LATENESS_BEATS = 64
+MAX_ALLOWANCE_S = 30.0
 MAX_BACKUPS = 4
 MAX_RACERS = 3
 
@@ -26,12 +27,16 @@ class Lateness:
         self._mean_s = 0.0
 
     def note(self, attempt: Attempt, now: float) -> None:
-        late_s = min(max(now - attempt.heard_at - attempt.beat_s, 0), MAX_BEAT_S / 2)
+        """The cap keeps a few slow links from counting for much, and lifts once most news is late."""
+        late_s = min(max(now - attempt.heard_at - attempt.beat_s, 0), max(MAX_BEAT_S / 2, 2 * self._mean_s))
         self._mean_s += (late_s - self._mean_s) / LATENESS_BEATS
 
+    @property
+    def allowance_s(self) -> float:
+        return min(LATENESS_MARGIN * self._mean_s, MAX_ALLOWANCE_S)
+
     def is_silent(self, attempt: Attempt, now: float) -> bool:
-        allowed_s = MISSED_BEATS * attempt.beat_s + MIN_LAG_S + LATENESS_MARGIN * self._mean_s
-        return now - attempt.heard_at > allowed_s
+        return now - attempt.heard_at > MISSED_BEATS * attempt.beat_s + MIN_LAG_S + self.allowance_s
 
 
 def _is_stalled(attempt: Attempt, paces: Paces, leeway: float = 1) -> bool:
@@ -70,6 +75,8 @@ def needs_backup(shard: OpenShard, paces: Paces, lateness: Lateness, now: float)
     heard = [attempt for attempt in shard.live if not lateness.is_silent(attempt, now)]
     if not heard:
         return True
+    if lateness.allowance_s > max(paces.shard_s, MIN_LAG_S):  # the lag is in the scheduler's own queue
+        return False
     if len(heard) >= MAX_RACERS or not all(lags(attempt, paces, shard.leeway) for attempt in heard):
         return False
     return not any(map(_is_proven, heard[1:]))

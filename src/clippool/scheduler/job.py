@@ -236,9 +236,10 @@ class Job:
         self._beat_s = self._choose_beat_s()
         self.tick_at = now + min(self._beat_s / 2, MAX_TICK_S)
         shards.release_retries(now)
-        overdue_before = now - hedging.MISSED_BEATS * self._beat_s
+        allowance_s = self._shared.lateness.allowance_s
+        overdue_before = now - hedging.MISSED_BEATS * self._beat_s - allowance_s
         for attempt in list(takewhile(lambda each: each.heard_at < overdue_before, shards.attempts)):
-            if now - attempt.heard_at > LEASE_S:
+            if now - attempt.heard_at > LEASE_S + allowance_s:
                 self._lose(attempt, now)
             elif self._hedges:
                 self._review_backup(shards.attempts[attempt], now)

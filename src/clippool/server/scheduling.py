@@ -132,17 +132,20 @@ class Scheduling:
     async def on_ask(self, body: bytes) -> bytes:
         message = _message(body)
         if isinstance(message, _Tells):
-            answers, turn_ends_at = [], self._port.now() + MAX_TURN_S
-            for tell in message.bodies:
-                answers.append(self._hear(tell))
-                if self._port.now() > turn_ends_at:  # or this reducer's heartbeats would be late
-                    await asyncio.sleep(0)
-                    turn_ends_at = self._port.now() + MAX_TURN_S
-            return _pack(answers)
+            return _pack(await self._hear_all(message.bodies))
         try:
             return _pack([_Answer(await self._serve(message))])
         except ClippoolError as error:
             return _pack([_Answer(b"", error.code, str(error))])
+
+    async def _hear_all(self, tells: list[bytes]) -> list[_Answer]:
+        answers, turn_ends_at = [], self._port.now() + MAX_TURN_S
+        for tell in tells:
+            answers.append(self._hear(tell))
+            if self._port.now() > turn_ends_at:  # or this reducer's heartbeats would be late
+                await asyncio.sleep(0)
+                turn_ends_at = self._port.now() + MAX_TURN_S
+        return answers
 
     def _hear(self, body: bytes) -> _Answer:
         try:
@@ -208,8 +211,7 @@ class Scheduling:
         return Response(answer)
 
     async def _pass_on(self, reducer: str, body: bytes) -> bytes:
-        if reducer == self._port.name:
-            return encode(self._schedulers.tell(from_json(body, Tell)))
+        """This reducer's own workers queue too. Or, under load, all others would seem lost."""
         if self._queued_bytes > MAX_QUEUED_BYTES:
             raise Overloaded("too many workers' messages are waiting for their scheduler")
         if reducer not in self._queues:
@@ -227,7 +229,10 @@ class Scheduling:
             del queue[:MAX_BATCH_TELLS]
             bodies = [body for body, _ in batch]
             try:
-                answers = _answers(await self._port.ask(reducer, _pack(_Tells(bodies)), TELLS_TIMEOUT_S))
+                if reducer == self._port.name:
+                    answers = await self._hear_all(bodies)
+                else:
+                    answers = _answers(await self._port.ask(reducer, _pack(_Tells(bodies)), TELLS_TIMEOUT_S))
             except Unavailable as error:
                 batch += queue
                 bodies += [body for body, _ in queue]

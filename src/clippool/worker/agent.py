@@ -43,6 +43,7 @@ class Worker:
         peers.pass_on = self._pass_on
         self._free: list[Slot] = []
         self._promised = 0  # free slots that a `Tell` is asking for
+        self._asking: set[Uplink] = set()  # in such a `Tell`: slots that come free meanwhile share the next
         self._waiting: set[Uplink] = set()  # in a `Take`
         self._running: set[asyncio.Task[object]] = set()
         self._errands: set[asyncio.Task[None]] = set()
@@ -102,21 +103,23 @@ class Worker:
     def _ask(self) -> None:
         """Offer the free slots to the task that holds the fewest, of those that may have work."""
         wants = len(self._free) - self._promised
-        uplinks = [uplink for uplink in self._uplinks if uplink not in self._waiting]
+        uplinks = [uplink for uplink in self._uplinks if uplink not in self._waiting | self._asking]
         if wants > 0 and uplinks and not self._draining:
             uplink = min(uplinks, key=lambda each: each.running)
             self._uplinks.append(self._uplinks.pop(self._uplinks.index(uplink)))
             wants = -(-wants // len(uplinks))
             self._promised += wants
+            self._asking.add(uplink)
             self._spawn(self._fill(uplink, wants))
             self._ask()
 
     async def _fill(self, uplink: Uplink, wants: int) -> None:
         given = await uplink.tell(wants)
         self._promised -= wants
+        self._asking.remove(uplink)
         for assignment in given:
             self._begin(uplink, assignment)
-        if len(given) < wants and uplink not in self._waiting:
+        if len(given) < wants:
             self._waiting.add(uplink)
             self._spawn(self._wait_for_work(uplink))
         self._ask()

@@ -32,7 +32,6 @@ from clippool.worker.slots import Slot
 CALL_TIMEOUT_S = 5.0
 RETRY_S = 0.25
 GATHER_S = 0.005  # for the slot's next request, which can carry the news
-MAX_BEATS_IN_FLIGHT = 4
 REGROUP_S = 2.0
 
 log = logging.getLogger(__name__)
@@ -92,8 +91,8 @@ class Uplink:
         self._group: list[Mailbox] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = self._spoke_at = math.inf
-        self._beats_in_flight = 0
         self._regrouped_at, self._regroup_s = -math.inf, RETRY_S
+        self._tells = 0  # in flight
         self._is_regrouping = self._is_in_trouble = self._is_closed = False
 
     def __bool__(self) -> bool:
@@ -155,15 +154,11 @@ class Uplink:
 
     def _on_timer(self) -> None:
         self._timer_at = math.inf
-        if self._beats_in_flight < MAX_BEATS_IN_FLIGHT:
-            self._beats_in_flight += 1
+        if not self._tells:  # a scheduler that is slow to answer needs fewer messages, not more
             self._spawn(self._beat())
-        else:
-            self._speak_by(_now() + RETRY_S)
 
     async def _beat(self) -> None:
-        await self.tell(timeout_s=2 * MAX_BEAT_S)
-        self._beats_in_flight -= 1
+        await self.tell()
 
     async def tell(self, wants: int = 0, timeout_s: float = CALL_TIMEOUT_S) -> list[Assignment]:
         """Returns the new shards. Attempts speak together, so that a busy worker sends few messages."""
@@ -174,18 +169,21 @@ class Uplink:
         for attempt in attempts:
             attempt.spoke_at = now
         for word in words:
-            word.due_at = now + MAX_BEAT_S
+            word.due_at = math.inf
         news = [word.news for word in words] + [attempt.news("running") for attempt in attempts]
         tell, self._fragments = Tell(self.info, news, self._fragments, self.is_leaving, wants), []
+        self._tells += 1
         try:
             orders = _orders(await self.call("/v1/work/tell", tell, timeout_s))
         except Unavailable:
-            return []
+            orders = [Order(word.news.job, word.news.shard, word.news.attempt, RETRY_S) for word in words]
         except ClippoolError as error:
             if not news or (isinstance(error, Unauthorized) and not isinstance(error, Forbidden)):
                 raise
             log.warning("the cluster refused the news of %d attempts: %s", len(news), error)
             orders = [Order(each.job, each.shard, each.attempt, None) for each in news]
+        finally:
+            self._tells -= 1
         self._obey([order for order in orders if not order.start], attempts, words)
         return [order.start for order in orders if order.start]
 
