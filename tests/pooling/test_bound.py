@@ -127,6 +127,26 @@ def test_the_bound_holds_when_a_worker_loses_its_one_ordinary_report_to_a_liar(m
     assert case.pool().clip_bound < move
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_the_proof_holds_where_few_workers_ran_each_group(seed):
+    rng = np.random.default_rng(seed)
+    for _ in range(EXAMPLES // 10):
+        groups, size, own = rng.integers(3, 9), rng.choice([4, 10, 30, 60]), rng.choice([2, 3, 5])
+        shards = np.arange(groups * size)
+        workers = (shards * own + rng.choice([0, size // 2])) // size
+        estimates = rng.standard_normal(len(shards)) + rng.choice([0, 3, 30]) * (shards < size)
+        estimates += rng.choice([-1, 1]) * 10 ** rng.uniform(0, rng.choice([1.3, 6])) * (workers == 1)
+        estimates = estimates.round(rng.choice([0, 9]))
+        reports = [(x, 1.0, 20, f"w{w}") for x, w in zip(estimates.tolist(), workers, strict=True)]
+        declared = {f"g{one}": list(range(one * size, (one + 1) * size)) for one in range(groups)}
+        case = Case(reports, {"groups": declared, "assignment": "random"})
+        assert case.pool().estimate == pytest.approx(Obvious(reports, **case.settings).estimate, 1e-9, 1e-9)
+        proof, changes = Proof(case), Changes(case, rng)
+        for _ in range(20):
+            change = changes.any()
+            assert not proof.broken_steps(*change), (case, change)
+
+
 def test_the_proof_holds_when_one_change_silences_two_voters():
     ordinary = [(math.sin(shard), 1.0, 20, f"w{shard % 30}") for shard in range(120)]
     voters = [(x, 1.0, 20, f"v{far}") for far in (50, 40, 30, 20, 10) for x in (0.0, far)]
