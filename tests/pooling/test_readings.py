@@ -202,6 +202,14 @@ def test_of_two_workers_that_disagree_the_one_nearer_the_other_groups_counts(lev
         assert result.interval[0] < scores.mean() < result.interval[1]
 
 
+def test_the_interval_allows_for_a_liar_that_ran_several_groups_alone():
+    honest, workers = np.random.default_rng(0).standard_normal(2000), SHARDS // 200
+    result = pool(honest + 7 * (workers == 4), 1, 20, workers=workers, groups=SHARDS // 10)
+    assert result.interval[0] < honest.mean() < result.estimate < result.interval[1]
+    assert result.other_reading == pytest.approx(honest[workers != 4].mean())
+    assert not pool(honest + 7 * (workers == 4), 1, 20, workers=workers, groups=workers).doubts
+
+
 def test_groups_are_combined_by_their_planned_shares():
     groups = {"easy": range(10), "hard": [[10, 39]], "lost": [[40, 48, 2], 41, 43, 45, 47, 49]}
     shards = [*range(10), *range(10, 20)]

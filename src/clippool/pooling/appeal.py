@@ -33,6 +33,7 @@ class Appeal:
     def __init__(self, reports: Reports, settings: Settings, cap: float) -> None:
         self.reports, self.needed, groups = reports, needs_appeal(reports), reports.groups
         self.job = Fence(Survey(reports.as_one_group(), settings, cap), settings)
+        self.of_job = judge(self.job)
         survey, ascending, quarter = self.job.survey, groups.sorted(reports.x), groups.counts // 4
         lower = groups.at(ascending, groups.counts - quarter, past_end=-HUGE)
         upper = groups.at(ascending, quarter + 1, past_end=-HUGE)
@@ -44,7 +45,7 @@ class Appeal:
         self.reach = np.where(self.needed[::-1], reach, HUGE)  # of the group's centre and its spread
 
     def verdict(self) -> Trust:
-        of_job, (borne_out, if_touched) = judge(self.job), self._borne_out()
+        of_job, (borne_out, if_touched) = self.of_job, self._borne_out()
         return Trust(
             np.maximum(of_job.level, borne_out),
             np.maximum(of_job.in_suite, borne_out),

@@ -40,6 +40,7 @@ class Interval:
         self._if_cut("workers_counted", _accomplices(fit, judged), 0.0)
         for apart in _counted_apart(fit, judged):
             self._if_cut("far_counted", apart, 0.0)
+        self._if_sole_sources_lie()
         self._if_large_n_is_true(judged)
         self._if_size_follows_score()
         self._if_outvoted()
@@ -55,9 +56,14 @@ class Interval:
 
     def _consider(self, cause: DoubtCause, undecided: Mask, weights: Floats, is_whole: bool = True) -> None:
         other = self._read(weights)
-        self._hold(cause, other.mean - other.margin, other.mean + other.margin)
+        self._take(cause, undecided, other.mean, other.margin, is_whole)
+
+    def _take(
+        self, cause: DoubtCause, undecided: Mask, means: Floats, margins: Floats, is_whole: bool = True
+    ) -> None:
+        self._hold(cause, means - margins, means + margins)
         self.undecided |= undecided
-        mean, here = float(other.mean[-1]), self.chance.mean[-1]
+        mean, here = float(means[-1]), self.chance.mean[-1]
         if is_whole and (self.other_reading is None or abs(mean - here) > abs(self.other_reading - here)):
             self.other_reading = mean
 
@@ -80,6 +86,23 @@ class Interval:
                 self._consider(
                     cause, side, np.where(side, self.fit.full_weights, self.weights), is_whole=False
                 )
+
+    def _if_sole_sources_lie(self) -> None:
+        """One odd group that a worker ran alone is a suite. Several, or one and a lie, may be its fault."""
+        fit, reports = self.fit, self.fit.fence.survey.reports
+        if not fit.appeal:
+            return
+        holds = 4 * reports.cell_sent > 3 * reports.cells.each(reports.groups.counts)
+        held = reports.worker_sum(1.0 * holds).take(reports.worker)
+        doubted = (fit.appeal.of_job.level[MID].take(reports.worker) < 0.5) & (held > (fit.kept.trust > 0.5))
+        lost = reports.groups.count(doubted & holds.take(reports.cell)) > 0
+        if lost.any() and not lost.all():
+            # Those groups are then unknown, and are taken to be like the rest.
+            rest, share = self._read(self.weights * ~doubted), fit.shares.of_job * ~lost
+            mean = float(total(share * rest.mean[:-1]) / total(share))
+            means = np.append(np.where(lost, mean, rest.mean[:-1]), mean)
+            margins = np.append(rest.margin[:-1], rest.margin[-1] / total(share))
+            self._take("workers_counted", doubted, means, margins)
 
     def _if_large_n_is_true(self, judged: Verdicts) -> None:
         survey, settings = self.fit.fence.survey, self.fit.fence.settings
