@@ -73,3 +73,10 @@ def test_one_team_cannot_take_all_admission():
     assert load.offer(10_000, "greedy") < 10_000
     assert load.offer(1, "greedy") == 0
     assert load.offer(100, "modest") == 100
+
+
+def test_a_job_that_closes_as_it_opens_does_no_harm():
+    load = Load(100)
+    load.admission.on_closed(WEIGHT, 0)
+    load.run(0, 1)
+    assert load.offer(100) == 100

@@ -50,7 +50,7 @@ class Admission:
     @property
     def _lifetime_s(self) -> float:
         """Of the jobs that have closed lately."""
-        return self._cleared_ages_s / self._cleared if self._cleared > 1 else math.inf
+        return max(self._cleared_ages_s / self._cleared, LOW_DELAY_S) if self._cleared > 1 else math.inf
 
     def observe(self, delay_s: float, idle_share: float, elapsed_s: float) -> None:
         weight, fading = self._state.weight, math.exp(-elapsed_s / MEMORY_S)
