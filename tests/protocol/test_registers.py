@@ -1,3 +1,5 @@
+from msgspec.structs import replace
+
 from clippool.protocol.messages import Accept, Accepted, Decide, Nothing, Prepare, Promise, Standing, Vote
 from clippool.protocol.notes import Note
 from clippool.protocol.register import Proposal, Register
@@ -162,3 +164,35 @@ def test_a_job_that_expects_more_than_comes_closes_once_later_reports_make_up_fo
         cluster.run(after_s=3)
     cluster.run(after_s=3)
     assert cluster.result(A).closed_by == "map_ended"
+
+
+def _took_over_two_reports():
+    """A has decided the job. B has only voted for it, and C has not heard of it."""
+    earlier, cluster = Cluster.with_job(), Cluster()
+    earlier.report([A], 2)
+    earlier.report([A], 3)
+    reports, digest = earlier.job(A).table.chosen(earlier.replicas[A].state.names)
+    cluster.proposers[A].submit(KEY, Proposal(replace(entry_of(), digest=digest), reports), 0)
+    cluster.run(among=[A, B], lose=[Decide])
+    return cluster, cluster.job(A).copy(cluster.replicas[A].state.names, 0, part=slice(0, 2))
+
+
+def test_a_voter_keeps_the_reports_taken_over_when_a_part_of_the_job_comes_first():
+    cluster, first_part = _took_over_two_reports()
+    cluster.replicas[B].on_copy(first_part, 0)
+    assert (first_part.reports.rows, cluster.job(B).table.count) == (b"", 2)
+
+
+def test_a_replica_with_a_part_of_the_job_gets_the_reports_taken_over_from_a_vote():
+    cluster, first_part = _took_over_two_reports()
+    cluster.replicas[C].on_copy(first_part, 0)
+    cluster.replicas[C].on_copy(cluster.job(B).copy(cluster.replicas[B].state.names, 0, whole=True), 0)
+    assert cluster.job(C).table.count == 2
+
+
+def test_a_copy_of_a_job_that_nobody_has_voted_on_is_let_go():
+    cluster = Cluster()
+    cluster.submit(B, entry_of())
+    cluster.replicas[C].on_copy(cluster.job(B).copy(cluster.replicas[B].state.names, 0, whole=True), 0)
+    cluster.run(among=[C])
+    assert not cluster.job(C)

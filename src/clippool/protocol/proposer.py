@@ -173,6 +173,10 @@ class Proposer:
             turn.round = None
         if not turn.round or turn.round.proposal:
             self._sealing.discard(key)
+        if not job.entry and job.register.is_empty and not turn.wish:  # its submitter's wish is elsewhere
+            self._state.drop(job)
+            self.forget(key)
+            return
         if self._replica.epochs[job.partition] == NEVER:
             return
         if job.entry:

@@ -6,7 +6,7 @@ needs no prepare: that replica's recovery was one for all of the partition's reg
 
 import msgspec
 
-from clippool.protocol.values import Decision, Reports
+from clippool.protocol.values import Decision, Redo, Reports
 
 Ballot = tuple[int, int, int]
 NO_BALLOT: Ballot = (-1, 0, 0)
@@ -29,6 +29,12 @@ class Register(msgspec.Struct):
     @property
     def is_empty(self) -> bool:
         return self.promised == NO_BALLOT
+
+    def reports_named(self, digest: bytes) -> Reports | None:
+        for proposal in self.accepted, self.wish:
+            if proposal and not isinstance(proposal.value, Redo) and proposal.value.digest == digest:
+                return proposal.reports
+        return None
 
     def promise(self, ballot: Ballot) -> bool:
         self.promised = max(self.promised, ballot)

@@ -11,8 +11,8 @@ from clippool.protocol.job import Disturbance, JobReplica, headline_column
 from clippool.protocol.messages import Accept, Copy, Decide, Late, Prepare
 from clippool.protocol.names import Names
 from clippool.protocol.outlines import Outlines
-from clippool.protocol.register import Proposal
-from clippool.protocol.tables import Tables
+from clippool.protocol.register import Proposal, Register
+from clippool.protocol.tables import Table, Tables
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Redo, Reports
 
 MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
@@ -77,6 +77,10 @@ class State:
             self._cache(key, closed)
         return closed
 
+    def is_on_its_way(self, key: int) -> bool:
+        """Whether the archive may yet get this job from here."""
+        return key in self.jobs or key in self.unarchived
+
     def _cache(self, key: int, closed: Closed) -> None:
         self._cached[key] = closed
         self._cached_bytes += len(closed.body) + len(closed.workers)
@@ -113,9 +117,8 @@ class State:
         job.register_changed_at = now
 
     def _reports_for(self, job: JobReplica, digest: bytes) -> Reports | None:
-        for proposal in job.register.accepted, job.register.wish:
-            if proposal and not isinstance(proposal.value, Redo) and proposal.value.digest == digest:
-                return proposal.reports
+        if reports := job.register.reports_named(digest):
+            return reports
         if job.entry:
             reports, held_digest = job.table.chosen(self.names)
             if held_digest == digest:
@@ -138,7 +141,7 @@ class State:
         if isinstance(value, Redo):
             job.redo(value, now)
         elif isinstance(value, Entry):
-            self._open(job, value, self._reports_for(job, value.digest) or Reports(), now)
+            self._open(job, value, now)
         else:
             self.unarchived[job.key] = Unarchived(value, self._reports_for(job, value.digest), job.segment)
             if job.entry:
@@ -146,16 +149,21 @@ class State:
             self.drop(job)
             self._cache(job.key, value)
 
-    def _open(self, job: JobReplica, entry: Entry, reports: Reports, now: float) -> None:
+    def _open(self, job: JobReplica, entry: Entry, now: float) -> None:
         spec, metrics = entry.spec, len(entry.spec.metrics or ()) or 1
         tables = self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
         ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in ranges_of(spec)]
         kind = kind_of(spec.metric_names, bool(spec.task))
         table = tables.open(job.key, spec.shards, kind, ranges, headline_column(spec), now)
-        self.names.by_key.update(reports.names)
-        table.merge(reports, now)
+        self._keep_taken_over(table, entry, job.register, now)
         job.open(entry, table, self.disturbance, now)
         self._weigh(entry, 1)
+
+    def _keep_taken_over(self, table: Table, entry: Entry, first_register: Register, now: float) -> None:
+        """The reports that the job took from an earlier one. A vote for its entry may be their last copy."""
+        if reports := first_register.reports_named(entry.digest):
+            self.names.by_key.update(reports.names)
+            table.merge(reports, now)
 
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]
@@ -174,7 +182,7 @@ class State:
         if copy.entry:
             is_new = not job.entry
             if is_new:
-                self._open(job, copy.entry, Reports(), now)
+                self._open(job, copy.entry, now)
             for redo in copy.redos[len(job.redos) :]:
                 job.redo(redo, now)
             self.names.by_key.update(copy.reports.names)
@@ -183,6 +191,8 @@ class State:
             if is_new:
                 job.resume(now)
             job.take_note(copy.note, now)
+        elif job.entry and copy.register:
+            self._keep_taken_over(job.table, job.entry, copy.register, now)
         if copy.register and not copy.register.is_empty and job.step == bool(copy.entry) + len(copy.redos):
             job.register.merge(copy.register)
             job.register_changed_at = now
