@@ -22,7 +22,7 @@ def small_messages(monkeypatch):
 class Replicas:
     def __init__(self):
         self.archives = {name: MemoryArchive() for name in "abc"}
-        self.down, self.received = set(), []
+        self.down, self.received, self.on_their_way = set(), [], set()
 
     async def ask(self, name, body):
         if name in self.down:
@@ -31,7 +31,7 @@ class Replicas:
         return self.received[-1]
 
     def repair(self, name):
-        return Repair(self.archives[name], self.ask)
+        return Repair(self.archives[name], self.ask, self.on_their_way.__contains__)
 
     async def copy_reports(self, name, expired_before_ms=0):
         return await self.repair(name).copy_reports(lambda _: sorted({*"abc"} - {name}), expired_before_ms)
@@ -107,6 +107,21 @@ def test_reports_are_awaited_from_a_silent_holder_and_not_when_lost(caplog):
         assert await replicas.copy_reports("a", 2005) == 0 and "2 closed jobs" in caplog.text
         assert [n for n in range(40) if await a.counted(key_of(n)) == job(n)[2]] == list(range(5, 38))
         assert (await a.late(key_of(7))).array["shard"].tolist() == [8, 9, 500]
+
+    asyncio.run(run())
+
+
+def test_reports_that_a_holder_has_yet_to_archive_are_awaited(caplog):
+    async def run():
+        replicas = Replicas()
+        a, b, _ = replicas.archives.values()
+        await fill(a, range(2), with_reports=False)
+        await fill(b, [0])
+        replicas.on_their_way.add(key_of(1))
+        assert await replicas.copy_reports("a") > 0 and "no replica" not in caplog.text
+        assert await a.counted(key_of(0)) == job(0)[2]
+        await fill(b, [1])
+        assert await replicas.copy_reports("a") == 0 and await a.counted(key_of(1)) == job(1)[2]
 
     asyncio.run(run())
 

@@ -76,7 +76,7 @@ class Reducer:
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
         self.reading = JobReader(self.jobs, maps, peers, ports.offload)
         self._answers = Answers(driver, self.admission, peers, ports)
-        self._repair = Repair(ports.archive, self._ask_for_repair)
+        self._repair = Repair(ports.archive, self._ask_for_repair, state.is_on_its_way)
         self._rejoin = Rejoin(
             driver, history, supervision_id, archiver, self._repair, maps, peers, ports, tasks
         )

@@ -60,6 +60,7 @@ class FetchItems(msgspec.Struct, tag=2):
 class FetchedItems(msgspec.Struct):
     items: list[Item]
     done: int  # how many of the keys this answers
+    has_more_later: bool  # it lacks some of them only so far
 
 
 def _numbers(data: bytes) -> Keys:
@@ -92,10 +93,18 @@ def _unless_disk_fails() -> Iterator[None]:
 
 
 class Repair:
-    """`ask` takes a message to the `answer` of the named reducer, or raises `Unavailable`."""
+    """`ask` takes a message to the `answer` of the named reducer, or raises `Unavailable`.
 
-    def __init__(self, archive: Archive, ask: Callable[[str, bytes], Awaitable[bytes]]) -> None:
-        self._archive, self._ask = archive, ask
+    `is_on_its_way` tells of a job that the archive may yet get from this reducer's own log.
+    """
+
+    def __init__(
+        self,
+        archive: Archive,
+        ask: Callable[[str, bytes], Awaitable[bytes]],
+        is_on_its_way: Callable[[int], bool] = lambda key: False,
+    ) -> None:
+        self._archive, self._ask, self._is_on_its_way = archive, ask, is_on_its_way
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
@@ -107,10 +116,11 @@ class Repair:
             )
         if isinstance(request, Compare):
             return _seal(self._compare(request))
+        coming = set(filter(self._is_on_its_way, request.keys))
         with _unless_disk_fails():
-            return _seal(
-                FetchedItems(*await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES))
-            )
+            items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)
+        lacking = set(request.keys[:done]) - {item[0] for item in items}
+        return _seal(FetchedItems(items, done, not coming.isdisjoint(lacking)))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -148,7 +158,7 @@ class Repair:
         """Returns the keys that the donor could not give. The next page travels while this one is written."""
         refused: list[int] = []
         items: list[Item] = []
-        at = 0
+        at, has_more_later = 0, False
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS])
             body, stored = await asyncio.gather(
@@ -163,8 +173,10 @@ class Repair:
             reply = msgspec.msgpack.decode(_opened(body), type=FetchedItems)
             items, given = reply.items, {item[0] for item in reply.items}
             refused += [key for key in page[: reply.done] if key not in given]
-            at += reply.done
+            at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
         await self._absorb(kind, items)
+        if has_more_later:
+            raise Unavailable(f"{donor} has yet to archive some of the jobs")
         return refused
 
     async def _absorb(self, kind: Kind, items: list[Item]) -> None:
@@ -205,7 +217,7 @@ class Repair:
             await self._copy(donor, "late", chunks.tolist())
 
     async def copy_reports(self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int) -> int:
-        """FetchItems rotten results, lacking reports and late ones, from a partition's other replicas.
+        """Fetch rotten results, lacking reports and late ones, from a partition's other replicas.
 
         Returns how many are still lacking because a holder did not answer.
         """
