@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.model.errors import Conflict, Expired, Unavailable
+from clippool.model.errors import Conflict, Expired, NotFound, Unavailable
 from clippool.model.job import Job, JobPage, JobSummary, Progress
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
@@ -22,7 +22,7 @@ from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.job import headline_column
 from clippool.protocol.messages import Find, Found, Standing
 from clippool.protocol.notes import add_up
-from clippool.protocol.outcome import pool_reports, redone, running
+from clippool.protocol.outcome import pool_reports, redone, running, summary_of
 from clippool.protocol.tables import merged
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
 from clippool.protocol.values import Closed, Entry, Listed, Reports, Search
@@ -97,7 +97,7 @@ class JobReader:
             raise Unavailable("this node is waiting for the partition map")
         holders = sorted({name for placement in partition_map.placements for name in placement.reducers})
         poll = self._peers.poll(holders, Find(partition_map.version, replace(search, limit=search.limit + 1)))
-        found: dict[int, Listed] = {}
+        found: dict[tuple[int, int], Listed] = {}
         heard = Counter[int]()
 
         def is_whole() -> bool:
@@ -112,11 +112,12 @@ class JobReader:
             if await poll.wait(FAILURE_TIMEOUT_S) and isinstance(answer := await anext(poll), Found):
                 heard.update(answer.partitions)
                 for listed in answer.jobs:
-                    if listed.key not in found or _summary(found[listed.key]).status == "running":
-                        found[listed.key] = listed
+                    place = listed.accepted_ms, listed.key
+                    if place not in found or _summary(found[place]).status == "running":
+                        found[place] = listed
         if not heard:
             raise Unavailable("no replica can list its jobs now")
-        newest = heapq.nlargest(search.limit + 1, found.values(), key=lambda job: (job.accepted_ms, job.key))
+        newest = [found[place] for place in heapq.nlargest(search.limit + 1, found)]
         shown = newest[: search.limit]
         current = await asyncio.gather(*map(self._current, shown))
         jobs = [job for job, _ in current if job and search.status in (None, job.status)]
@@ -124,18 +125,23 @@ class JobReader:
         return JobPage(jobs, cursor, partial=not is_whole() or not all(is_sure for _, is_sure in current))
 
     async def _current(self, listed: Listed) -> tuple[JobSummary | None, bool]:
-        """One replica's word that a job is running is not enough."""
+        """One replica's word that a job is running is not enough: its submit may have lost."""
         summary = _summary(listed)
         if summary.status != "running":
             return summary, True
         try:
             answer = await self._jobs.look(listed.key, "count")
+            decided = answer if isinstance(answer, Closed) else await self._jobs.find(summary.id)
+        except NotFound:
+            return None, True
         except Unavailable:
             return None, False
-        if isinstance(answer, Closed):
-            return answer.summary, True
-        coverage = max(one.count for one in answer) / summary.shards
-        return replace(summary, coverage=coverage) if answer[0].step else None, True
+        if decided.accepted_ms != listed.accepted_ms:
+            return None, True
+        if isinstance(decided, Closed):
+            return decided.summary, True
+        count = 0 if isinstance(answer, Closed) else max(one.count for one in answer)
+        return replace(summary_of(running(decided)), coverage=count / decided.spec.shards), True
 
 
 def _summary(listed: Listed) -> JobSummary:
