@@ -45,7 +45,8 @@ a full disk was still going round, or a late plan was moving slots. Both now get
 ## The long run
 
 Seeds 0 to 2,999 passed, and 3,000 to 4,999 ran on later code. Those met the three rarest faults above, all of them stalls,
-and no wrong answer or loss. With the fixes, the three seeds pass, and so do 200 new ones.
+and no wrong answer or loss. With the fixes, the three seeds pass, and so do 200 new ones. Later seeds did find a loss:
+[184](184-what-a-vote-still-holds.md).
 
 ## What each planted bug needed
 
