@@ -171,7 +171,7 @@ FORGERIES: list[tuple[str, Callable[[Story], Any], Forge]] = [
     ("clipped_is_flagged", _final, _unflag("n_clipped")),
     ("clipped_is_flagged", _final, _unflag("precision_clipped")),
     ("bound_holds", _final, _result(clip_bound=1e-6)),
-    ("twins_stay_within_bound", lambda job: _final(job) and job.spec["labels"], _result(estimate=2)),
+    ("twins_stay_within_bound", lambda job: "twin_of" in (job.spec["labels"] or {}), _result(estimate=2)),
     ("redo_is_recorded", _redone, _result(redone=[])),
     ("redo_is_recorded", _final, _result(redone=[{"generation": 1, "shards": [[0, 0]], "workers": []}])),
     ("redo_takes_the_right_shards", _redone, _edit("redo", lambda body, _: body.update(shards=[]))),
