@@ -168,7 +168,8 @@ class Oracle:
                 lacking["lost job"] += not job or not (job.entry or job.register.accepted)
                 if not story.closed:
                     held = job and job.entry
-                    lacking.update(s for s in owed - story.inherited if not held or not job.table.has(s))
+                    in_vote = story.inherited if job and not held and job.register.accepted else set()
+                    lacking.update(s for s in owed - in_vote if not held or not job.table.has(s))
             quorum = self._world.map.placement_of(story.key).quorum
             for what in [what for what, voters in lacking.items() if voters >= quorum]:
                 promise = what if isinstance(what, str) else "lost saved report"
