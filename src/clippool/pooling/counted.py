@@ -173,7 +173,8 @@ def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
         flags={name: shards_of(mask) for name, mask in flagged.items()},
         by_group=_by_group(fit, plan, interval.chance.stderr, low, high) if plan.group_names else {},
     )
-    return figures, accused(fit, judged) | interval.outvoting
+    workers_differ = "workers_differ" in interval.doubts or bool(interval.excused.any())
+    return figures, accused(fit, judged, workers_differ) | interval.outvoting
 
 
 def _by_group(fit: Fit, plan: Plan, stderr: Floats, low: Floats, high: Floats) -> dict[str, GroupResult]:

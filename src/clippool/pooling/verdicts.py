@@ -15,7 +15,7 @@ UNDECIDED_FENCES, UNDECIDED_ERRORS = 10.0, 100.0
 GARBAGE_FENCES = 1e4
 MAX_HONEST_CAPS = 64.0  # times the cap on n, for one or two reports
 OUTLYING_TYPICALS = 4.5  # for a report that its own error does not explain
-FEW_REPORTS = 8  # in a group of under five workers, so few can all be odd tasks
+FEW_REPORTS = 8  # a worker with fewer may just have had a run of odd tasks
 MAX_LUCKY_N = 5  # so few rollouts can agree closely enough by luck to make an absurd claim
 
 
@@ -65,7 +65,7 @@ def _overclaims(survey: Survey) -> Mask:
     return absurd
 
 
-def accused(fit: Fit, judged: Verdicts) -> Mask:
+def accused(fit: Fit, judged: Verdicts, workers_differ: bool) -> Mask:
     """The reports whose workers to name. Thin evidence is enough only with several liars about."""
     reports, convicted = fit.fence.survey.reports, judged.convicted
     if not some(convicted):
@@ -77,6 +77,8 @@ def accused(fit: Fit, judged: Verdicts) -> Mask:
     is_close = survey.stray < OUTLYING_TYPICALS * reports.groups.each(survey.typical_stray[MID])
     thin = (sent == 1) | (sent == 2) & is_close
     thin |= (sent < FEW_REPORTS) & reports.groups.each(reports.cells.counts < MIN_WORKERS)
+    if workers_differ and fit.fence.settings.assignment == "unknown":  # so shards were not dealt at random
+        thin |= (sent < FEW_REPORTS) & (fit.fence.keep[MID] == 1)
     return judged.lies | convicted & ~thin
 
 
