@@ -4,7 +4,7 @@ Safety never rests on this. It lets a replica that missed a frame see that its j
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from clippool.protocol.comparing import to_bitmap
 from clippool.protocol.messages import Decide, Holding, Pull
@@ -73,9 +73,11 @@ class Gaps:
     def pull_wanted(self, now: float) -> None:
         wanted = sorted(filter(self._replica.is_news, self._out.wanted))
         self._out.wanted.clear()
-        self._pull({key: self._replica.siblings(key) for key in wanted}, now, with_rows=False)
+        own, placement_of = self._replica.name, self._replica.map.placement_of  # a leaver asks too
+        sources = {key: [name for name in placement_of(key).reducers if name != own] for key in wanted}
+        self._pull(sources, now, with_rows=False)
 
-    def _pull(self, sources: dict[int, Iterable[str]], now: float, *, with_rows: bool) -> None:
+    def _pull(self, sources: Mapping[int, Iterable[str]], now: float, *, with_rows: bool) -> None:
         pulls: dict[str, list[tuple[int, int, bytes]]] = defaultdict(list)
         shards = 0
         for key, names in sources.items():

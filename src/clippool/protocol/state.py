@@ -77,10 +77,6 @@ class State:
             self._cache(key, closed)
         return closed
 
-    def is_on_its_way(self, key: int) -> bool:
-        """Whether the archive may yet get this job from here."""
-        return key in self.jobs or key in self.unarchived
-
     def _cache(self, key: int, closed: Closed) -> None:
         self._cached[key] = closed
         self._cached_bytes += len(closed.body) + len(closed.workers)

@@ -76,7 +76,7 @@ class Reducer:
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
         self.reading = JobReader(self.jobs, maps, peers, ports.offload)
         self._answers = Answers(driver, self.admission, peers, ports)
-        self._repair = Repair(ports.archive, self._ask_for_repair, state.is_on_its_way)
+        self._repair = Repair(ports.archive, self._ask_for_repair, self._is_on_its_way)
         self._rejoin = Rejoin(
             driver, history, supervision_id, archiver, self._repair, maps, peers, ports, tasks
         )
@@ -197,6 +197,13 @@ class Reducer:
         if self.peers.is_lost(reducer):
             raise Unavailable(f"reducer {reducer} is silent")
         return await self.peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S)
+
+    def _is_on_its_way(self, key: int) -> bool:
+        """A peer asks only for closed jobs, so one that is open here has a result to be learned."""
+        if key in self.state.jobs:
+            self.replica.out.wanted.add(key)
+            self.driver.flush_soon()
+        return key in self.state.jobs or key in self.state.unarchived
 
     async def _answer_repair(self, body: bytes) -> bytes:
         if not self.replica.has_claimed:
