@@ -121,10 +121,10 @@ class Keeper:
                 f"the ledger's log has a record of type {unknown}, from a later etcd or from damage: "
                 "start the other members, or run the release of clippool that last ran here"
             )
+        if start is not Start.JOIN and (unfit := await self._choose_etcd(None)):
+            return unfit  # first, since peers with the same trouble look as if their logs were lost
         if isinstance(start, Wait):
             return start
-        if start is not Start.JOIN and (unfit := await self._choose_etcd(None)):
-            return unfit
         launch = await self._join() if start is Start.JOIN else Launch(self._folder.known.roster.voters)
         if not isinstance(launch, Launch):
             return launch
