@@ -44,6 +44,7 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
         ledger_bytes = 0
         with suppress(Unavailable):
             ledger_bytes = await reducer.ports.store.size_bytes()
+            await reducer.maps.hear_ledger()  # so that a node which was just removed is not shown
         return Response(to_json(msgspec.structs.replace(reducer.view(), ledger_bytes=ledger_bytes)))
 
     return [Route("GET", "/healthz", None, health), Route("GET", "/v1/cluster", "read", cluster)]
