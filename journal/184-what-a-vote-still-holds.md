@@ -25,10 +25,23 @@ structure knows about, and the code around the register treated that vote as not
 A holder now says when it lacks a job only so far, and the asker tries again. The proposer lets go of a job that has no entry,
 no vote and no wish. A listing shows a running job only at the time of acceptance that was decided.
 
+## What the next 10,008 seeds found
+
+- **The wait could last for ever** (seed 3003906), so the fix above made a stall. The holder was leaving the partition. It
+  had no siblings to compare with, so it never learned the result, and its heir could not settle without the reports. Before,
+  they would have been counted as lost. A request for a job's counted reports now makes a holder ask for the result. The
+  replay is the same up to that request, and then passes.
+- **Not fixed: lost assignments count against a shard** (seed 3006036). Six assignments in a row were lost on their way to live
+  workers, so four shards were given up, and the job waited for its deadline. No answer was wrong. An attempt that a live
+  worker never spoke of should be no loss for the shard.
+- **Not fixed: a worker can be let go just before a close** (seed 2004032, in another set). A result was accepted on one
+  replica only. A new scheduler saw two unconfirmed reports on the other two and released their workers, and that result then
+  won. It lists both shards as missing, but the reports are not among its late ones.
+
 ## Wrong guesses
 
 - **That 5,000 clean schedules were nearly as good as 10,000.** The one loss needed `from_job`, a lost decision, a page with no
   reports and a rolled-back disk, in that order.
 - **That a replayed seed shows a fix.** Any change to the messages moves the schedule, so a failing seed may pass for no
-  reason. Each fault here has a staged test instead.
+  reason. Each fault in the table has a staged test instead.
 - **That a copy with an entry is the whole job.** It was, until recovery got pages. Nobody read `merge` again then.
