@@ -1,7 +1,9 @@
 from msgspec.structs import replace
 
+from clippool.protocol.gaps import Gaps
 from clippool.protocol.messages import Accept, Accepted, Decide, Nothing, Prepare, Promise, Standing, Vote
 from clippool.protocol.notes import Note
+from clippool.protocol.partitions import PARTITIONS, Placement, Slot
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.timing import TAKEOVER_S
 from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of
@@ -196,3 +198,13 @@ def test_a_copy_of_a_job_that_nobody_has_voted_on_is_let_go():
     cluster.replicas[C].on_copy(cluster.job(B).copy(cluster.replicas[B].state.names, 0, whole=True), 0)
     cluster.run(among=[C])
     assert not cluster.job(C)
+
+
+def test_a_leaver_asks_the_replicas_about_a_job_that_it_still_holds():
+    cluster = Cluster.with_job()
+    leaver, heir = cluster.replicas[A], Slot("heir/0", cluster.map.version + 1, settled=False, leaver=A)
+    moved = Placement((heir, Slot(B), Slot(C)), ("heir/0", B, C))
+    leaver.adopt(cluster.map.place(dict.fromkeys(range(PARTITIONS), moved)))
+    leaver.out.wanted.add(KEY)
+    Gaps(leaver).pull_wanted(0)
+    assert [name for name, _ in leaver.out.messages] == ["heir/0", B, C]
