@@ -1,5 +1,6 @@
 """`/healthz` and `/v1/cluster`."""
 
+import asyncio
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -12,6 +13,8 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.partitions import node_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
+
+LEDGER_PATIENCE_S = 0.5  # the status must come quickly when the ledger has no quorum
 
 
 class Health(msgspec.Struct):
@@ -44,7 +47,8 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
         ledger_bytes = 0
         with suppress(Unavailable):
             ledger_bytes = await reducer.ports.store.size_bytes()
-            await reducer.maps.hear_ledger()  # so that a node which was just removed is not shown
+        with suppress(Unavailable, TimeoutError):  # so that a node which was just removed is not shown
+            await asyncio.wait_for(reducer.maps.hear_ledger(), LEDGER_PATIENCE_S)
         return Response(to_json(msgspec.structs.replace(reducer.view(), ledger_bytes=ledger_bytes)))
 
     return [Route("GET", "/healthz", None, health), Route("GET", "/v1/cluster", "read", cluster)]
