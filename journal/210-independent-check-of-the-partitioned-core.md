@@ -105,7 +105,8 @@ Each run gave each cluster these faults, in four to six minutes:
 | **`6be63d0`** | 3 | 15,944 | 1,657,388 | one: finding 10 | 863 | none |
 
 On the frozen commit the check exited 1, with one `answers_are_documented` for each cluster. Both were the load's own first submit from a new client, in
-the seconds after all nodes had lost power. `docs/python.md` says that such a client gives up. No other rule fired, and the run was not repeated.
+the seconds after all nodes had lost power. `docs/python.md` says that such a client gives up. No other rule fired, and the run was not repeated. The load now repeats that submit within
+the same 120 s. A second reader refused the first form, which gave each try a fresh timeout and swallowed a 429.
 
 No node needed an operator. The nodes' logs had no traceback, though those of the destroyed machines were not read on the frozen commit. In the first five-node run, the load's
 process logged 2,322 tracebacks from uvloop's TLS layer, about a closed transport. They broke no rule, did not recur, and were not traced.

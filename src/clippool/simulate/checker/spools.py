@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import clippool
-from clippool.model.errors import ClippoolError
+from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.simulate.processes import SPAWN
 
 SHARDS, WORKERS, LIVES = 120_000, 4, 5
@@ -54,10 +54,25 @@ def _live_and_die(job: str, spool: Path) -> list[int]:
     return list(returned)
 
 
+def _submit(client: clippool.Client, job: str) -> None:
+    """A client that has never reached a node gives up in a second, and all of them may be down just now."""
+    give_up_at = time.monotonic() + PATIENCE_S
+    while True:
+        left_s = max(give_up_at - time.monotonic(), 0)
+        try:
+            client.submit(
+                job, shards=SHARDS, deadline_s=3600, min_coverage=1e-6, close="manual", timeout=left_s
+            )
+            return
+        except Unavailable as error:
+            if isinstance(error, Overloaded) or time.monotonic() >= give_up_at:
+                raise
+
+
 def run(job: str, spool: Path) -> dict[str, int]:
     """Counts each way of going wrong. The cluster in the environment may be under faults meanwhile."""
     with clippool.Client(timeout=PATIENCE_S) as client:
-        client.submit(job, shards=SHARDS, deadline_s=3600, min_coverage=1e-6, close="manual")
+        _submit(client, job)
         returned = _live_and_die(job, spool)
         client.reporter("heir", spool=spool).close(timeout=PATIENCE_S)
         client.job(job).close()
