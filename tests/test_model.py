@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from model.check import BUGS, SLOW_BUGS, SMALL, check
+from proofs.check import BUGS, SLOW_BUGS, SMALL, check
 
 pytestmark = [pytest.mark.skipif(not shutil.which("spin"), reason="needs Spin"), pytest.mark.timeout(900)]
 

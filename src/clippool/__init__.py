@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from clippool.model.shardset import ShardSet
     from clippool.pooling import pool
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 __all__ = [
     "AsyncClient",

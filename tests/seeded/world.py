@@ -7,6 +7,8 @@ from random import Random
 
 from msgspec.structs import replace
 
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.partitions import MAP_KEY, pack_map, unpack_map
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
@@ -16,8 +18,7 @@ from clippool.protocol.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
-from clippool.server.scheduled_jobs import ScheduledJobs
-from clippool.server.scheduling import Scheduling
+from clippool.server.workers import routes as worker_routes
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
 from tests.seeded.loop import Loop, Scheduler
@@ -62,7 +63,7 @@ class Process:
         )
         world.on_start(self)
         scheduling = Scheduling(ScheduledJobs(self.reducer), "secret", ports.random)
-        world.routes[self.reducer] = {route.pattern: route.handler for route in scheduling.routes()}
+        world.routes[self.reducer] = {route.pattern: route.handler for route in worker_routes(scheduling)}
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))
         await self.reducer.run()

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from clippool.dispatch import scheduled_jobs, verdicts
 from clippool.ledger.partitions import read_map
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model.cluster import Node
@@ -24,7 +25,6 @@ from clippool.node.operations import Operator
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap
 from clippool.protocol.values import NO_REPORTS, Closed
-from clippool.server import scheduled_jobs, verdicts
 from clippool.server.supervised import Export, Listing, ListJobs, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked
 from clippool.storage.index import Keys

@@ -19,21 +19,21 @@ from typing import Any, NoReturn, TypeVar
 import msgspec
 import uvloop
 
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.etcd import EtcdStore
 from clippool.migration.steps import migrate
 from clippool.model import logs
 from clippool.model.cluster import EXIT_LOG_UNTRUSTED, ReducerSettings
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
-from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised
+from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised, workers
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
 from clippool.server.coalescing import Coalescer
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
 from clippool.server.routing import Router
-from clippool.server.scheduled_jobs import ScheduledJobs
-from clippool.server.scheduling import Scheduling
 from clippool.server.stream import Opening
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
@@ -84,7 +84,7 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router.add(reports.routes(reducer.ingest, settings.secret))
     router.add(jobs.routes(reducer))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
-    router.add(Scheduling(ScheduledJobs(reducer), settings.secret).routes())
+    router.add(workers.routes(Scheduling(ScheduledJobs(reducer), settings.secret)))
     router.add(
         [
             *metrics.routes(reducer, (router.arriving, router.unread)),

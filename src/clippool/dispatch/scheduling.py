@@ -1,4 +1,4 @@
-"""The routes for workers and about them. Any reducer takes a call, and passes it to the task's scheduler."""
+"""Calls from workers and about them, as JSON. Any reducer takes one, for the task's scheduler."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -10,14 +10,13 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
+from clippool.dispatch.schedulers import Schedulers
+from clippool.dispatch.verdicts import Verdicts
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailable
 from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
 from clippool.model.spec import Spec
-from clippool.server.routing import Request, Response, Route
-from clippool.server.schedulers import Schedulers
-from clippool.server.scheduling_port import FleetView, OpenJob, SchedulingPort
-from clippool.server.verdicts import Verdicts
 from clippool.wire.work import MAX_POLL_S, Order, Take, TaskName, Tell, WorkerInfo, encode
 
 ASK_TIMEOUT_S = 1.0
@@ -106,16 +105,6 @@ class Scheduling:
         self._queued_bytes = 0
         port.listen(self)
 
-    def routes(self) -> list[Route]:
-        return [
-            Route("POST", "/v1/work/take", "report", self._take),
-            Route("POST", "/v1/work/tell", "report", self._tell),
-            Route("POST", "/v1/work/mates", "report", self._parity_peers),
-            Route("GET", "/v1/workers", "read", self._list, bulky=True),
-            Route("POST", "/v1/workers/ban", "admin", self._ban),
-            Route("POST", "/v1/workers/clear", "admin", self._clear),
-        ]
-
     def on_job(self, job: OpenJob) -> None:
         self._schedulers.on_job(job)
 
@@ -191,24 +180,24 @@ class Scheduling:
             await asyncio.sleep(RETRY_S)
         raise Unavailable("this reducer cannot reach the others")
 
-    async def _take(self, request: Request) -> Response:
-        take, timeout_s = _Take(from_json(request.body, Take).worker), MAX_POLL_S + ASK_TIMEOUT_S
-        return Response(await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s)))
+    async def take(self, body: bytes) -> bytes:
+        take, timeout_s = _Take(from_json(body, Take).worker), MAX_POLL_S + ASK_TIMEOUT_S
+        return await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s))
 
-    async def _parity_peers(self, request: Request) -> Response:
-        message = _ParityPeers(from_json(request.body, WorkerInfo))
-        return Response(await self._to_scheduler(message.worker.task, lambda to: self._ask(to, message)))
+    async def parity_peers(self, body: bytes) -> bytes:
+        message = _ParityPeers(from_json(body, WorkerInfo))
+        return await self._to_scheduler(message.worker.task, lambda to: self._ask(to, message))
 
-    async def _tell(self, request: Request) -> Response:
-        envelope = from_json(request.body, _Envelope)
+    async def tell(self, body: bytes) -> bytes:
+        envelope = from_json(body, _Envelope)
         task, give_up_at = envelope.worker.task, self._port.now() + SAVE_TIMEOUT_S
-        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, request.body))
-        while envelope.wants is None and _has_unsaved(request.body, answer):
+        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body))
+        while envelope.wants is None and _has_unsaved(body, answer):
             if self._port.now() > give_up_at:
                 raise Unavailable("a record is not saved yet")
             await asyncio.sleep(RETRY_S)
-            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, request.body))
-        return Response(answer)
+            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body))
+        return answer
 
     async def _pass_on(self, reducer: str, body: bytes) -> bytes:
         """This reducer's own workers queue too. Or, under load, all others would seem lost."""
@@ -246,7 +235,7 @@ class Scheduling:
                 await asyncio.sleep(min(len(batch) * GATHER_S_PER_TELL, MAX_GATHER_S))
         del self._queues[reducer]
 
-    async def _list(self, _request: Request) -> Response:
+    async def workers(self) -> bytes:
         answers, _ = await asyncio.gather(self._ask_all(_Statuses()), self._verdicts.refresh())
         workers = [
             one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
@@ -265,21 +254,21 @@ class Scheduling:
                 is_partial = True
         workers = [replace(worker, closed_jobs=closed_jobs.get(worker.name, [])) for worker in workers]
         workers.sort(key=lambda worker: (worker.task or "", worker.name))
-        return Response(to_json(WorkerList(workers, is_partial)))
+        return to_json(WorkerList(workers, is_partial))
 
-    async def _ban(self, request: Request) -> Response:
-        worker, at_ms = from_json(request.body, WorkerChoice).worker, int(self._port.wall_s() * 1000)
+    async def ban(self, body: bytes) -> bytes:
+        worker, at_ms = from_json(body, WorkerChoice).worker, int(self._port.wall_s() * 1000)
         return await self._change(
             worker, Verdict(worker=worker, kind="banned", reason="by an operator", at_ms=at_ms)
         )
 
-    async def _clear(self, request: Request) -> Response:
-        return await self._change(from_json(request.body, WorkerChoice).worker, None)
+    async def clear(self, body: bytes) -> bytes:
+        return await self._change(from_json(body, WorkerChoice).worker, None)
 
-    async def _change(self, worker: str, verdict: Verdict | None) -> Response:
+    async def _change(self, worker: str, verdict: Verdict | None) -> bytes:
         await self._verdicts.change(worker, verdict)
         await self._ask_all(_Changed(worker, verdict))
-        return Response(b"{}")
+        return b"{}"
 
 
 def _has_unsaved(tell: bytes, orders: bytes) -> bool:

@@ -8,6 +8,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
 
+from clippool.dispatch.port import Facts, FleetView, OpenJob, SchedulingPort
+from clippool.dispatch.verdicts import Verdicts
 from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.fleet import WorkerStatus
 from clippool.model.report import packed
@@ -16,8 +18,6 @@ from clippool.scheduler import tickets
 from clippool.scheduler.job import Job
 from clippool.scheduler.outbox import Note, Read, Redo, Save, Step
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
-from clippool.server.scheduling_port import Facts, FleetView, OpenJob, SchedulingPort
-from clippool.server.verdicts import Verdicts
 from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
 
 UPKEEP_S = 0.1

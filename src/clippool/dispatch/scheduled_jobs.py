@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.dispatch.port import Facts, Listener, OpenJob, SoFar
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
@@ -23,7 +24,6 @@ from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
 from clippool.reducer.process import Reducer
 from clippool.reducer.reading import reports_in
-from clippool.server.scheduling_port import Facts, Listener, OpenJob, SoFar
 
 STORE_PREFIX = "scheduling/"
 MAX_ANNOUNCED_JOBS = 200  # in one call

@@ -8,9 +8,9 @@ from contextlib import suppress
 
 import msgspec
 
+from clippool.dispatch.port import SchedulingPort
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Verdict
-from clippool.server.scheduling_port import SchedulingPort
 
 PREFIX = "verdicts/"
 REFRESH_S = 1.0
