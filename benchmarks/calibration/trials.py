@@ -104,7 +104,8 @@ def honest(cell):
         if reports.oracle_weights is not None:
             oracle.append(np.average(reports.estimates, weights=reports.oracle_weights) - reports.truth)
         covered = result.interval[0] <= reports.truth <= result.interval[1]
-        extras.append((covered, (result.clip_bound or np.inf) / result.stderr, bool(result.suspect_workers)))
+        bound = (result.clip_bound or np.inf) / result.stderr
+        extras.append((covered, bound, bool(result.suspect_workers), np.ptp(result.interval)))
 
     unit, row = rms(np.array(pooled["plain"])[:, 0]), {}
     for name, pairs in pooled.items():
@@ -115,10 +116,11 @@ def honest(cell):
             "cover": float(np.mean(np.abs(errors) <= 1.96 * stderrs)),
             "stderr": float(np.median(stderrs)) / unit,
         }
-    covered, bounds, accused = np.array(extras).T
+    covered, bounds, accused, widths = np.array(extras).T
     return row | {
         "over_oracle": row["ours"]["rmse"] * unit / rms(oracle) if oracle else None,
         "interval": float(covered.mean()),
+        "width": float(np.median(widths)) / (3.92 * unit),
         "bound": float(np.median(bounds)),
         "accused": float(accused.mean()),
     }
@@ -180,7 +182,8 @@ def scheduled(cell):
         )
     error, stderr, width, *shares = np.mean(rows, axis=0).tolist()
     names = ("interval", "accused", "named")
-    return {"bias": error / stderr, "width": width / (3.92 * stderr)} | dict(zip(names, shares, strict=True))
+    figures = {"bias": error, "error": rms(np.array(rows)[:, 0]), "width": width / 3.92}
+    return {name: value / stderr for name, value in figures.items()} | dict(zip(names, shares, strict=True))
 
 
 def search(seed):

@@ -39,6 +39,13 @@ def test_a_new_feature_raises_the_format_and_survives_the_store(fields):
     assert StoredSpec(StoredSpec.of(spec).packed).spec == spec == from_json(to_json(spec), Spec)
 
 
+@pytest.mark.parametrize("fields", [{"own_scores": True}, {"metrics": {"a": {}, "b": {"judge": True}}}])
+def test_what_a_node_of_format_2_would_ignore_needs_format_3(fields):
+    spec = parse(priority=1, **fields).spec
+    assert (spec.format, parse(own_scores=False, metrics={"a": {"judge": False}}).spec.format) == (3, 2)
+    assert StoredSpec(StoredSpec.of(spec).packed).spec == spec == from_json(to_json(spec), Spec)
+
+
 def test_a_stored_spec_keeps_a_field_that_the_api_would_refuse():
     later = {"shards": 6, "deadline_s": 1, "colour": "red"}
     stored = StoredSpec(msgspec.msgpack.encode(later))

@@ -101,6 +101,12 @@ def submit(
             "A metric, such as cost or pass=0:1. Repeat it for each; the first leads.", "NAME[=LOW:HIGH]"
         ),
     ] = None,
+    judge: Annotated[
+        list[str] | None, _option("Test workers on this metric too, as on the first. Repeat it.", "METRIC")
+    ] = None,
+    own_scores: Annotated[
+        bool, typer.Option("--own-scores", help="The scores come from your own harness, so none is cut.")
+    ] = False,
     task: Annotated[
         str | None, _option("The function that `clippool worker` runs.", "MODULE:FUNCTION")
     ] = None,
@@ -153,6 +159,7 @@ def submit(
         "groups": named_shards_in(group, "--group") if group else None,
         "assignment": assignment,
         "metrics": metrics_in(metric) if metric else None,
+        "own_scores": own_scores or None,
         "task_version": task_version,
         "priority": priority,
         "max_attempts": max_attempts,
@@ -161,6 +168,11 @@ def submit(
     }
     spec = _spec_in(spec_file) if spec_file else {}
     spec |= {name: value for name, value in given.items() if value is not None}
+    for name in judge or ():
+        metrics = spec.get("metrics")
+        if not isinstance(metrics, dict) or not isinstance(metrics.get(name), dict):
+            raise typer.BadParameter(f"{name!r} is not one of the job's metrics", param_hint="--judge")
+        metrics[name]["judge"] = True
     if reserved := spec.keys() & {"id", "timeout"}:
         raise Invalid(f"{spec_file}: a spec has no field `{reserved.pop()}`")
     for name in ("shards", "deadline_s"):

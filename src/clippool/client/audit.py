@@ -14,7 +14,7 @@ from clippool.model.report import CountedReport
 from clippool.model.result import Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.spec import Spec, key_of
-from clippool.pooling import ESTIMATOR_VERSION, pool_counted
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
 
 # Another processor or numpy build may round the last digits differently.
 RELATIVE_TOLERANCE = 1e-9
@@ -104,15 +104,8 @@ def pool_reports(spec: Spec, reports: Sequence[CountedReport]) -> Result:
         values_of(spec, reports),
         keys,
         {key: one.worker for key, one in zip(keys.tolist(), reports, strict=True)}.__getitem__,
-        total_shards=spec.shards,
         unscored=np.array([one.unscored for one in reports], np.int64),
-        group=spec.group_index() if spec.groups else None,
-        group_names=tuple(spec.groups or ()),
-        metrics=spec.metric_ranges,
-        rollouts_per_shard=spec.rollouts_per_shard,
-        value_range=spec.value_range,
-        weighting=spec.weighting,
-        assignment=spec.assignment,
+        **arguments_of(spec),
     )
 
 

@@ -22,7 +22,7 @@ Assignment = Literal["unknown", "random"]
 Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_CHARS)]
 
 DEFAULT_MIN_COVERAGE = 0.98
-FORMAT = 2  # the latest `Spec.format` that this release can run
+FORMAT = 3  # the latest `Spec.format` that this release can run
 
 JOB_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _REDUNDANCY = re.compile(r"(none|hedge)|replicate:([2-9])|parity:([0-9]{1,2})\+([1-8])")
@@ -69,6 +69,7 @@ def check_value_range(value_range: tuple[float, float]) -> None:
 
 class Metric(msgspec.Struct, frozen=True, omit_defaults=True):
     value_range: tuple[float, float] | None = None
+    judge: bool = False  # test workers on it too, as on the first metric. Format 3.
 
 
 def _shown(default: Any) -> Any:
@@ -99,9 +100,13 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     priority: Annotated[int, Meta(ge=-(10**6), le=10**6)] = 0
     max_attempts: Annotated[int, Meta(ge=1, le=1000)] = 3
     task_version: Annotated[str, Meta(min_length=1, max_length=256)] | None = None
+    # Format 3. A node of format 2 would ignore them, and pool the job as if they were not there.
+    own_scores: bool = False
 
 
-_FORMAT_2_FIELDS = _Fields.__struct_fields__[_Fields.__struct_fields__.index("groups") :]
+_NAMES = _Fields.__struct_fields__
+_FORMAT_2_FIELDS = _NAMES[_NAMES.index("groups") : _NAMES.index("own_scores")]
+_FORMAT_3_FIELDS = _NAMES[_NAMES.index("own_scores") :]
 _written_assignment = vars(_Fields)["assignment"]
 
 
@@ -134,16 +139,22 @@ class Spec(_Fields, frozen=True):
 
     @property
     def new_features(self) -> list[str]:
-        """What it uses that format 1 lacks."""
+        """What it uses that format 1 lacks, the newest last."""
+        return list(self._formats_of_features())
+
+    def _formats_of_features(self) -> dict[str, int]:
         written = msgspec.to_builtins(msgspec.structs.replace(self, params=None))
-        return [name for name in _FORMAT_2_FIELDS if name in written] + (
-            ['weighting="shards"'] if self.weighting == "shards" else []
-        )
+        formats = {name: 2 for name in _FORMAT_2_FIELDS if name in written}
+        if self.weighting == "shards":
+            formats['weighting="shards"'] = 2
+        if any(metric.judge for metric in (self.metrics or {}).values()):
+            formats["a metric's judge"] = 3
+        return formats | {name: 3 for name in _FORMAT_3_FIELDS if name in written}
 
     @property
     def format(self) -> int:
         """A cluster takes the job only once all of its nodes know this format."""
-        return 2 if self.new_features else 1
+        return max(self._formats_of_features().values(), default=1)
 
     @property
     def policy(self) -> Redundancy:

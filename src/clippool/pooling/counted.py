@@ -4,7 +4,7 @@ The result's bits depend on neither the order of arrival nor the processor: sums
 shards, and use only operations that IEEE 754 rounds exactly.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from clippool.model.result import Doubt, GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import Assignment, Weighting
+from clippool.model.spec import Assignment, Spec, Weighting
 from clippool.pooling.doubt import Interval
 from clippool.pooling.estimator import Fit, clip_bound, fit
 from clippool.pooling.missing import rollout_coverage, widen
@@ -37,6 +37,22 @@ class Plan(Struct, frozen=True):
     value_range: Range | None
 
 
+def arguments_of(spec: Spec) -> dict[str, Any]:
+    """The keywords with which `pool_counted` pools a job of this spec."""
+    return {
+        "total_shards": spec.shards,
+        "group": spec.group_index() if spec.groups else None,
+        "group_names": tuple(spec.groups or ()),
+        "metrics": spec.metric_ranges,
+        "judged": [name for name, metric in (spec.metrics or {}).items() if metric.judge],
+        "rollouts_per_shard": spec.rollouts_per_shard,
+        "value_range": spec.value_range,
+        "weighting": spec.weighting,
+        "assignment": spec.assignment,
+        "own_scores": spec.own_scores,
+    }
+
+
 def pool_counted(
     shard: NDArray[Any],
     values: NDArray[Any],
@@ -52,6 +68,8 @@ def pool_counted(
     value_range: Range | None = None,
     weighting: Weighting = "auto",
     assignment: Assignment = "unknown",
+    own_scores: bool = False,
+    judged: Collection[str] = (),
     conflicting: ShardSet = _NONE,
 ) -> Result:
     """Pool valid reports, sorted by shard and one per shard. Never raises.
@@ -63,7 +81,7 @@ def pool_counted(
     if group is not None and len(group_names):
         planned, of_report = np.bincount(group, minlength=len(group_names)), group[shard]
     plan = Plan(total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range)
-    settings = Settings(rollouts_per_shard, weighting, assignment)
+    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, frozenset(judged))
     return pool_planned(shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting)
 
 

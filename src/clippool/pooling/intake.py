@@ -42,6 +42,7 @@ def pool(
     assignment: Assignment = "unknown",
     unscored: ArrayLike = 0,
     metrics: Mapping[str, Any] | None = None,
+    own_scores: bool = False,
 ) -> Result:
     """Pool shard reports into an estimate of the mean score over all their rollouts.
 
@@ -99,7 +100,7 @@ def pool(
     plan = Plan(
         total_shards, names, np.array([total_shards]) if planned is None else planned, ranges, value_range
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment)
+    settings = Settings(rollouts_per_shard, weighting, assignment, bool(own_scores), _judged(metrics))
     columns = (
         ids[chosen],
         values[chosen],
@@ -121,12 +122,19 @@ def _metric_ranges(metrics: Any, estimates: Any, value_range: Range | None) -> d
     ranges = {}
     for name, metric in metrics.items():
         if isinstance(metric, Mapping):
-            if unknown := set(metric) - {"value_range"}:
+            if unknown := set(metric) - {"value_range", "judge"}:
                 raise Invalid(f"metric {name!r} has an unknown field: {sorted(map(str, unknown))[0]}")
             metric = metric.get("value_range")
         ranges[name] = _checked_range(metric.value_range if isinstance(metric, Metric) else metric)
     headline = next(iter(ranges))
     return ranges | {headline: ranges[headline] or value_range}
+
+
+def _judged(metrics: Mapping[str, Any] | None) -> frozenset[str]:
+    def is_judged(metric: Any) -> bool:
+        return bool(metric.get("judge") if isinstance(metric, Mapping) else getattr(metric, "judge", False))
+
+    return frozenset(name for name, metric in (metrics or {}).items() if is_judged(metric))
 
 
 def _values(estimates: Any, precisions: Any, ns: Any, metrics: Iterable[str] | None) -> NDArray[np.float64]:

@@ -37,6 +37,8 @@ class Settings(Struct, frozen=True):
     rollouts_per_shard: int | None = None
     weighting: Weighting = "auto"
     assignment: Assignment = "unknown"
+    own_scores: bool = False
+    judged: frozenset[str] = frozenset()
 
 
 class Workers(Struct, frozen=True):

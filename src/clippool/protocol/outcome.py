@@ -10,7 +10,7 @@ from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
-from clippool.pooling import pool_counted, rollout_coverage
+from clippool.pooling import arguments_of, pool_counted, rollout_coverage
 from clippool.protocol.job import headline_column
 from clippool.protocol.names import distinct
 from clippool.protocol.notes import Note
@@ -49,16 +49,9 @@ def pool_reports(spec: Spec, reports: Reports) -> Result:
         values,
         rows["worker"],
         reports.names.__getitem__,
-        total_shards=spec.shards,
         unscored=rows["unscored"],
-        group=spec.group_index() if spec.groups else None,
-        group_names=tuple(spec.groups or ()),
-        metrics=spec.metric_ranges,
-        rollouts_per_shard=spec.rollouts_per_shard,
-        value_range=spec.value_range,
-        weighting=spec.weighting,
-        assignment=spec.assignment,
         conflicting=_conflicting(reports),
+        **arguments_of(spec),
     )
 
 
