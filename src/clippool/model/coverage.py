@@ -1,0 +1,53 @@
+"""How much of a job has a score. Each metric has its own scores, and so its own coverage.
+
+`n` has a row for each report and a column for each metric. A report's `unscored` counts the rollouts that
+have no score for the job's first metric, which is in the column `first`.
+"""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+def rollouts_run(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) -> NDArray[np.float64]:
+    """Each report's rollouts, scored or not."""
+    run: NDArray[np.float64] = np.maximum(n[:, first].astype(float) + unscored, n.max(axis=1, initial=0))
+    return run
+
+
+def unscored_by_metric(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) -> NDArray[np.float64]:
+    """Each report's rollouts with no score for each metric.
+
+    >>> unscored_by_metric(np.array([[4, 2], [0, 3], [1, 2]]), np.array([0, 3, 3])).tolist()
+    [[0.0, 2.0], [3.0, 0.0], [3.0, 2.0]]
+    """
+    lacking: NDArray[np.float64] = rollouts_run(n, unscored, first)[:, None] - n
+    return lacking
+
+
+def are_short(n: NDArray[Any], unscored: NDArray[Any]) -> NDArray[np.bool_]:
+    """Whether each report lacks some rollout's score for some metric."""
+    short: NDArray[np.bool_] = unscored > 0
+    return short | (n != n[:, :1]).any(axis=1) if n.shape[1] > 1 else short
+
+
+def rollout_coverage(n: NDArray[Any], unscored: NDArray[Any] | None, total_shards: int) -> float:
+    """One metric's `coverage`, with each report worth only the share of its rollouts that have a score.
+
+    >>> rollout_coverage(np.array([2, 2, 5]), np.array([3, 3, 0]), 4)
+    0.45
+    """
+    if unscored is None or not (short := unscored > 0).any():
+        return len(n) / total_shards
+    # Sorted first, so that the order of the reports cannot tip a job across its minimum.
+    lost = np.sort(unscored[short] / (n[short].astype(float) + unscored[short])).cumsum()[-1]
+    return round(float(len(n) - lost) / total_shards, 12)
+
+
+def metric_coverages(
+    n: NDArray[Any], unscored: NDArray[Any], total_shards: int, first: int = 0
+) -> list[float]:
+    """`rollout_coverage` for each column. A job is final only if every one reaches `min_coverage`."""
+    lacking = unscored_by_metric(n, unscored, first)
+    return [rollout_coverage(own, lost, total_shards) for own, lost in zip(n.T, lacking.T, strict=True)]
