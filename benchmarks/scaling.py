@@ -19,7 +19,7 @@ import tempfile
 import time
 
 from clippool.node.local import LocalCluster
-from clippool.simulate.capacity import MAX_LATE_S, MAX_P99_S
+from clippool.simulate.capacity import MAX_P99_S
 from clippool.simulate.meter import Meter
 from clippool.simulate.run import percentiles
 from clippool.simulate.workload import Workload
@@ -74,7 +74,8 @@ def describe(summaries, cpu_s):
     failed = sorted(
         {gate["name"] for summary in summaries for gate in summary["gates"] if not gate["passed"]}
     )
-    is_held = latency["p99_s"] < MAX_P99_S and late_s <= MAX_LATE_S and not failed
+    failed += [summary["starved"] for summary in summaries if summary["starved"]][:1]
+    is_held = latency["p99_s"] < MAX_P99_S and not failed
     return (
         f"{'held' if is_held else 'NOT held'}, p50 {latency['p50_s']:.2f} s, p99 {latency['p99_s']:.2f} s, "
         f"{cpu_s / len(latencies_s) * 1000:.1f} CPU ms a job, sent {late_s * 1000:.0f} ms late"
@@ -87,7 +88,7 @@ if __name__ == "__main__":
     parser.add_argument("--nodes", type=int, choices=(6, 9, 12), default=12, help="with one core each")
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--load-cores", default="12-31", help="as for taskset")
-    parser.add_argument("--hold-s", type=int, default=180, help="shorter holds flatter it")
+    parser.add_argument("--hold-s", type=int, default=300, help="shorter holds flatter it")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--show", action="store_true", help="only print each load's command")
     parser.add_argument("rates", type=int, nargs="+", help="jobs a second for each three nodes")

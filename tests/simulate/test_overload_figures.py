@@ -1,6 +1,9 @@
 """The search for capacity, the surge's schedule and verdict, and what the senders make of receipts."""
 
+import asyncio
+import contextlib
 import math
+import time
 from collections import Counter
 
 import numpy as np
@@ -9,11 +12,12 @@ import pytest
 from clippool.model.report import PACKED, Refusal
 from clippool.model.rows import REPORT
 from clippool.model.spec import key_of
-from clippool.simulate import capacity
+from clippool.simulate import capacity, planner, strain
 from clippool.simulate.gates import Gate
 from clippool.simulate.run import Round
-from clippool.simulate.schedule import blocks_of
+from clippool.simulate.schedule import blocks_of, map_phase
 from clippool.simulate.senders import Receipts, Sender
+from clippool.simulate.strain import why_starved
 from clippool.simulate.team import Outcome
 from clippool.simulate.workload import surge_of
 
@@ -34,7 +38,8 @@ def test_the_search_stops_at_the_highest_rate_allowed():
     [
         ({}, None),
         ({"latency": {"p99_s": 1.0}}, "p99 is 1.00 s"),
-        ({"lateness": {"p99_s": 2.0}}, "the load itself ran 2.0 s late"),
+        ({"starved": why_starved("the teams", 0.1, 2.0)}, "the teams ran 2.0 s late"),
+        ({"starved": why_starved("the teams", 0.95, 0)}, "a process of the teams was 95% busy for 5 s"),
         ({"gates": [Gate("saved", False, "lost")]}, "lost"),
         (
             {"progress": [{"reducer_rss_mb": 50 * n} for n in range(8)]},
@@ -44,7 +49,12 @@ def test_the_search_stops_at_the_highest_rate_allowed():
 )
 def test_a_hold_needs_speed_right_answers_and_flat_memory(change, why):
     progress = [{"reducer_rss_mb": size} for size in (50, 150, 200, 205, 200, 210, 200, 215)]
-    held = {"latency": {"p99_s": 0.9}, "lateness": {"p99_s": 0.01}, "gates": [], "progress": progress}
+    held = {
+        "latency": {"p99_s": 0.9},
+        "starved": why_starved("the teams", 0.8, 0.01),
+        "gates": [],
+        "progress": progress,
+    }
     assert capacity.why_not_held(held | change) == why
 
 
@@ -76,7 +86,7 @@ def test_refused_jobs_get_no_reports_whenever_the_refusal_is_learned():
 
 @pytest.mark.parametrize(
     ("every", "latency_s", "refused_until_s", "met"),
-    [(5, 0.5, 14, True), (6, 0.5, 14, False), (5, 3.5, 14, False), (5, 0.5, 20, False)],
+    [(5, 0.5, 14, True), (6, 0.5, 14, False), (5, 1.5, 14, False), (5, 0.5, 20, False)],
 )
 def test_a_surge_is_met_only_if_accepted_jobs_finish_and_calm_returns(every, latency_s, refused_until_s, met):
     def outcome(job):
@@ -87,6 +97,28 @@ def test_a_surge_is_met_only_if_accepted_jobs_finish_and_calm_returns(every, lat
 
     outcomes = list(map(outcome, range(SURGE.total_jobs)))
     assert capacity.judge_surge(Round(SURGE, None, 1, None, outcomes, *[None] * 5), 10)["met"] == met
+
+
+def test_jobs_planned_in_another_process_get_the_same_phases(monkeypatch):
+    async def plan(jobs):
+        with contextlib.closing(planner.Planner(SURGE, jobs)) as one:
+            return await asyncio.gather(*map(one.phase_of, jobs))
+
+    monkeypatch.setattr(planner, "MAX_PLANNED_FIRST", 3)
+    jobs = range(1, SURGE.total_jobs, 2)
+    assert asyncio.run(plan(jobs)) == [map_phase(SURGE, job) for job in jobs]
+
+
+def test_a_process_that_never_rests_is_found_starved(monkeypatch):
+    async def busy_share(spin_s):
+        meter, until = strain.BusyMeter(), time.process_time() + spin_s
+        while time.process_time() < until:
+            pass
+        return meter.stop()
+
+    monkeypatch.setattr(strain, "WINDOW_S", 0.3)
+    assert asyncio.run(busy_share(0.3)) > 2 * asyncio.run(busy_share(0))
+    assert asyncio.run(busy_share(0.3)) > strain.MAX_BUSY / 2
 
 
 def test_receipts_in_any_order_settle_just_their_own_reports():

@@ -1,43 +1,23 @@
 """The verbs that find how much a cluster can take, and offer it more."""
 
-import contextlib
-import os
-from collections.abc import Iterator
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import Annotated, Any
 
 from typer import Option
 
-from clippool.cli import simulation as shared
+from clippool.cli import simulation_options as shared
 from clippool.cli.options import AsJson
 from clippool.cli.render import print_json, say
-
-if TYPE_CHECKING:
-    from clippool.node.local import LocalCluster
+from clippool.model.errors import Invalid
 
 Seconds = Annotated[float, Option(min=1, max=86_400, help="How long it lasts.")]
 HOLD_SAMPLES = 18  # of memory
-
-
-@contextlib.contextmanager
-def _cluster(
-    nodes: int | None, reducers: int | None, older: str | None, cpus: str | None
-) -> "Iterator[LocalCluster | None]":
-    from clippool.simulate.run import own_cluster
-
-    own = nodes or reducers or older or cpus or not os.environ.get("CLIPPOOL_URL")
-    with (
-        own_cluster(nodes or 3, reducers, older=older, cpus=cpus)
-        if own
-        else contextlib.nullcontext() as cluster
-    ):
-        yield cluster
 
 
 def capacity(
     rate: Annotated[int, Option(min=1, help="The first rate to try, in jobs a second.")] = 100,
     most: Annotated[int, Option(min=1, help="The highest rate to try.")] = 100_000,
     within: Annotated[float, Option(min=0.01, help="Stop once the gap is this share of the rate.")] = 0.1,
-    hold_s: Seconds = 180,
+    hold_s: Seconds = 300,
     shards: shared.Shards = None,
     workers: shared.Workers = None,
     close: shared.Closing = shared.Close.team,
@@ -67,7 +47,7 @@ def capacity(
         given = {"shards": shards, "workers": workers, "close": close.value}
         load = workload.tenfold_at(rate, first_seed + len(holds), hold_s, **given)
         say(f"{rate} jobs a second for {hold_s:g} s, seed {load.seed}")
-        with _cluster(nodes, reducers, older, cluster_cpus) as cluster:
+        with shared.cluster_for(nodes, reducers, older, cluster_cpus) as cluster:
             summary = run.summarize([run.run_round(load, where, cluster, say)])
         holds.append({"rate": rate, "not_held": (why := capacity.why_not_held(summary))} | summary)
         if not as_json:
@@ -87,6 +67,7 @@ def surge(
     times: Annotated[float, Option(min=1, help="How many times that to offer.")] = 2,
     surge_s: Seconds = 120,
     calm_s: Annotated[float, Option(min=1, help="Seconds at 0.8 of capacity, before and after.")] = 30,
+    kill: Annotated[bool, Option("--kill", help="Kill a node for the middle third of the surge.")] = False,
     shards: shared.Shards = None,
     workers: shared.Workers = None,
     close: shared.Closing = shared.Close.team,
@@ -107,7 +88,14 @@ def surge(
     given = {"shards": shards, "workers": workers, "close": close.value}
     load = workload.surge_of(capacity, times, surge_s, calm_s, shared.or_fresh(seed), **given)
     say(f"{load.surge_rate:g} jobs a second from {calm_s:g} s to {calm_s + surge_s:g} s, seed {load.seed}")
-    with _cluster(nodes, reducers, older, cluster_cpus) as cluster:
+    with shared.cluster_for(nodes, reducers, older, cluster_cpus) as cluster:
         where = run.Placement(processes=processes, teams=teams, audit_share=audit_share)
-        done = run.run_round(load, where, cluster, say)
+        steps: list[run.Step] = []
+        if kill:
+            if cluster is None:
+                raise Invalid("--kill needs its own cluster: give --nodes 3")
+            name = cluster.names[load.seed % len(cluster.names)]
+            steps.append((calm_s + surge_s / 3, lambda: cluster.kill(name)))
+            steps.append((calm_s + 2 * surge_s / 3, lambda: cluster.start(name)))
+        done = run.run_round(load, where, cluster, say, steps)
         shared.show(run.summarize([done]) | {"surge": judge_surge(done, capacity)}, as_json)

@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import typer
 from typer import Argument, Option
 
-from clippool.cli import simulation as shared
+from clippool.cli import simulation_options as shared
 from clippool.cli.options import EXIT_ERROR, AsJson
 from clippool.cli.render import print_json, printable, say
 from clippool.model.errors import Invalid

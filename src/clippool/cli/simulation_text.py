@@ -23,10 +23,12 @@ def print_load(summary: dict[str, Any]) -> None:
     workers = f"{count(summary['workers_here'], 'worker')} sharing {summary['load_processes']} process(es)"
     fields = [
         ("load", f"{count(summary['reports'], 'report')} from {workers}, {summary['load_cpu_s']:.1f} CPU s"),
-        ("sent late by", _times(summary["lateness"])),
+        ("sent late by", f"{_times(summary['lateness'])}  (at most {summary['load_busy']:.0%} busy)"),
         ("receipts after", _times(summary["receipts"])),
         ("not saved", _tally(summary["not_saved"])),
     ]
+    if late := summary.get("teams_lateness"):
+        fields.insert(2, ("teams late by", f"{_times(late)}  (at most {summary['teams_busy']:.0%} busy)"))
     if latest := summary.get("latest_part"):
         which = f"part {latest['part']} of {summary['parts']:,}"
         fields.insert(2, ("latest part", f"{_times(latest['lateness'])}  ({which})"))
@@ -52,6 +54,7 @@ def print_load(summary: dict[str, Any]) -> None:
         )
         fields += [
             ("surge", f"jobs a second: {rates} ({surge['finished_share_of_capacity']:.0%} of capacity)"),
+            ("unanswered submits", f"{surge['unanswered_submits']:,}"),
             ("accepted jobs", _times(surge["accepted_latency"])),
             (
                 "normal after",
@@ -65,6 +68,9 @@ def print_load(summary: dict[str, Any]) -> None:
         fields.append(
             ("service", f"{per_million:.1f} CPU s per million reports; largest reducer {rss_mb:.0f} MB")
         )
+        fields.append(("disks took", f"{summary['written_bytes_per_report']:.0f} bytes a report, all copies"))
+    if summary["starved"]:
+        fields.append(("FAILED", f"{summary['starved']}, so the figures say nothing about the service"))
     fields += [("ok" if gate.passed else "FAILED", gate.detail) for gate in summary.get("gates", [])]
     print_fields(f"{summary['workload'].name}, seed {summary['seeds'][0]}", fields)
 

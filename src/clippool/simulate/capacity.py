@@ -9,18 +9,17 @@ from clippool.simulate.workload import Workload
 
 MAX_P99_S = 1.0
 MAX_GROWTH, GROWTH_SLACK_MB = 1.1, 20
-MAX_LATE_S = 0.5  # past this, the load did not offer the rate
 STEP = 1.5
 MIN_RATE = 1
-MIN_FINISHED_SHARE, MAX_SURGE_P99_S, MAX_RECOVERY_S = 0.9, 3.0, 5.0
+MIN_FINISHED_SHARE, MAX_RECOVERY_S = 0.9, 5.0
 
 Summary = dict[str, Any]
 
 
 def why_not_held(summary: Summary) -> str | None:
     """Memory is flat if the last quarter of the hold needs little more than the second did."""
-    if (late_s := summary["lateness"]["p99_s"]) > MAX_LATE_S:
-        return f"the load itself ran {late_s:.1f} s late"
+    if starved := summary["starved"]:
+        return str(starved)
     if (p99_s := summary["latency"]["p99_s"]) >= MAX_P99_S:
         return f"p99 is {p99_s:.2f} s"
     if failed := [gate.detail for gate in summary["gates"] if not gate.passed]:
@@ -60,7 +59,9 @@ def judge_surge(done: Round, capacity: float) -> Summary:
         "finished_per_s": finished,
         "finished_share_of_capacity": finished / capacity,
         "accepted_latency": latency,
+        "unanswered_submits": sum(one.status == "unavailable" for one in done.outcomes),
         "normal_after_s": max([0, *upset]),
     }
-    met = finished >= MIN_FINISHED_SHARE * capacity and latency["p99_s"] <= MAX_SURGE_P99_S
-    return figures | {"met": met and max([0, *upset]) <= MAX_RECOVERY_S}
+    met = finished >= MIN_FINISHED_SHARE * capacity and latency["p99_s"] <= MAX_P99_S
+    met = met and not figures["unanswered_submits"] and max([0, *upset]) <= MAX_RECOVERY_S
+    return figures | {"met": met}

@@ -17,9 +17,9 @@ from clippool.model.rows import REPORT, Rows, from_version_1
 from clippool.model.spec import key_of
 from clippool.simulate.acceptance import Acceptance
 from clippool.simulate.processes import receive, sleep_until, wait_for_start
-from clippool.simulate.rollouts import Floats
 from clippool.simulate.schedule import Block, blocks_of
 from clippool.simulate.senders import FirstStreamSender, JsonSender, Receipts, SdkSender, Sender
+from clippool.simulate.strain import BusyMeter, histogram, percentiles_in
 from clippool.simulate.workload import PATIENCE_S, Ints, Workload, worker_name
 
 MAX_PREPARED_BYTES = 96 * 2**20  # a longer run makes the rest as it goes, in a thread
@@ -28,18 +28,6 @@ SWITCH_INTERVAL_S = 0.0005  # the longest that this thread keeps the event loop 
 MAX_BATCHES_PER_TURN = 200  # then the event loop gets a turn, to read answers
 DRAIN_S = 5.0
 POLL_S = 0.05
-LATENESS_EDGES_S = np.geomspace(1e-5, 1e3, 401)
-
-
-def histogram(times_s: Floats | Sequence[float]) -> Ints:
-    return np.bincount(np.searchsorted(LATENESS_EDGES_S, times_s), minlength=len(LATENESS_EDGES_S) + 1)
-
-
-def percentiles_in(counts: Ints) -> dict[str, float]:
-    """Each is rounded up by at most 5%."""
-    shares = {"p50_s": 0.5, "p99_s": 0.99, "max_s": 1}
-    at = np.searchsorted(np.cumsum(counts), np.array(list(shares.values())) * counts.sum())
-    return dict(zip(shares, LATENESS_EDGES_S.take(at, mode="clip").tolist(), strict=True))
 
 
 class Handed(NamedTuple):
@@ -50,9 +38,10 @@ class Handed(NamedTuple):
     refused: Rows  # in the order of their jobs' keys
     refusals: Counter[str]
     reports: int
-    lateness: Ints  # batches, counted between LATENESS_EDGES_S
+    lateness: Ints  # batches, as a `histogram`
     receipts: Ints  # the same, by the time from when a batch was due to its receipt
     cpu_s: float
+    busy: float = 0  # of the busiest process
 
     @classmethod
     def nothing(cls) -> "Handed":
@@ -61,7 +50,9 @@ class Handed(NamedTuple):
 
     @classmethod
     def join(cls, parts: Sequence["Handed"]) -> "Handed":
-        workers, until_s, refused, refusals, reports, lateness, receipts, cpu_s = zip(*parts, strict=True)
+        workers, until_s, refused, refusals, reports, lateness, receipts, cpu_s, busy = zip(
+            *parts, strict=True
+        )
         rows = np.concatenate(refused)
         return cls(
             np.concatenate(workers),
@@ -72,6 +63,7 @@ class Handed(NamedTuple):
             np.sum(lateness, axis=0),
             np.sum(receipts, axis=0),
             sum(cpu_s),
+            max(busy),
         )
 
     def lateness_percentiles(self) -> dict[str, float]:
@@ -85,7 +77,7 @@ async def run_workers(parent: Connection, load: Workload, workers: Ints, accepta
     generator = _Generator(load, workers, acceptance)
     await generator.connect()
     start_at = await wait_for_start(parent)
-    cpu_s = time.process_time()
+    cpu_s, meter = time.process_time(), BusyMeter()
 
     async def send_all() -> None:
         await generator.send_all(start_at)
@@ -98,7 +90,7 @@ async def run_workers(parent: Connection, load: Workload, workers: Ints, accepta
         for task in tasks:
             task.cancel()
     await generator.drain(DRAIN_S)
-    return generator.summary(time.process_time() - cpu_s)
+    return generator.summary(time.process_time() - cpu_s)._replace(busy=meter.stop())
 
 
 class _Generator:

@@ -18,10 +18,11 @@ class Meter:
         self._reducers: set[int] = set()
         self._processes: dict[int, psutil.Process] = {}
         self._cpu_s: dict[int, float] = {}
+        self._written_bytes: dict[int, int] = {}
         self.reducer_rss_bytes = self.peak_reducer_rss_bytes = 0
         self.find_processes()
         self.sample()
-        self._cpu_before_s = dict(self._cpu_s)
+        self._cpu_before_s, self._written_before = dict(self._cpu_s), sum(self._written_bytes.values())
 
     def find_processes(self) -> None:
         """Costs milliseconds, so it is kept out of the timed part."""
@@ -37,6 +38,7 @@ class Meter:
             with contextlib.suppress(psutil.Error, OSError):
                 times = process.cpu_times()
                 self._cpu_s[pid] = times.user + times.system
+                self._written_bytes[pid] = process.io_counters().write_bytes
                 if pid in self._reducers:
                     self.reducer_rss_bytes = max(self.reducer_rss_bytes, process.memory_info().rss)
                     self.peak_reducer_rss_bytes = max(self.peak_reducer_rss_bytes, _peak_rss_bytes(pid))
@@ -44,6 +46,10 @@ class Meter:
     def cpu_s(self, *, reducers_only: bool = False) -> float:
         pids = self._reducers & self._cpu_s.keys() if reducers_only else self._cpu_s
         return sum(self._cpu_s[pid] - self._cpu_before_s.get(pid, 0) for pid in pids)
+
+    def written_bytes(self) -> int:
+        """That all of its processes sent to their disks."""
+        return sum(self._written_bytes.values()) - self._written_before
 
     def disk_bytes(self) -> int:
         """Of the fullest node."""

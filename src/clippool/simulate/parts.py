@@ -14,8 +14,9 @@ from clippool.model.errors import Invalid
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
 from clippool.simulate.gates import Audit, Gate, saved_gate
-from clippool.simulate.generator import LATENESS_EDGES_S, Handed, percentiles_in
+from clippool.simulate.generator import Handed
 from clippool.simulate.schedule import due_s, sends_of
+from clippool.simulate.strain import LATENESS_EDGES_S, percentiles_in
 from clippool.simulate.workload import Workload
 
 MAX_SENDS_AT_ONCE = 500_000
@@ -65,6 +66,8 @@ class _Summary(msgspec.Struct):
     load_processes: int
     valid: bool
     gates: list[Gate] = []
+    load_busy: float = 0
+    starved: str | None = None
 
 
 def combine(paths: Sequence[Path]) -> dict[str, Any]:
@@ -94,6 +97,8 @@ def combine(paths: Sequence[Path]) -> dict[str, Any]:
         "receipts": _percentiles([part.record.receipts for part in parts]),
         "latest_part": {"part": latest.record.part, "lateness": latest.lateness},
         "load_cpu_s": sum(part.load_cpu_s for part in parts),
+        "load_busy": max(part.load_busy for part in parts),
+        "starved": next((f"in part {p.record.part}, {p.starved}" for p in parts if p.starved), None),
         "latency": {name: math.inf if s is None else s for name, s in whole["latency"].items()},
         "gates": verdicts,
         "valid": saved.passed and all(part.valid for part in parts),

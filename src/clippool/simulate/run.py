@@ -1,6 +1,7 @@
 """Runs a workload against the cluster that the environment names, and sums up what happened."""
 
 import contextlib
+import json
 import math
 import multiprocessing.connection
 import os
@@ -20,6 +21,7 @@ from urllib.request import HTTPSHandler, build_opener
 
 import numpy as np
 
+from clippool import __version__
 from clippool.client import Client
 from clippool.client.address import Access
 from clippool.model.errors import Conflict, Invalid, NotFound
@@ -28,12 +30,13 @@ from clippool.node.ports import reserve_free_block
 from clippool.node.tether import CLIPPOOL
 from clippool.simulate import gates
 from clippool.simulate.acceptance import Acceptance
-from clippool.simulate.generator import Handed, percentiles_in, run_workers
+from clippool.simulate.generator import Handed, run_workers
 from clippool.simulate.meter import Meter
 from clippool.simulate.neighbours import run_neighbours
 from clippool.simulate.parts import Record
 from clippool.simulate.processes import Child, allow_many_connections
-from clippool.simulate.team import Outcome, run_team
+from clippool.simulate.strain import percentiles_in, why_starved
+from clippool.simulate.team import Outcome, Played, run_team
 from clippool.simulate.unfinished import Fate, find_fates
 from clippool.simulate.workload import PATIENCE_S, SLOWDOWN, Ints, Workload
 
@@ -94,6 +97,7 @@ class Round(NamedTuple):
     usage: dict[str, float]
     progress: list[dict[str, float]]
     neighbours: Counter[str]
+    teams: Sequence[Played] = ()
 
 
 @contextlib.contextmanager
@@ -141,8 +145,8 @@ def run_round(
 ) -> Round:
     with contextlib.ExitStack() as stack:
 
-        def spawn(*args: Any) -> Child:
-            return stack.enter_context(contextlib.closing(Child(*args)))
+        def spawn(*args: Any, daemon: bool = True) -> Child:
+            return stack.enter_context(contextlib.closing(Child(*args, daemon=daemon)))
 
         if where.part == 0:
             _check_unused(load)
@@ -152,7 +156,7 @@ def run_round(
             child.receive()
         teams, heeded = where.teams_for(load), acceptance if where.parts == 1 and load.map_s else None
         shares = [range(first, load.total_jobs, teams) for first in range(teams) if where.part == 0]
-        team = [spawn(run_team, load, jobs, where.progress_every_s, heeded) for jobs in shares]
+        team = [spawn(run_team, load, jobs, where.progress_every_s, heeded, daemon=False) for jobs in shares]
         generators = [spawn(run_workers, load, workers, acceptance) for workers in where.workers(load)]
         for child in (*team, *generators):
             child.receive()
@@ -161,7 +165,8 @@ def run_round(
         )
         for child in (*team, *generators, *neighbours):
             child.pipe.send(watch.start_at)
-        outcomes = watch.until_results(team) if team else _until_sent(load, generators, watch.start_at)
+        played = watch.until_results(team) if team else _until_sent(load, generators, watch.start_at)
+        outcomes = sorted(outcome for one in played for outcome in one.outcomes)
         usage = watch.usage()
         handed = Handed.join([_stop(child) for child in generators] or [Handed.nothing()])
         next_door = Counter[str]()
@@ -178,22 +183,33 @@ def run_round(
         unfinished = [outcome for outcome in outcomes if outcome.status != "final"]
         fates = spawn(find_fates, load, unfinished, handed).receive() if unfinished else Counter()
     return Round(
-        load, where, len(generators), handed, outcomes, audits, fates, usage, watch.progress, next_door
+        load,
+        where,
+        len(generators),
+        handed,
+        outcomes,
+        audits,
+        fates,
+        usage,
+        watch.progress,
+        next_door,
+        played,
     )
 
 
 def _as_the_cluster_takes(load: Workload) -> Workload:
-    """Release 0.3.0 has an older stream, and no `expect`."""
+    """An older release has another estimator. Before 0.4.0, it also has another stream, and no `expect`."""
     url, _, ca = Access.of(None, None, None)
     opener = build_opener(HTTPSHandler(context=ssl.create_default_context(cafile=ca)))
     with (
         contextlib.suppress(OSError),
         opener.open(f"{url[0].rstrip('/')}/openapi.json", timeout=10) as schema,
     ):
-        if b'"expect"' not in schema.read():
+        if b'"expect"' not in (text := schema.read()):
             if load.close == "expect":
                 raise Invalid("this cluster's release has no close(expect=): give another --close")
             return replace(load, transport="json" if load.transport == "json" else "stream-0.3", older=True)
+        return replace(load, older=json.loads(text)["info"]["version"] != __version__)
     return load
 
 
@@ -214,9 +230,9 @@ class _Watch:
         self.start_at = time.monotonic() + delay_s
         self.progress: list[dict[str, float]] = []
 
-    def until_results(self, teams: list[Child]) -> list[Outcome]:
+    def until_results(self, teams: list[Child]) -> list[Played]:
         busy = {team.pipe: team for team in teams}
-        outcomes: list[Outcome] = []
+        played: list[Played] = []
         told: list[tuple[float, ...]] = []
         while busy:
             next_s = self._todo[0][0] if self._todo else math.inf
@@ -225,8 +241,8 @@ class _Watch:
             elif not (ready := multiprocessing.connection.wait(busy, min(left_s, SAMPLE_EVERY_S))):
                 if self._meter:
                     self._meter.sample()
-            elif isinstance(message := busy[pipe := cast(Connection, ready[0])].receive(), list):
-                outcomes += message
+            elif isinstance(message := busy[pipe := cast(Connection, ready[0])].receive(), Played):
+                played.append(message)
                 del busy[pipe]
             else:
                 told.append(message)
@@ -235,7 +251,7 @@ class _Watch:
                     told.clear()
         for _, undone in self._todo:
             undone()
-        return sorted(outcomes)
+        return played
 
     def _note_progress(self, latencies_s: Sequence[float]) -> None:
         if not latencies_s:
@@ -265,11 +281,12 @@ class _Watch:
         return {
             "service_cpu_s": self._meter.cpu_s(),
             "reducer_cpu_s": self._meter.cpu_s(reducers_only=True),
+            "written_bytes": self._meter.written_bytes(),
             "peak_reducer_rss_mb": self._meter.peak_reducer_rss_bytes / 1e6,
         }
 
 
-def _until_sent(load: Workload, generators: list[Child], start_at: float) -> list[Outcome]:
+def _until_sent(load: Workload, generators: list[Child], start_at: float) -> list[Played]:
     """For a part that gets no results: wait until all is sent, or no job is left to take slow reports."""
     busy = {child.pipe for child in generators}
 
@@ -322,13 +339,22 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
         "lateness": handed.lateness_percentiles(),
         "receipts": percentiles_in(handed.receipts),
         "load_cpu_s": handed.cpu_s,
+        "load_busy": handed.busy,
+        "starved": why_starved("the workers", handed.busy, handed.lateness_percentiles()["p99_s"]),
     }
+    if teams := [played for one in rounds for played in one.teams]:
+        late, busy = (
+            percentiles_in(np.sum([one.lateness for one in teams], axis=0)),
+            max(one.busy for one in teams),
+        )
+        starved = summary["starved"] or why_starved("the teams", busy, late["p99_s"])
+        summary |= {"teams_lateness": late, "teams_busy": busy, "starved": starved}
     outcomes = [outcome for one in rounds for outcome in one.outcomes]
     audits = [audit for one in rounds for audit in one.audits]
     if (where := rounds[0].where).parts > 1 and where.start_at is not None:
         summary["record"] = Record.of(where.part, where.parts, where.start_at, rounds[0].load, handed, audits)
     if not outcomes:
-        return summary | {"valid": handed.refusals.keys() <= {"closed"}}
+        return summary | {"valid": handed.refusals.keys() <= {"closed"} and not summary["starved"]}
     with Client() as client:
         nodes = len(client.cluster().nodes)
     # A surge is meant to be refused in part.
@@ -359,13 +385,16 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
             "fault_free": gates.rms(audits, "fault_free_error"),
         },
         "gates": verdicts,
-        "valid": all(gate.passed for gate in verdicts),
+        "valid": all(gate.passed for gate in verdicts) and not summary["starved"],
         "progress": [line for one in rounds for line in one.progress],
     }
     if rounds[0].usage:
         for name, combine in (("service_cpu_s", sum), ("reducer_cpu_s", sum), ("peak_reducer_rss_mb", max)):
             summary[name] = combine(one.usage[name] for one in rounds)
         summary["service_cpu_s_per_million_reports"] = summary["service_cpu_s"] / handed.reports * 1e6
+        summary["written_bytes_per_report"] = (
+            sum(one.usage["written_bytes"] for one in rounds) / handed.reports
+        )
     if per_job:
         summary["per_job"] = [{"map_end_s": one.map_end_s, "latency_s": one.latency_s} for one in outcomes]
     return summary

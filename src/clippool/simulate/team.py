@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import hashlib
 import math
-import sys
 import time
 from multiprocessing.connection import Connection
 from typing import NamedTuple
@@ -18,14 +17,14 @@ from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.model.job import Job
 from clippool.model.limits import MAX_WAIT_S
 from clippool.simulate.acceptance import Acceptance
-from clippool.simulate.generator import SWITCH_INTERVAL_S
-from clippool.simulate.processes import wait_for_start
-from clippool.simulate.schedule import BLOCK_S, MapPhase, map_phase
-from clippool.simulate.workload import PATIENCE_S, Workload
+from clippool.simulate.planner import Planner
+from clippool.simulate.processes import TIMER_GRAIN_S, wait_for_start
+from clippool.simulate.schedule import BLOCK_S, MapPhase
+from clippool.simulate.strain import BusyMeter, histogram
+from clippool.simulate.workload import PATIENCE_S, Ints, Workload
 
 CONNECTIONS = 12  # so that waiting clients are spread over the reducers
 MAX_EARLY_SUBMITS = 64
-MAX_PLANNED_JOBS = 2000
 SUBMIT_TRY_S = 0.9  # under any Retry-After, so that a refusal is not repeated
 WORKERS_TOLD_S = 0.1  # from a team's giving up to the workers' leaving the job out
 
@@ -44,39 +43,53 @@ class Outcome(NamedTuple):
         return max(self.seen_s - self.map_end_s, 0) if self.status == "final" else math.inf
 
 
+class Played(NamedTuple):
+    """What a process of teams saw, and how well it kept up."""
+
+    outcomes: list[Outcome]
+    lateness: Ints  # of its submits and closes, as a `histogram`
+    busy: float
+
+
 def digest_of(job: Job) -> bytes:
     return hashlib.blake2b(to_json(job), digest_size=16).digest()
 
 
 async def run_team(
     parent: Connection, load: Workload, jobs: range, progress_every_s: float, acceptance: Acceptance | None
-) -> list[Outcome]:
+) -> Played:
     """Sends the parent the latest latencies now and then, as a tuple.
 
     With no `acceptance` the workers report regardless, so a refused job is submitted again.
     """
-    sys.setswitchinterval(SWITCH_INTERVAL_S)
     async with contextlib.AsyncExitStack() as stack:
         clients = [await stack.enter_async_context(AsyncClient()) for _ in range(CONNECTIONS)]
-        team = _Team(load, jobs, clients, acceptance)
+        planner = stack.enter_context(contextlib.closing(Planner(load, jobs)))
+        team = _Team(load, jobs, clients, acceptance, planner)
         await team.prepare()
         team.start_at.set_result(await wait_for_start(parent))
-        progress = asyncio.create_task(team.tell_progress(parent, progress_every_s))
+        progress, meter = asyncio.create_task(team.tell_progress(parent, progress_every_s)), BusyMeter()
         await team.run()
         progress.cancel()
-        return sorted(team.outcomes)
+        return Played(sorted(team.outcomes), histogram(team.late_s), meter.stop())
 
 
 class _Team:
     def __init__(
-        self, load: Workload, jobs: range, clients: list[AsyncClient], acceptance: Acceptance | None
+        self,
+        load: Workload,
+        jobs: range,
+        clients: list[AsyncClient],
+        acceptance: Acceptance | None,
+        planner: Planner,
     ) -> None:
         self._load, self._jobs, self._clients, self._acceptance = load, jobs, clients, acceptance
-        self._phases = {job: map_phase(load, job) for job in jobs[:MAX_PLANNED_JOBS]}
+        self._planner = planner
         self._early = sum(load.submit_s(job) <= 0 for job in jobs)
         self._tasks: set[asyncio.Task[None]] = set()
         self.start_at: asyncio.Future[float] = asyncio.get_running_loop().create_future()
         self.outcomes: list[Outcome] = []
+        self.late_s: list[float] = []
 
     async def prepare(self) -> None:
         """Submits the jobs that are in flight when the clock starts."""
@@ -88,7 +101,7 @@ class _Team:
 
     async def run(self) -> None:
         for job in self._jobs[self._early :]:
-            await asyncio.sleep(self.start_at.result() + self._load.submit_s(job) - time.monotonic())
+            await self._keep_to(self.start_at.result() + self._load.submit_s(job))
             self._follow(job, submitted=False)
         await asyncio.gather(*self._tasks)
 
@@ -98,6 +111,11 @@ class _Team:
             await asyncio.sleep(every_s)
             parent.send(tuple(outcome.latency_s for outcome in self.outcomes[told:]))
             told = len(self.outcomes)
+
+    async def _keep_to(self, due_at: float) -> None:
+        while (left_s := due_at - time.monotonic()) > 0:
+            await asyncio.sleep(max(left_s, TIMER_GRAIN_S))
+        self.late_s.append(-left_s)
 
     def _client(self, job: int) -> AsyncClient:
         return self._clients[self._jobs.index(job) % CONNECTIONS]
@@ -138,12 +156,12 @@ class _Team:
         task.add_done_callback(self._tasks.discard)
 
     async def _record(self, job: int, submitted: bool) -> None:
-        accepted_s, phase = -math.inf if submitted else math.inf, self._phases.pop(job, None)
+        accepted_s, phase = -math.inf if submitted else math.inf, None
         try:
             if not submitted:
                 await (self._submit_in_time(job, self._acceptance) if self._acceptance else self._submit(job))
                 accepted_s = time.monotonic() - self.start_at.result()
-            phase = phase or await asyncio.to_thread(map_phase, self._load, job)
+            phase = await self._planner.phase_of(job)
             async with asyncio.timeout(None) as limit:
                 minder = asyncio.create_task(self._mind(job, phase, limit))
                 try:
@@ -167,8 +185,7 @@ class _Team:
         left_s = start_at + phase.end_s + PATIENCE_S - time.monotonic()
         limit.reschedule(asyncio.get_running_loop().time() + left_s)
         if self._load.close != "inferred" and self._load.map_s:
-            while (left_s := start_at + phase.healthy_end_s - time.monotonic()) > 0:
-                await asyncio.sleep(left_s)
+            await self._keep_to(start_at + phase.healthy_end_s)
             body = b"" if phase.computed is None else msgspec.json.encode({"expect": phase.computed.ranges})
             with contextlib.suppress(ClippoolError):  # the job's latency will show it
                 await self._call(job, "POST", "/close", body)
