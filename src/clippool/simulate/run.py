@@ -41,7 +41,7 @@ from clippool.simulate.unfinished import Fate, find_fates
 from clippool.simulate.workload import PATIENCE_S, SLOWDOWN, Ints, Workload
 
 DEFAULT_PROCESSES = 6
-JOBS_PER_WORKERS_PROCESS_S = 75  # about a third of a core
+JOBS_PER_WORKERS_PROCESS_S, BATCHES_PER_WORKERS_PROCESS_S = 75, 5000  # each is about half of a core
 JOBS_PER_TEAM_S, REFUSALS_PER_TEAM_S = 200, 600
 MAX_AUDITORS = 12
 START_DELAY_S = 0.3
@@ -82,8 +82,11 @@ class Placement:
 
     def _processes_for(self, load: Workload) -> int:
         cores, rate = len(os.sched_getaffinity(0)), load.rate if load.rate < math.inf else 0
-        needed = min(math.ceil(rate / JOBS_PER_WORKERS_PROCESS_S / self.parts), cores)
-        return self.processes or max(1, min(DEFAULT_PROCESSES, cores // 2), needed)
+        batches = min(load.workers / load.linger_s, rate * load.shards) if load.linger_s else 0
+        needed = rate / JOBS_PER_WORKERS_PROCESS_S + batches / BATCHES_PER_WORKERS_PROCESS_S
+        return self.processes or max(
+            1, min(DEFAULT_PROCESSES, cores // 2), min(math.ceil(needed / self.parts), cores)
+        )
 
 
 class Round(NamedTuple):
