@@ -34,7 +34,7 @@ def in_numpy(tables, packed_rows, workers, stamp):
 
 
 def native(tables, packed_rows, workers, stamp):
-    if tables.place(packed_rows, workers, stamp, (0, 0, 1), 0):
+    if tables.place(packed_rows, workers, stamp, (0, 0, 1), 0)[0]:
         raise ValueError("this frame needs the slow path")
 
 

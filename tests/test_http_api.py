@@ -84,7 +84,7 @@ def test_a_shard_counts_once_by_lowest_attempt_and_then_earliest(api):
     api.post([report(job, 0, attempt=1, estimate=0.9), report(job, 1, estimate=0.2), report(job, 2)], "a")
     time.sleep(0.05)
     later = [report(job, 0, estimate=0.1), report(job, 1, estimate=0.8), report(job, 2), report(job, 2)]
-    assert api.post(later, "b") == {"saved": 4, "refused": []}
+    assert api.post(later, "b") == {"saved": 4, "refused": [], "conflicting": [0, 1]}
     api.post([report(job, 3, precision=None, n=1)], "c")
     result = api.closed(job)["result"]
     assert (result["flags"]["conflicting"], result["rollouts"]) == ([[0, 1]], 61)

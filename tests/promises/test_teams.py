@@ -1,12 +1,17 @@
 """Named tokens, and whose a job is."""
 
 import json
+import socket
+from urllib.parse import urlsplit
 
 import pytest
 
 import clippool
+from clippool.model.report import PACKED, packed
+from clippool.model.spec import key_of
+from clippool.wire import stream
 from tests.node.harness import cli, eventually
-from tests.plain_http import Api, assert_problem, new_id
+from tests.plain_http import Api, assert_problem, new_id, report
 
 SPEC = {"shards": 10, "deadline_s": 600}
 
@@ -39,6 +44,70 @@ def test_only_a_jobs_owner_or_an_admin_changes_it(cluster, api):
     unowned = api.submit()
     assert api("POST", f"/v1/jobs/{unowned}/cancel", token=ours).status == 403
     assert api("POST", f"/v1/jobs/{unowned}/cancel", token=cluster.tokens["submit"]).status == 200
+
+
+@pytest.fixture(scope="module")
+def teams(cluster):
+    red, blue, fleet = new_id(), new_id(), new_id()
+    tokens = {"red": make_token(cluster, red), "blue": make_token(cluster, blue)}
+    return tokens | {"fleet": make_token(cluster, fleet, "--roles", "report"), "admin": cluster.token}
+
+
+def by_json(api, token, jobs, **fields):
+    body = {"reports": [report(job, 0, **fields) for job in jobs]}
+    return [(one["index"], one["code"]) for one in api("POST", "/v1/reports", body, token).json["refused"]]
+
+
+def by_json_with_a_ticket(api, token, jobs):
+    return by_json(api, token, jobs, ticket="any")
+
+
+def records_for(jobs):
+    return b"".join(packed().pack(key_of(job), 0, 0, 0, 0, 0, 0.5, 1, 1) for job in jobs)
+
+
+def by_packed_http(api, token, jobs):
+    reply = api("POST", "/v1/records", stream.encode(stream.Records(1, "w", records_for(jobs))), token)
+    return [(one.index, one.code) for one in stream.decode_answer(reply.body).refused]
+
+
+def by_stream(api, token, jobs, request=None):
+    frame, url = stream.encode(request or stream.Records(1, "w", records_for(jobs))), urlsplit(api.urls[0])
+    with socket.create_connection((url.hostname, url.port), 60) as link, link.makefile("rb") as answers:
+        link.sendall(stream.upgrade_request(url.netloc, token) + len(frame).to_bytes(4, "little") + frame)
+        assert answers.read(len(stream.SWITCHED)) == stream.SWITCHED
+        saved = stream.decode_answer(answers.read(int.from_bytes(answers.read(4), "little")))
+    return [(one.index, one.code) for one in saved.refused]
+
+
+def by_stream_in_version_1(api, token, jobs):
+    rows = b"".join(PACKED.pack(key_of(job), 0, 0, 0.5, 1, 1) for job in jobs)
+    return by_stream(api, token, jobs, stream.Reports(1, "w", rows))
+
+
+@pytest.mark.parametrize(
+    "send", [by_json, by_json_with_a_ticket, by_packed_http, by_stream, by_stream_in_version_1]
+)
+def test_a_team_reports_only_to_its_own_jobs_and_those_with_no_owner(api, teams, send):
+    reds, blues, nobodys = new_id(), new_id(), api.submit()
+    api("PUT", f"/v1/jobs/{reds}", SPEC, token=teams["red"])
+    api("PUT", f"/v1/jobs/{blues}", SPEC, token=teams["blue"])
+    assert send(api, teams["blue"], [blues, reds, nobodys]) == [(1, "not_assigned")]
+    counted = [api.read(job)["progress"]["counted"] for job in (blues, reds, nobodys)]
+    assert counted == [[[0, 0]], [], [[0, 0]]]
+    assert send(api, teams["fleet"], [blues, reds]) == send(api, teams["admin"], [blues, reds]) == []
+
+
+def test_another_teams_failure_and_late_report_are_not_kept(api, teams):
+    job, heir, failure = new_id(), new_id(), {"shard": 0, "error": "out of memory"}
+    api("PUT", f"/v1/jobs/{job}", SPEC, token=teams["red"])
+    assert_problem(api("POST", f"/v1/jobs/{job}/failures", failure, teams["blue"]), 403, "forbidden", job)
+    assert not api.read(job)["progress"]["failures"]
+    assert api("POST", f"/v1/jobs/{job}/failures", failure, teams["red"]).status == 202
+    api("POST", f"/v1/jobs/{job}/cancel")
+    assert by_json(api, teams["blue"], [job]) == [(0, "not_assigned")]
+    assert api("PUT", f"/v1/jobs/{heir}", SPEC | {"from_job": job}).json["progress"]["counted"] == []
+    assert by_json(api, teams["red"], [job]) == [(0, "closed")]
 
 
 def test_a_token_has_only_its_roles_and_is_stored_nowhere(cluster, api):

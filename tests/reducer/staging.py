@@ -43,7 +43,8 @@ async def submit(world, job_id, name="n1/0", shards=2):
 async def report(world, job_id, shard, name="n1/0"):
     """The codes of the refusals."""
     row = packed().pack(key_of(job_id), shard, 0, 0, 0, 0, 0.5, math.inf, 1)
-    return [one.code for one in await world.call(lambda reducer: reducer.ingest.save("w", row, ()), name)]
+    receipt = await world.call(lambda reducer: reducer.ingest.save("w", row, ()), name)
+    return [one.code for one in receipt.refused]
 
 
 async def finish(world, job_id):

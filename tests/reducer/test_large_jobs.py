@@ -36,7 +36,7 @@ async def report(world, shards, attempt=0):
     rows = b"".join(
         packed().pack(key_of("job"), shard, attempt, 0, 0, 0, 0.5, math.inf, 1) for shard in shards
     )
-    assert await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0") == []
+    assert (await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0")).refused == []
 
 
 def test_closing_and_reading_it_never_moves_more_than_a_slice_at_once(copied, monkeypatch):

@@ -7,7 +7,9 @@ from collections import Counter
 import pytest
 
 from clippool.model.report import packed
-from clippool.model.spec import key_of
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import Submission
+from clippool.model.tokens import team_key
 from clippool.reducer import relay
 from clippool.reducer.peers import Peers
 from tests.reducer.staging import links_of, run, submit
@@ -34,10 +36,11 @@ def relays_in(asked):
     return {reducer for kind, reducer in asked if kind == "Forward"}
 
 
-async def report_all(world, worker, shard, jobs=JOBS):
+async def report_all(world, worker, shard, jobs=JOBS, team=None):
     rows = b"".join(packed().pack(key_of(job), shard, 0, 0, 0, 0, 0.5, math.inf, 1) for job in jobs)
-    refused = await world.call(lambda reducer: reducer.ingest.save(worker, rows, ()), "n1/0")
-    return [(one.index, one.code) for one in refused]
+    key = team_key(team)
+    receipt = await world.call(lambda reducer: reducer.ingest.save(worker, rows, (), team=key), "n1/0")
+    return [(one.index, one.code) for one in receipt.refused]
 
 
 async def start(world, shards):
@@ -61,6 +64,25 @@ def test_each_relayed_report_keeps_its_worker_and_its_own_verdict(asked):
             closed = await world.call(lambda reducer, job=job: reducer.jobs.wait(job, 1), "n1/0")
             counted = await world.call(lambda reducer, closed=closed: reducer.jobs.counted(closed), "n1/0")
             assert [counted.names[key] for key in counted.array["worker"].tolist()] == ["first", "ann", "bo"]
+
+    run(scenario, nodes=5)
+
+
+def test_each_relayed_report_keeps_its_team_and_its_conflict(asked):
+    async def scenario(world):
+        submission = Submission.of(Spec(shards=9, deadline_s=600))
+        await world.call(lambda reducer: reducer.jobs.submit("reds", submission, "red"), "n1/0")
+        await start(world, shards=9)
+        rows = b"".join(packed().pack(key_of(job), 0, 0, 0, 0, 0, 0.5, 7, 1) for job in ["reds", *JOBS])
+        *answers, receipt = await asyncio.gather(
+            report_all(world, "w", 1, [*JOBS, "reds"], "blue"),
+            report_all(world, "w", 2, [*JOBS, "reds"], "red"),
+            report_all(world, "w", 3, [*JOBS, "reds"]),
+            world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0"),
+        )
+        assert answers == [[(len(JOBS), "not_assigned")], [], []]
+        assert receipt.conflicting == [*range(1, len(JOBS) + 1)]
+        assert relays_in(asked)
 
     run(scenario, nodes=5)
 

@@ -293,7 +293,7 @@ class Teams:
 
             async def save(reducer, worker=worker, reports=reports, rows=rows):
                 asked_at = self._world.now
-                refused = await reducer.ingest.save(worker, rows, tuple(filter(None, names)))
+                refused = (await reducer.ingest.save(worker, rows, tuple(filter(None, names)))).refused
                 self._world.trace(f"{reducer.name} confirms {reports}, but for {refused}")
                 answers.check_receipt(reports, refused, asked_at, self._world.now)
                 self._world.counts["reports saved"] += len(reports) - len(refused)

@@ -121,6 +121,11 @@ class Reporting:
         return self._sender.saved
 
     @property
+    def conflicting(self) -> int:
+        """How many of those differed from a report that a running job already had for their shard."""
+        return self._sender.conflicting
+
+    @property
     def pending(self) -> int:
         """How many reports the service has not yet saved or refused for good."""
         return self._sender.outbox.pending

@@ -60,7 +60,7 @@ class Sender:
         wait_for_job_s: float,
     ) -> None:
         self.outbox = outbox
-        self.saved = 0
+        self.saved = self.conflicting = 0
         self.late: deque[Unsaved] = deque(maxlen=MAX_LISTED_REPORTS)
         self.on_close: Callable[[Sender], object] = lambda _: None
         self._channel = channel
@@ -114,6 +114,8 @@ class Sender:
             asyncio.get_running_loop().call_later(MAX_RETRY_S, self.send_next)
             return
         records, refused = batch.records, outcome.refused
+        if outcome.conflicting:
+            self._note_conflicts(batch, outcome)
         if refused:
             records, refused = self._settle_in_part(batch, request, refused)
         else:
@@ -171,6 +173,13 @@ class Sender:
         self._retry_timer = None
         while not self._stopped and (batch := self.outbox.take(self.outbox.to_retry)) is not None:
             self._send(batch)
+
+    def _note_conflicts(self, batch: Batch, outcome: Saved) -> None:
+        indexes = set(outcome.conflicting).difference(one.index for one in outcome.refused)
+        if indexes and not self.conflicting:
+            first = _unsaved(batch, min(indexes), "", "")
+            log.warning("%s shard %d already had another report, and only one counts", first.job, first.shard)
+        self.conflicting += len(indexes)
 
     def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
         unsaved = [_unsaved(batch, one.index, one.code, one.detail) for one in refusals]

@@ -194,7 +194,7 @@ class ScheduledJobs:
         size, refused, left = packed(len(metrics) or 1).size, list[Refusal](), len(workers)
         settled = asyncio.Event()
 
-        def done(index: int, refusals: list[Refusal]) -> None:
+        def done(index: int, refusals: list[Refusal], _conflicting: list[int]) -> None:
             nonlocal left
             refused.extend(replace(refusal, index=index) for refusal in refusals)
             if not (left := left - 1):

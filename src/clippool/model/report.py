@@ -34,9 +34,12 @@ class Refusal(msgspec.Struct, frozen=True):
     detail: str
 
 
-class Receipt(msgspec.Struct, frozen=True):
+class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`conflicting` indexes saved reports that differ from one that a running job had for their shard."""
+
     saved: int
     refused: list[Refusal]
+    conflicting: list[int] = []
 
 
 class Measure(msgspec.Struct, frozen=True, gc=False):

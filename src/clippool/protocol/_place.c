@@ -22,10 +22,11 @@ typedef struct {
     int64_t base;
     uint32_t shards, generation;
     int64_t kind, open_from, headline, handle;
+    uint64_t owner;
     struct { double low, high; } range[];
 } Gate;
 
-enum { KEYS, GATES, CELLS, SEEN, FLOORS, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, BUFFERS };
+enum { KEYS, GATES, CELLS, SEEN, FLOORS, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, TEAMS, BUFFERS };
 
 static Py_ssize_t find(const uint64_t *keys, Py_ssize_t size, uint64_t key) {
     const uint64_t *first = keys;
@@ -46,6 +47,17 @@ static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, 
     return fits;
 }
 
+static int is_allowed(const Gate *gate, const Py_buffer *teams, Py_ssize_t at) {
+    uint64_t team = 0;
+    if (teams->len)
+        memcpy(&team, (char *)teams->buf + at * 8, 8);
+    return !team || !gate->owner || team == gate->owner;
+}
+
+static int differs(const Row *row, const Row *held, int metrics) {
+    return row->unscored != held->unscored || memcmp(row + 1, held + 1, 24 * metrics);
+}
+
 static int append(PyObject *list, Py_ssize_t number) {
     PyObject *item = PyLong_FromSsize_t(number);
     int failed = !item || PyList_Append(list, item);
@@ -59,24 +71,26 @@ static PyObject *place(PyObject *module, PyObject *args) {
     long long kind, spare, version, edit;
     double now;
     int metrics;
-    if (!PyArg_ParseTuple(args, "(iy*y*w*w*y*w*w*w*)(y*y*K)(LLL)Ld", &metrics, b + KEYS, b + GATES, b + CELLS,
+    /* No nested tuples: CPython sizes its list of buffers to release by the top-level arguments alone. */
+    if (!PyArg_ParseTuple(args, "iy*y*w*w*y*w*w*w*y*y*y*KLLLLd", &metrics, b + KEYS, b + GATES, b + CELLS,
                           b + SEEN, b + FLOORS, b + COUNT, b + EDITS, b + CHANGED_AT, b + ROWS, b + WORKERS,
-                          &stamp, &kind, &spare, &version, &edit, &now))
+                          b + TEAMS, &stamp, &kind, &spare, &version, &edit, &now))
         return NULL;
     Py_ssize_t row_size = sizeof(Row) + 24 * metrics, gate_size = sizeof(Gate) + 16 * metrics;
     Py_ssize_t rows = b[WORKERS].len / 8, jobs = b[KEYS].len / 8;
     char *seen = b[SEEN].buf, *cells = b[CELLS].buf;
-    PyObject *left = PyList_New(0), *rivals = PyList_New(0), *result = NULL;
-    int failed = !left || !rivals;
-    if (!failed && (failed = rows * row_size != b[ROWS].len))
-        PyErr_SetString(PyExc_ValueError, "a frame needs one worker for each row");
+    PyObject *left = PyList_New(0), *rivals = PyList_New(0), *conflicting = PyList_New(0), *result = NULL;
+    int failed = !left || !rivals || !conflicting;
+    if (!failed && (failed = rows * row_size != b[ROWS].len || (b[TEAMS].len && b[TEAMS].len != rows * 8)))
+        PyErr_SetString(PyExc_ValueError, "a frame needs one worker, and one team or none, for each row");
     for (Py_ssize_t start = 0; start < rows && !failed; start += BLOCK) {
         const Gate *gates[BLOCK];
         Py_ssize_t size = Py_MIN(BLOCK, rows - start);
         for (Py_ssize_t at = 0; at < size; at++) {
             const Row *row = (const Row *)((char *)b[ROWS].buf + (start + at) * row_size);
             const Gate *gate = (const Gate *)((char *)b[GATES].buf + find(b[KEYS].buf, jobs, row->job) * gate_size);
-            gates[at] = jobs && matches(row, gate, metrics, kind, spare, version) ? gate : NULL;
+            int fits = jobs && matches(row, gate, metrics, kind, spare, version);
+            gates[at] = fits && is_allowed(gate, b + TEAMS, start + at) ? gate : NULL;
             if (gates[at]) {
                 __builtin_prefetch(seen + gate->base + row->shard, 1);
                 __builtin_prefetch(cells + (gate->base + row->shard) * (row_size + 8), 1);
@@ -92,11 +106,12 @@ static PyObject *place(PyObject *module, PyObject *args) {
             }
             ((int64_t *)b[EDITS].buf)[gate->handle] = edit;
             ((double *)b[CHANGED_AT].buf)[gate->handle] = now;
+            char *cell = cells + where * (row_size + 8);
             if (seen[where]) {
-                failed = append(rivals, start + at) || append(rivals, gate->handle);
+                failed = append(rivals, start + at) || append(rivals, gate->handle) ||
+                         (differs(row, (const Row *)cell, metrics) && append(conflicting, start + at));
                 continue;
             }
-            char *cell = cells + where * (row_size + 8);
             memcpy(cell, (char *)b[WORKERS].buf + (start + at) * 8, 8);
             memcpy(cell + 8, (const char *)row + 8, row_size - 8);
             memcpy(cell + row_size, &stamp, 8);
@@ -105,9 +120,10 @@ static PyObject *place(PyObject *module, PyObject *args) {
         }
     }
     if (!failed)
-        result = PyTuple_Pack(2, left, rivals);
+        result = PyTuple_Pack(3, left, rivals, conflicting);
     Py_XDECREF(left);
     Py_XDECREF(rivals);
+    Py_XDECREF(conflicting);
     for (int at = 0; at < BUFFERS; at++)
         PyBuffer_Release(b + at);
     return result;

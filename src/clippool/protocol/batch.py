@@ -105,6 +105,7 @@ class Batch:
     """Requests with the same metrics, all assigned or all not. A request is known by its number here.
 
     `names` has each request's worker, unless `name_counts` says how many rows in turn have each name.
+    `teams` has the key of each name's `Caller.team`, or 0.
     """
 
     def __init__(
@@ -116,6 +117,7 @@ class Batch:
         stamp: int,
         now: float,
         name_counts: Sequence[int] = (),
+        teams: Sequence[int] = (),
     ) -> None:
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
         self.started_at, self.tries = now, 0
@@ -128,7 +130,9 @@ class Batch:
         keys = [key_of(name) if name else 0 for name in names]
         self._name_numbers = np.arange(len(names)).repeat(name_counts) if name_counts else self._numbers
         self._workers = np.array(keys, np.uint64).take(self._name_numbers)
+        self._teams = np.array(teams, np.uint64) if any(teams) else None
         self._refused: dict[int, list[Refusal]] = {}
+        self.conflicting: dict[int, set[int]] = {}  # by request: the indexes of its rows
         self._unanswered: Sequence[int] = range(len(chunks))
         self._parts: dict[Part, None] = {}  # those that wait for votes
         self._settled_parts = self._answered_parts = 0
@@ -138,9 +142,13 @@ class Batch:
             for place in (~valid).nonzero()[0].tolist():
                 self._refuse(place, "invalid", _why_malformed(self.rows[place], metrics))
 
-    def _refuse(self, place: int, code: RefusalCode, detail: str) -> None:
+    def _request_of(self, place: int) -> tuple[int, int]:
+        """The number of a row's request, and its index there."""
         number = bisect_right(self._ends, place)
-        index = place - (self._ends[number - 1] if number else 0)
+        return number, place - (self._ends[number - 1] if number else 0)
+
+    def _refuse(self, place: int, code: RefusalCode, detail: str) -> None:
+        number, index = self._request_of(place)
         self._refused.setdefault(number, []).append(Refusal(index, code, detail))
 
     def frames(
@@ -159,26 +167,28 @@ class Batch:
         if len(routes.sets) > 1 or len(places) < len(self.rows):
             rows, workers = self.rows.take(places).tobytes(), workers.take(places)
         keys, size = workers.tobytes(), self.rows.itemsize
+        teams = b"" if self._teams is None else self._teams.take(self._name_numbers.take(places)).tobytes()
         # Every frame may name all of the batch's workers, unless that would outweigh its rows.
         is_thin = len(self._names) * len(routes.sets) > 4 * len(places)
         named = (
             list(map(self._names.__getitem__, self._name_numbers.take(places).tolist())) if is_thin else []
         )
-        shares: dict[str, list[tuple[Part, bytes, bytes, list[str]]]] = defaultdict(list)
+        shares: dict[str, list[tuple[Part, bytes, bytes, bytes, list[str]]]] = defaultdict(list)
         for reducers, start, end in zip(routes.sets, cuts, cuts[1:], strict=False):
             if start < end:
                 self._parts[part := Part(reducers, places[start:end], now)] = None
-                share = part, rows[start * size : end * size], keys[start * 8 : end * 8], named[start:end]
+                words = slice(start * 8, end * 8)
+                share = part, rows[start * size : end * size], keys[words], teams[words], named[start:end]
                 for reducer in reducers:
                     shares[reducer].append(share)
         for reducer, some in shares.items():
-            parts, row_runs, key_runs, name_runs = zip(*some, strict=True)
+            parts, row_runs, key_runs, team_runs, name_runs = zip(*some, strict=True)
             names = list(dict.fromkeys(chain(*name_runs))) if is_thin else self._names
             head = routes.version, self._stamp, self._metrics, self._assigned
             yield (
                 reducer,
                 list(parts),
-                Append(*head, b"".join(row_runs), b"".join(key_runs), names, is_trickle),
+                Append(*head, b"".join(row_runs), b"".join(key_runs), names, is_trickle, b"".join(team_runs)),
             )
 
     def _forwards(
@@ -196,15 +206,20 @@ class Batch:
                 self._parts[part := RelayedPart(relay, places[start:end], now)] = None
                 counts = np.bincount(numbers[start:end]).tolist()
                 workers = list(compress(self._names, counts)), list(filter(None, counts))
+                teams = [] if self._teams is None else list(compress(self._teams.tolist(), counts))
                 yield (
                     relay[0],
                     [part],
-                    Forward(self._metrics, self._assigned, rows[start * size : end * size], *workers),
+                    Forward(self._metrics, self._assigned, rows[start * size : end * size], *workers, teams),
                 )
 
     def on_answer(self, reducer: str, parts: list[Part], answer: object, health: PeerHealth) -> bool:
         """Count one reducer's answer to its frame. True if some rows are now stuck."""
         at, offset, is_stuck = 0, 0, False
+        if isinstance(answer, Ack) and answer.conflicting:
+            places = np.concatenate([part.places for part in parts]).take(answer.conflicting)
+            for number, index in map(self._request_of, places.tolist()):
+                self.conflicting.setdefault(number, set()).add(index)
         for part in parts:
             end = offset + len(part.places)
             part.awaited.remove(reducer)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from clippool.model.report import packed, why_invalid
 from clippool.model.spec import Spec
+from clippool.model.tokens import team_key, why_not_theirs
 from clippool.protocol.job import headline_column
 from clippool.protocol.messages import Ack, Append, Late, Nothing, Vote
 from clippool.protocol.outlines import Outline
@@ -25,14 +26,14 @@ _SHARD, _GENERATION, _FIRST_VALUE = 1, 3, 6
 _ALL_SAVED = Ack()
 
 
-def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> list[int]:
-    """Merge the rows that plainly fit an open job, and give the indexes of the others."""
+def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> tuple[list[int], list[int]]:
+    """Merge the rows that plainly fit an open job. Gives the others' indexes, and the conflicting ones'."""
     if not (tables := state.tables.get(len(frame.metrics) or 1)):
-        return list(range(len(frame.workers) // 8))
+        return list(range(len(frame.workers) // 8)), []
     state.names.learn(frame.names)
     version = NEVER if replaying else frame.version  # a logged row was taken once, so no seal stops it
     wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
-    return tables.place(frame.rows, frame.workers, frame.stamp, wanted, now)
+    return tables.place(frame.rows, frame.workers, frame.stamp, wanted, now, frame.teams)
 
 
 def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[Ack | Nothing]:
@@ -46,10 +47,13 @@ def take_frames(replica: Replica, frames: Sequence[Append], now: float) -> list[
 def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
     if not replica.earliest_epoch <= frame.version <= replica.map.version:
         return Nothing()
-    left = merge_frame(replica.state, frame, now, replaying=False)
+    left, conflicting = merge_frame(replica.state, frame, now, replaying=False)
     if len(left) < len(frame.workers) // 8:
-        replica.out.records.append(_without(frame, left) if left else frame)
-    return _Exceptions(replica, frame, now).judge(left) if left else _ALL_SAVED
+        taken = replace(frame, teams=b"") if frame.teams else frame  # a replay checks no owners
+        replica.out.records.append(_without(taken, left) if left else taken)
+    if not left and not conflicting:
+        return _ALL_SAVED
+    return _Exceptions(replica, frame, now).judge(left, conflicting)
 
 
 def _without(frame: Append, places: list[int]) -> Append:
@@ -69,14 +73,16 @@ class _Exceptions:
     def __init__(self, replica: Replica, frame: Append, now: float) -> None:
         self._replica, self._state, self._frame, self._now = replica, replica.state, frame, now
 
-    def judge(self, places: list[int]) -> Ack:
-        frame, ack = self._frame, Ack([], [], [])
+    def judge(self, places: list[int], conflicting: list[int]) -> Ack:
+        frame, ack = self._frame, Ack([], [], [], conflicting)
+        teams = memoryview(frame.teams).cast("Q")
         layout = packed(len(frame.metrics) or 1)
         kept: dict[tuple[int, Vote], list[int]] = defaultdict(list)
-        judges: dict[int, Callable[[Row], Verdict]] = {}
+        judges: dict[tuple[int, int], Callable[[Row], Verdict]] = {}
         for place in places:
             row = layout.unpack_from(frame.rows, place * layout.size)
-            judge = judges.get(row[0]) or judges.setdefault(row[0], self._judge_for(row[0]))
+            case = row[0], teams[place] if teams else 0
+            judge = judges.get(case) or judges.setdefault(case, self._judge_for(*case))
             vote, detail = judge(row)
             if vote in (Vote.SAVED, Vote.LATE):
                 kept[row[0], vote].append(place)
@@ -85,10 +91,10 @@ class _Exceptions:
                 ack.votes.append(vote)
                 ack.details.append(detail)
         if kept:
-            self._keep(kept)
+            self._keep(kept, ack.conflicting)
         return ack
 
-    def _judge_for(self, key: int) -> Callable[[Row], Verdict]:
+    def _judge_for(self, key: int, team: int) -> Callable[[Row], Verdict]:
         replica, job = self._replica, self._state.jobs.get(key)
         if not replica.votes_on(key, self._frame.version):
             return lambda _: _RETRY
@@ -96,6 +102,10 @@ class _Exceptions:
             closed = None if job else self._state.outlines.get(key)
         except Unreadable:
             return lambda _: _RETRY
+        known = closed or (job and job.entry)
+        if team and known and team_key(known.owner) not in (0, team):
+            refusal = Vote.NOT_ASSIGNED, why_not_theirs(known.id, known.owner)
+            return lambda _: refusal
         if closed:
             return lambda row: self._judge_late(closed, row)
         if not job or not job.entry:
@@ -136,7 +146,7 @@ class _Exceptions:
         detail = _why_unfit(spec, self._frame.metrics, row)
         return (Vote.INVALID, detail) if detail else None
 
-    def _keep(self, kept: dict[tuple[int, Vote], list[int]]) -> None:
+    def _keep(self, kept: dict[tuple[int, Vote], list[int]], conflicting: list[int]) -> None:
         frame, state, late = self._frame, self._state, []
         size = packed(len(frame.metrics) or 1).size
         state.names.learn(frame.names)
@@ -150,8 +160,12 @@ class _Exceptions:
                     (key, closed.closed_ms, _late_reports(rows, workers, state.names.by_key, len(names) or 1))
                 )
             else:  # it named only some of the job's metrics
-                wide = replace(frame, metrics=names, rows=b"".join(rows), workers=b"".join(workers))
-                if merge_frame(state, wide, self._now, replaying=False):
+                wide = replace(
+                    frame, metrics=names, rows=b"".join(rows), workers=b"".join(workers), teams=b""
+                )
+                left, differing = merge_frame(state, wide, self._now, replaying=False)
+                conflicting += map(places.__getitem__, differing)
+                if left:
                     raise RuntimeError(f"rows judged fit for job key {key} were not taken")
                 self._replica.out.records.append(wide)
         if late:

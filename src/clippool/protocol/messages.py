@@ -33,6 +33,7 @@ class Append(Message, tag=1):
     workers: bytes  # the key of each row's worker, as uint64
     names: list[str]  # of at least those workers
     is_trickle: bool = False  # other reducers' frames are on their way, so it may wait a moment for them
+    teams: bytes = b""  # the key of each row's `Caller.team`, or 0, as uint64. Empty if none has one
 
 
 class Forward(Message, tag=35):
@@ -43,6 +44,7 @@ class Forward(Message, tag=35):
     rows: bytes
     names: list[str]  # the workers, in the order of their rows
     counts: list[int]  # how many rows each has
+    teams: list[int] = []  # the key of each one's `Caller.team`. Empty if none has one
 
 
 class Vote(IntEnum):
@@ -65,6 +67,7 @@ class Ack(Message, tag=2):
     rows: list[int] = []
     votes: list[int] = []
     details: list[str] = []
+    conflicting: list[int] = []  # saved rows that differ from the report that their shard had
 
 
 class Late(Message, tag=3):

@@ -36,6 +36,7 @@ class _Body(msgspec.Struct):
     id: str
     spec: _Rules
     result: _Fates
+    owner: str | None = None
 
 
 _decode = msgspec.json.Decoder(_Body, dec_hook=decode_extra).decode
@@ -47,6 +48,7 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
     spec: Spec  # with only the fields that bear on a report
     edges: bytes  # where runs of missing shards start and stop, as int32
     redone: tuple[Redone, ...]
+    owner: str | None
 
     def is_missing(self, shard: int) -> bool:
         return bool(bisect_right(memoryview(self.edges).cast("i"), shard) % 2)
@@ -69,7 +71,12 @@ class Outlines:
         body = _decode(closed.body)
         edges = array("i", chain.from_iterable((first, last + 1) for first, last in body.result.missing))
         outline = Outline(
-            body.id, closed.closed_ms, self._spec(body.spec), edges.tobytes(), (*body.result.redone,)
+            body.id,
+            closed.closed_ms,
+            self._spec(body.spec),
+            edges.tobytes(),
+            (*body.result.redone,),
+            body.owner,
         )
         self._outlines[key] = outline
         self._size_bytes += outline.size_bytes

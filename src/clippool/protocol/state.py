@@ -7,6 +7,7 @@ from functools import lru_cache
 
 from clippool.model import limits
 from clippool.model.spec import Spec, key_of
+from clippool.model.tokens import team_key
 from clippool.protocol.job import Disturbance, JobReplica, headline_column
 from clippool.protocol.messages import Accept, Copy, Decide, Late, Prepare
 from clippool.protocol.names import Names
@@ -150,7 +151,9 @@ class State:
         tables = self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
         ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in ranges_of(spec)]
         kind = kind_of(spec.metric_names, bool(spec.task))
-        table = tables.open(job.key, spec.shards, kind, ranges, headline_column(spec), now)
+        table = tables.open(
+            job.key, spec.shards, kind, ranges, headline_column(spec), now, team_key(entry.owner)
+        )
         self._keep_taken_over(table, entry, job.register, now)
         job.open(entry, table, self.disturbance, now)
         self._weigh(entry, 1)

@@ -44,6 +44,7 @@ def _gate_dtype(metrics: int) -> np.dtype[np.void]:
             ("open_from", "<i8"),  # the least map version whose frames it takes, or NEVER
             ("headline", "<i8"),  # the column that must have a score
             ("handle", "<i8"),
+            ("owner", "<u8"),  # the key of its owner's name, or 0
             ("range", "<f8", (metrics, 2)),
         ]
     )
@@ -72,7 +73,14 @@ class Tables:
         self._swept = np.zeros(FIRST_JOBS, np.int64)  # the edit that `paused` last gave
 
     def open(
-        self, key: int, shards: int, kind: int, ranges: list[tuple[float, float]], headline: int, now: float
+        self,
+        key: int,
+        shards: int,
+        kind: int,
+        ranges: list[tuple[float, float]],
+        headline: int,
+        now: float,
+        owner: int = 0,
     ) -> "Table":
         if not self._spare_handles:
             self._add_handle()
@@ -80,7 +88,8 @@ class Tables:
         at, jobs = bisect.bisect(self.keys, key), len(self.keys)
         self.keys.insert(at, key)
         self._shift(at, jobs, at + 1)
-        self._keys[at], self._gates[at] = key, (key, base, shards, 0, kind, NEVER, headline, handle, ranges)
+        self._keys[at] = key
+        self._gates[at] = key, base, shards, 0, kind, NEVER, headline, handle, owner, ranges
         self.changed_at[handle], table = now, Table(self, key, handle, base, shards)
         self.by_handle[handle] = table
         return table
@@ -139,10 +148,17 @@ class Tables:
         return gate
 
     def place(
-        self, rows: bytes, workers: bytes, stamp: int, wanted: tuple[int, int, int], now: float
-    ) -> list[int]:
-        """Merge the packed reports that match their job's gate, and give the indexes of the others.
+        self,
+        rows: bytes,
+        workers: bytes,
+        stamp: int,
+        wanted: tuple[int, int, int],
+        now: float,
+        teams: bytes = b"",
+    ) -> tuple[list[int], list[int]]:
+        """Merge the packed reports that match their job's gate.
 
+        Gives the indexes of the others, and of those that differ from the report that their shard had.
         `wanted` is the gate's kind, the bits of that which do not matter, and the frame's map version.
         """
         self._edit += 1
@@ -155,14 +171,16 @@ class Tables:
             self.changed_at,
         )
         gates = self.metrics, self._keys[: len(self.keys)], self._gates.view(np.uint8)
-        left, rivals = place((*gates, *arrays), (rows, workers, stamp), wanted, self._edit, now)
+        left, rivals, conflicting = place(
+            *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
+        )
         size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
         for at, handle in zip(rivals[::2], rivals[1::2], strict=True):
             waiting = self._rivals.setdefault(handle, [])
             waiting.append(workers[8 * at : 8 * at + 8] + rows[size * at + 8 : size * at + size] + tail)
             if len(waiting) > MAX_RIVALS:
                 self.by_handle[handle]._settle()
-        return left
+        return left, conflicting
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have reached their `wake_at_count`, which is then spent."""

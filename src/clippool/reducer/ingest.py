@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from clippool.model.errors import Overloaded, Unavailable
-from clippool.model.report import Refusal
+from clippool.model.report import Receipt, Refusal, packed
 from clippool.protocol.batch import Batch, Part, Routes
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S, backoff_s
@@ -31,7 +31,7 @@ MAX_ROUND_S = 0.1  # under the quiet that ends a job's drain
 LULL_SHARE, TRICKLE_AFTER_S = 0.5, 0.1
 TRICKLE_REQUESTS = 16  # in one batch, for `on_trickle`
 
-Done = Callable[[list[Refusal]], None]
+Done = Callable[[list[Refusal], list[int]], None]  # gets the `refused` and `conflicting` of a `Receipt`
 
 
 @dataclass
@@ -39,6 +39,7 @@ class Gathered:
     chunks: list[bytes] = field(default_factory=list)
     names: list[str] = field(default_factory=list)
     name_counts: list[int] = field(default_factory=list)  # empty if each chunk has one name
+    teams: list[int] = field(default_factory=list)  # for each name
     callbacks: list[Done] = field(default_factory=list)
     size_bytes: int = 0
 
@@ -65,24 +66,35 @@ class Ingest:
         self._gather_s = GATHER_S + GATHER_S_PER_REDUCER * len(partition_map.planned_for)
 
     def submit(
-        self, worker: str, rows: bytes, metrics: tuple[str, ...], done: Done, assigned: bool = False
+        self,
+        worker: str,
+        rows: bytes,
+        metrics: tuple[str, ...],
+        done: Done,
+        assigned: bool = False,
+        team: int = 0,
     ) -> None:
-        """`rows` is whole reports, packed in version 2. Each is saved unless `done` gets its refusal."""
+        """`rows` is whole reports, packed in version 2. Each is saved unless `done` gets its refusal.
+
+        `team` is the `team_key` of the caller's team.
+        """
         if not (gathered := self._gathered.get((metrics, assigned))):
             gathered = self._gather(metrics, assigned)
         gathered.chunks.append(rows)
         gathered.names.append(worker)
+        gathered.teams.append(team)
         gathered.callbacks.append(done)
         gathered.size_bytes += len(rows)
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(metrics, assigned)
 
     async def save(
-        self, worker: str, rows: bytes, metrics: tuple[str, ...], assigned: bool = False
-    ) -> list[Refusal]:
-        future: asyncio.Future[list[Refusal]] = self._loop.create_future()
-        self.submit(worker, rows, metrics, partial(resolve, future), assigned)
-        return await future
+        self, worker: str, rows: bytes, metrics: tuple[str, ...], assigned: bool = False, team: int = 0
+    ) -> Receipt:
+        future: asyncio.Future[tuple[list[Refusal], list[int]]] = self._loop.create_future()
+        self.submit(worker, rows, metrics, lambda *answer: resolve(future, answer), assigned, team)
+        refused, conflicting = await future
+        return Receipt(len(rows) // packed(len(metrics) or 1).size - len(refused), refused, conflicting)
 
     def _gather(self, metrics: tuple[str, ...], assigned: bool) -> Gathered:
         if not self._routes:
@@ -127,7 +139,14 @@ class Ingest:
         gathered = self._gathered.pop((metrics, assigned))
         self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
         batch = Batch(
-            metrics, assigned, gathered.chunks, gathered.names, self._stamp, self._now(), gathered.name_counts
+            metrics,
+            assigned,
+            gathered.chunks,
+            gathered.names,
+            self._stamp,
+            self._now(),
+            gathered.name_counts,
+            gathered.teams,
         )
         self.backlog_bytes += batch.rows.nbytes
         self.reports_received += len(batch.rows)
@@ -207,4 +226,4 @@ class Ingest:
             self.backlog_bytes -= batch.rows.nbytes
         for number, refused in batch.answers():
             self.reports_refused += len(refused)
-            callbacks[number](refused)
+            callbacks[number](refused, sorted(batch.conflicting.pop(number, ())) if batch.conflicting else [])

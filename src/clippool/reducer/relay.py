@@ -94,6 +94,7 @@ class _SecondHop(Ingest):
             return
         gathered.chunks.append(frame.rows)
         gathered.names += frame.names
+        gathered.teams += frame.teams or [0] * len(frame.names)
         gathered.name_counts += frame.counts
         gathered.callbacks.append(partial(_acknowledge, reply))
         gathered.size_bytes += len(frame.rows)
@@ -110,6 +111,6 @@ class _SecondHop(Ingest):
         return (SECOND_HOP_AFTER * self._round_s - self._clock.wall_ns() / 1e9) % self._round_s
 
 
-def _acknowledge(reply: Reply, refused: list[Refusal]) -> None:
+def _acknowledge(reply: Reply, refused: list[Refusal], conflicting: list[int]) -> None:
     votes = [VOTES.get(one.code, Vote.RETRY) for one in refused]
-    reply(Ack([one.index for one in refused], votes, [one.detail for one in refused]))
+    reply(Ack([one.index for one in refused], votes, [one.detail for one in refused], conflicting))

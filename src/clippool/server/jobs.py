@@ -8,10 +8,11 @@ from typing import get_args
 
 from clippool.model import limits
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Conflict, Invalid
+from clippool.model.errors import Conflict, Forbidden, Invalid
 from clippool.model.job import Failure, Job, Status
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
+from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import Close, Redo
 from clippool.protocol.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
@@ -108,7 +109,10 @@ def routes(reducer: Reducer) -> list[Route]:
         )
 
     async def fail(request: Request) -> Response:
-        await jobs.record_failure(request.params["id"], from_json(request.body, Failure))
+        job_id, failure, team = request.params["id"], from_json(request.body, Failure), request.caller.team
+        if team and not may_report(team, owner := owner_of(await jobs.find(job_id))):
+            raise Forbidden(why_not_theirs(job_id, owner))
+        await jobs.record_failure(job_id, failure)
         return Response(b"{}", 202)
 
     async def counted(request: Request) -> Response:

@@ -142,23 +142,22 @@ def _pack_plain(reports: list[Any]) -> bytes | None:
     return b"".join(rows) if len(rows) == len(reports) else None
 
 
-def _answer(reports: int, refused: list[Refusal]) -> Response:
+def _answer(receipt: Receipt) -> Response:
     """A client that knows no `unavailable` must not take it for final, so it gets a 503."""
-    saved = reports - len(refused)
-    for refusal in refused:
+    for refusal in receipt.refused:
         if refusal.code == "unavailable":
             document = Unsaved("about:blank", "Service Unavailable", 503, refusal.code, refusal.detail)
-            document.saved, document.refused = saved, refused
+            document.saved, document.refused = receipt.saved, receipt.refused
             return Response(to_json(document), 503, "application/problem+json", retry_after_s=1)
-    return Response(to_json(Receipt(saved, refused)))
+    return Response(to_json(receipt))
 
 
 def routes(ingest: Ingest, secret: str) -> list[Route]:
     async def save(request: Request) -> Response:
-        batch = _decode(request.body)
+        batch, team = _decode(request.body), request.caller.team_key
         check_count(len(batch.reports))
         if plain := _pack_plain(batch.reports):
-            return _answer(len(batch.reports), await ingest.save(batch.worker, plain, ()))
+            return _answer(await ingest.save(batch.worker, plain, (), team=team))
         refused: list[Refusal] = []
         # By the names of their metrics and whether they have a good ticket; then by index.
         alike: dict[tuple[tuple[str, ...], bool], dict[int, bytes]] = defaultdict(dict)
@@ -180,14 +179,16 @@ def routes(ingest: Ingest, secret: str) -> list[Route]:
                 key, shard, attempt, report.generation, report.unscored, sample, *values
             )
         saving = [
-            ingest.save(batch.worker, b"".join(rows.values()), names, assigned)
+            ingest.save(batch.worker, b"".join(rows.values()), names, assigned, team)
             for (names, assigned), rows in alike.items()
         ]
         outcomes = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
-        for indexes, refusals in zip(map(list, alike.values()), outcomes, strict=True):
-            refused += (Refusal(indexes[one.index], one.code, one.detail) for one in refusals)
+        conflicting: list[int] = []
+        for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
+            refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
+            conflicting += map(indexes.__getitem__, receipt.conflicting)
         refused.sort(key=lambda refusal: refusal.index)
-        return _answer(len(batch.reports), refused)
+        return _answer(Receipt(len(batch.reports) - len(refused), refused, sorted(conflicting)))
 
     async def save_records(request: Request) -> Response:
         try:
@@ -195,8 +196,10 @@ def routes(ingest: Ingest, secret: str) -> list[Route]:
         except (ValueError, RecursionError) as error:
             raise Malformed(f"the body is not a Records message: {error}") from None
         check_records(records)
-        refused = await ingest.save(records.worker, records.rows, records.metrics)
-        return Response(encode(Saved(records.id, refused)), content_type="application/msgpack")
+        team = request.caller.team_key
+        receipt = await ingest.save(records.worker, records.rows, records.metrics, team=team)
+        saved = Saved(records.id, receipt.refused, receipt.conflicting)
+        return Response(encode(saved), content_type="application/msgpack")
 
     return [
         Route("POST", "/v1/reports", "report", save),

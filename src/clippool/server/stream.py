@@ -200,10 +200,10 @@ class Stream(Framed):
             return
         try:
             if isinstance(request, Records):
-                self._router.auth.require(self._credential, "report")
+                team = self._router.auth.require(self._credential, "report").team_key
                 check_records(request)
                 done = partial(self._saved, request.id)
-                self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done)
+                self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done, False, team)
             elif isinstance(request, Reports):
                 self._save_version_1(request)
             elif isinstance(request, Call):
@@ -218,19 +218,19 @@ class Stream(Framed):
         except ClippoolError as error:
             self._answer(request.id, problem(error))
 
-    def _saved(self, request_id: int, refused: list[Refusal]) -> None:
-        self.send_frame(encode(Saved(request_id, refused)))
+    def _saved(self, request_id: int, refused: list[Refusal], conflicting: list[int]) -> None:
+        self.send_frame(encode(Saved(request_id, refused, conflicting)))
 
     def _save_version_1(self, batch: Reports) -> None:
-        def done(refused: list[Refusal]) -> None:
+        def done(refused: list[Refusal], conflicting: list[int]) -> None:
             if isinstance(outcome := all_or_nothing(refused), list):
-                self._saved(batch.id, first_sdk.refusals(outcome))
+                self._saved(batch.id, first_sdk.refusals(outcome), conflicting)
             else:
                 self._answer(batch.id, problem(outcome))
 
-        self._router.auth.require(self._credential, "report")
+        team = self._router.auth.require(self._credential, "report").team_key
         check_packed(batch.worker, batch.rows, PACKED.size)
-        self._reducer.ingest.submit(batch.worker, from_version_1(batch.rows).tobytes(), (), done)
+        self._reducer.ingest.submit(batch.worker, from_version_1(batch.rows).tobytes(), (), done, False, team)
 
     async def _serve(self, call: Call) -> None:
         response = await self._router.serve(self._credential, call.method, call.target, call.body, self._turn)

@@ -63,6 +63,7 @@ class Saved(msgspec.Struct, array_like=True, tag=4, gc=False):
 
     id: int
     refused: list[Refusal]
+    conflicting: list[int] = []  # as in `Receipt`
 
 
 class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
