@@ -14,7 +14,8 @@ from clippool.model.scores import summarize_rollouts
         ([{"a": 1, "b": None}], None, (("a", "b"), (1, math.inf, 1, 0, math.inf, 0), 0)),
         ([{"a": 1}, {"a": 1, "b": 2}], "b", (("a", "b"), (1, math.inf, 2, 2, math.inf, 1), 1)),
         ([None, None], None, None),
-        ([{"a": None, "b": 1}], None, None),
+        ([{"a": None, "b": 1}], None, (("a", "b"), (0, math.inf, 0, 1, math.inf, 1), 1)),
+        ([{"a": None, "b": None}], None, None),
         ([{}], None, None),
     ],
 )

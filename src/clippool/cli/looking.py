@@ -68,6 +68,8 @@ def explain(
         render.print_json(story)
         return
     fields = [("why", story.text)]
+    if story.name is not None:
+        fields.append(("task", story.name))
     if story.group is not None:
         fields.append(("group", story.group))
     if report := story.report:

@@ -106,6 +106,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     missing_range_basis: RangeBasis | None = None  # "seen" is an assumption: the range of the uncut values
     rollout_coverage: float | None = None  # None in a result stored by estimator version 1
     unscored: int = 0
+    short: ShardSet = msgspec.field(default_factory=ShardSet)  # counted, but lacking some scores
     by_group: dict[str, GroupResult] = {}
     metrics: dict[str, MetricResult] = {}  # empty for a job with one unnamed metric
     redone: list[Redone] = []

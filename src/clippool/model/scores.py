@@ -19,7 +19,7 @@ class Summary(NamedTuple):
 
 
 def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> Summary | None:
-    """None if no rollout has a score.
+    """None if no rollout has a score for any metric.
 
     A rollout is unscored if it has no value for `headline`, by default the first key that a rollout has.
 
@@ -38,9 +38,9 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     if not isinstance(scored[0], Mapping):
         return Summary((), summarize(scored), len(rollouts) - len(scored))
     columns = _by_metric(scored)
-    headlines = columns.get(next(iter(columns), "") if headline is None else headline)
-    if not headlines:
+    if not any(columns.values()):
         return None
+    headlines = columns.get(next(iter(columns)) if headline is None else headline, [])
     names = tuple(sorted(columns))
     values = [value for name in names for value in _summarize_metric(name, columns[name])]
     return Summary(names, tuple(values), len(rollouts) - len(headlines))

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 Weighting = Literal["auto", "precision", "shards"]
 Assignment = Literal["unknown", "random"]
 Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_CHARS)]
+ShardName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_SHARD_NAME_CHARS)]
 
 DEFAULT_MIN_COVERAGE = 0.98
 FORMAT = 3  # the latest `Spec.format` that this release can run
@@ -102,6 +103,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     task_version: Annotated[str, Meta(min_length=1, max_length=256)] | None = None
     # Format 3. A node of format 2 would ignore them, and pool the job as if they were not there.
     own_scores: bool = False
+    shard_names: list[ShardName] | None = None  # of the task that each shard runs, from shard 0 on
 
 
 _NAMES = _Fields.__struct_fields__
@@ -177,6 +179,9 @@ class Spec(_Fields, frozen=True):
     def metric_ranges(self) -> dict[str, tuple[float, float] | None] | None:
         """In the declared order, whose first metric fills the result's top-level figures."""
         return {name: metric.value_range for name, metric in self.metrics.items()} if self.metrics else None
+
+    def name_of(self, shard: int) -> str | None:
+        return self.shard_names[shard] if self.shard_names and shard < len(self.shard_names) else None
 
     def group_index(self) -> "NDArray[np.int64]":
         """Each shard's place in `list(groups)`; zeros with no groups. Raises unless each is in just one."""

@@ -1,5 +1,6 @@
 """What `PUT /v1/jobs/{id}` accepts, and when a repeat of it names the same job."""
 
+from collections import Counter
 from typing import Annotated, Any, NamedTuple
 
 import msgspec
@@ -98,7 +99,10 @@ def _convert(given: dict[str, Any], kind: type[Spec]) -> Spec:
 def _check_size(given: dict[str, Any]) -> None:
     if _depth(given) > limits.MAX_PARAMS_DEPTH + 1:
         raise Invalid(f"params may nest lists and objects {limits.MAX_PARAMS_DEPTH} deep at most")
-    size = len(to_json(given | {"groups": None, "without_shards": None}))
+    if (size := len(to_json(given.get("shard_names")))) > limits.MAX_SHARD_NAMES_BYTES:
+        raise TooLarge(f"shard_names may have {limits.MAX_SHARD_NAMES_BYTES:,} bytes, and has {size:,}")
+    rest = {name: value for name, value in given.items() if name != "shard_names"}
+    size = len(to_json(rest | {"groups": None, "without_shards": None}))
     if size > limits.MAX_SPEC_BYTES + len(b',"groups":null,"without_shards":null'):
         raise TooLarge(
             f"a spec may have {limits.MAX_SPEC_BYTES} bytes beside its lists of shards, and has about {size}"
@@ -122,6 +126,10 @@ def _check(spec: Spec) -> None:
         if sum(map(len, spec.groups.values())) > limits.MAX_RANGES:
             raise TooLarge(f"groups may have {limits.MAX_RANGES:,} ranges in all; use [first, last, step]")
         spec.group_index()
+    if len(names := spec.shard_names or []) > spec.shards:
+        raise Invalid(f"shard_names has {len(names):,} names, and the job has {spec.shards:,} shards")
+    if len(set(names)) < len(names):
+        raise Invalid(f"shard_names has {Counter(names).most_common(1)[0][0]!r} more than once")
     if spec.metrics and spec.value_range:
         raise Invalid('with metrics, each has its own value_range: {"pass": {"value_range": [0, 1]}}')
     for value_range in filter(None, (spec.metric_ranges or {}).values()):

@@ -24,6 +24,9 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
         )
     if spec.metrics and spec.value_range:
         raise Invalid(f"from_job: job {old_id} has metrics, each with its own value_range")
+    for shard, (before, now) in enumerate(zip(old.shard_names or (), spec.shard_names or (), strict=False)):
+        if before != now:
+            raise Invalid(f"from_job: shard {shard} of job {old_id} is {before!r}, not {now!r}")
     # A slip in a name would quietly keep the very reports that the team meant to discard.
     if spec.without_workers and set(spec.without_workers).isdisjoint(old_workers):
         raise Invalid(f"without_workers: job {old_id} has no report from {spec.without_workers[0][:200]!r}")

@@ -3,14 +3,16 @@
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
+from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
-from clippool.model.result import Redone
+from clippool.model.result import MetricResult, Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
-from clippool.pooling import arguments_of, pool_counted, rollout_coverage
+from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job import headline_column
 from clippool.protocol.names import distinct
 from clippool.protocol.notes import Note
@@ -62,13 +64,20 @@ def _conflicting(reports: Reports) -> ShardSet:
 
 def _without_figures(spec: Spec, reports: Reports) -> Result:
     rows = reports.array
-    counted = ShardSet.of_sorted(rows["shard"])
+    counted, n = ShardSet.of_sorted(rows["shard"]), rows["values"][:, :, 2]
+    if not len(rows):
+        n = np.zeros((0, len(spec.metric_names) or 1))
+    coverages = metric_coverages(n, rows["unscored"], spec.shards, headline_column(spec))
+    metrics = {
+        name: MetricResult(coverage=int((n[:, at] > 0).sum()) / spec.shards, rollout_coverage=coverages[at])
+        for at, name in enumerate(spec.metric_names)
+    }
     return Result(
         coverage=len(rows) / spec.shards,
-        rollout_coverage=rollout_coverage(
-            rows["values"][:, headline_column(spec), 2], rows["unscored"], spec.shards
-        ),
+        rollout_coverage=coverages[headline_column(spec)],
+        metrics={name: metrics[name] for name in spec.metrics or ()},
         unscored=int(rows["unscored"].sum()),
+        short=ShardSet.of_sorted(rows["shard"][are_short(n, rows["unscored"])]),
         counted=counted,
         missing=counted.complement(spec.shards),
         flags={"conflicting": _conflicting(reports)},

@@ -86,46 +86,46 @@ def _why_absent(shard: int, failures: list[Failure], redone: list[Redone]) -> tu
     return bool(void), text or " No failure was recorded for it."
 
 
-def _group_of(spec: Spec, shard: int) -> str | None:
-    return list(spec.groups)[spec.group_index()[shard]] if spec.groups else None
+def _explanation(job_id: str, spec: Spec, shard: int, predicate: str, **fields: Any) -> Explanation:
+    """`predicate` completes a sentence whose subject is the shard."""
+    group = list(spec.groups)[spec.group_index()[shard]] if spec.groups else None
+    name = spec.name_of(shard)
+    text = f"Shard {shard}{f' ({name!r})' if name else ''} {predicate}"
+    return Explanation(job=job_id, shard=shard, name=name, group=group, text=text, **fields)
 
 
 def explain_open(
     job_id: str, spec: Spec, shard: int, reports: Reports, failures: list[Failure], redone: list[Redone]
 ) -> Explanation:
-    group = _group_of(spec, shard)
     if report := _report_of(spec, reports, shard):
-        text = f"Shard {shard} has a report{_by(report)}. It is weighed when the job closes."
-        return Explanation(job=job_id, shard=shard, state="counted", group=group, report=report, text=text)
+        text = f"has a report{_by(report)}. It is weighed when the job closes."
+        return _explanation(job_id, spec, shard, text, state="counted", report=report)
     failures = [failure for failure in failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, redone)
-    text = f"Shard {shard} has no report yet.{why}"
     state: State = "void" if is_void else "missing"
-    return Explanation(job=job_id, shard=shard, state=state, group=group, failures=failures, text=text)
+    return _explanation(job_id, spec, shard, f"has no report yet.{why}", state=state, failures=failures)
 
 
 def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
     """`reports` is the counted ones if the shard is among them, and else the late ones."""
     if not (result := job.result):
         raise ValueError(f"job {job.id} is not closed")
-    report, group = _report_of(job.spec, reports, shard), _group_of(job.spec, shard)
+    report = _report_of(job.spec, reports, shard)
     if shard in result.counted:
         flags = [flag for flag, shards in result.flags.items() if shard in shards]
         for name, metric in list(result.metrics.items())[1:]:
             flags += [f"{name}: {flag}" for flag, shards in metric.flags.items() if shard in shards]
-        text = f"Shard {shard} was counted, from a report{_by(report)}"
+        text = f"was counted, from a report{_by(report)}"
         text += f", and flagged as {' and '.join(flags)}." if flags else ", with no flag."
+        if shard in result.short:
+            text += " Some of its rollouts lack a score."
         if report and report.worker in result.suspect_workers:
             text += f" Its worker's reports are unlike the other workers', so {report.worker} is a suspect."
-        return Explanation(
-            job=job.id, shard=shard, state="counted", group=group, report=report, flags=flags, text=text
-        )
+        return _explanation(job.id, job.spec, shard, text, state="counted", report=report, flags=flags)
     failures = [failure for failure in result.failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, result.redone)
-    text = f"Shard {shard} had no report when the job closed ({result.closed_by}).{why}"
+    text = f"had no report when the job closed ({result.closed_by}).{why}"
     if report:
         text += f" A report{_by(report)} came later, and a job with from_job would take it over."
     state: State = "late" if report else "void" if is_void else "missing"
-    return Explanation(
-        job=job.id, shard=shard, state=state, group=group, report=report, failures=failures, text=text
-    )
+    return _explanation(job.id, job.spec, shard, text, state=state, report=report, failures=failures)

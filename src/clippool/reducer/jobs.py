@@ -15,7 +15,7 @@ from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overload
 from clippool.model.job import Failure
 from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
-from clippool.model.spec import Spec, StoredSpec, check_job_id, key_of
+from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission
 from clippool.model.takeover import are_taken_over, spec_taking_over
 from clippool.protocol.closing import check_expected
@@ -145,11 +145,11 @@ class Jobs:
             spec = replace(spec, seed=self._random.getrandbits(53))
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
+        # While older nodes remain, the job takes only the reports that they can pool too.
+        stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         digest = reports.digest() if reports.rows else NO_REPORTS
         return Proposal(
-            Entry(
-                job_id, StoredSpec.of(spec), self._clock.wall_ns() // 10**6, nonce, owner, digest, task_code
-            ),
+            Entry(job_id, stored, self._clock.wall_ns() // 10**6, nonce, owner, digest, task_code),
             reports,
         )
 
