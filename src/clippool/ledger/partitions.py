@@ -7,20 +7,22 @@ import msgspec
 
 from clippool.ledger.store import Store, Stored, Txn
 from clippool.model.errors import Unavailable
+from clippool.model.spec import FORMAT
 from clippool.protocol.partitions import PartitionMap
 
 MAP_KEY = b"partitions"
-FORMAT = b"\x01"
 
 
 def pack_map(partition_map: PartitionMap) -> bytes:
-    return FORMAT + zlib.compress(msgspec.msgpack.encode(partition_map), 1)  # zlib's format has a checksum
+    """A release refuses a first byte that it does not know, so one that is too old cannot claim a slot."""
+    packed = zlib.compress(msgspec.msgpack.encode(partition_map), 1)  # zlib's format has a checksum
+    return bytes([partition_map.known_format - 1]) + packed
 
 
 def unpack_map(stored: Stored | None) -> PartitionMap | None:
     if not stored:
         return None
-    if stored.value[:1] != FORMAT:
+    if not 1 <= int.from_bytes(stored.value[:1]) < FORMAT:
         raise Unavailable("the ledger's partition map is damaged, or from a later release")
     try:
         return msgspec.msgpack.decode(zlib.decompress(stored.value[1:]), type=PartitionMap)

@@ -6,6 +6,7 @@ last changed hands, was renewed, or saw its reducer restart. A partition's *epoc
 
 from collections.abc import Iterable, Mapping, Sequence
 from functools import cached_property
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -68,7 +69,7 @@ class Run(msgspec.Struct, frozen=True):
 
     incarnation: int = 0  # the version at which it claimed its slots
     id: int = 0  # random, and in its log before the claim
-    format: int = FORMAT  # the latest kind of spec that its release can run
+    format: int = FORMAT  # the latest that its release has
 
 
 class PartitionMap(msgspec.Struct, frozen=True, dict=True):
@@ -79,12 +80,15 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     runs: dict[str, Run] = {}
     given_up: list[str] = []  # reducers that nobody waits for: each counts as a lost disk
     accept_loss_before: int = 0  # a partition of an earlier epoch may go on without a majority of its disks
+    # Every reducer in use has this format, so its specs, messages and records may be used. It never falls,
+    # since the ledger then shuts earlier releases out. Maps of release 0.4 lack the field.
+    known_format: int = 2
 
     @classmethod
     def first(cls, targets: Sequence[tuple[str, ...]]) -> "PartitionMap":
         placed = {target: Placement(tuple(map(Slot, target)), target) for target in dict.fromkeys(targets)}
         planned_for = sorted({reducer for target in placed for reducer in target})
-        return cls(1, *_shared(placed[target] for target in targets), planned_for)
+        return cls(1, *_shared(placed[target] for target in targets), planned_for, known_format=FORMAT)
 
     def placement(self, partition: int) -> Placement:
         return self.placements[self.index[partition]]
@@ -114,28 +118,30 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         slots = (slot for placement in self.placements for slot in placement.slots)
         return any(node in (node_of(slot.reducer), node_of(slot.leaver)) for slot in slots)
 
-    @cached_property
-    def known_format(self) -> int:
-        return min((self.run_of(reducer).format for reducer in self.planned_for), default=FORMAT)
-
     def all_know(self, spec: Spec) -> bool:
-        """Whether every reducer in use last ran a release that can run this job."""
+        """Whether every reducer in use can run this job."""
         return self.known_format >= FORMAT or self.known_format >= spec.format
 
+    def _next(self, **changes: Any) -> "PartitionMap":
+        """The next version. The change that upgrades or drops the last old reducer raises the format."""
+        new = replace(self, version=self.version + 1, **changes)
+        slots = [slot for placement in new.placements for slot in placement.slots]
+        in_use = {*new.planned_for, *(name for slot in slots for name in (slot.reducer, slot.leaver))}
+        least = min((new.run_of(name).format for name in in_use.difference(new.given_up)), default=FORMAT)
+        return replace(new, known_format=max(self.known_format, min(least, FORMAT)))
+
     def claim(self, reducer: str, run_id: int) -> "PartitionMap":
-        version = self.version + 1
-        runs = self.runs | {reducer: Run(version, run_id)}
-        return replace(self.take_back(reducer), runs=runs)
+        runs = self.runs | {reducer: Run(self.version + 1, run_id)}
+        return replace(self, runs=runs).take_back(reducer)
 
     def give_up(self, reducers: Iterable[str]) -> "PartitionMap":
-        return replace(self, version=self.version + 1, given_up=sorted({*self.given_up, *reducers}))
+        return self._next(given_up=sorted({*self.given_up, *reducers}))
 
     def take_back(self, reducer: str) -> "PartitionMap":
-        given_up = [name for name in self.given_up if name != reducer]
-        return replace(self, version=self.version + 1, given_up=given_up)
+        return self._next(given_up=[name for name in self.given_up if name != reducer])
 
     def accept_loss(self) -> "PartitionMap":
-        return replace(self, version=self.version + 1, accept_loss_before=self.version + 1)
+        return self._next(accept_loss_before=self.version + 1)
 
     def renewed(self, version: int) -> "PartitionMap":
         """As that version, with every slot to recover again."""
@@ -147,11 +153,11 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
 
     def place(self, changes: Mapping[int, Placement]) -> "PartitionMap":
         placements, index = _shared(changes.get(p) or self.placement(p) for p in range(PARTITIONS))
-        return replace(self, version=self.version + 1, placements=placements, index=index)
+        return self._next(placements=placements, index=index)
 
     def aim_at(self, targets: Sequence[tuple[str, ...]]) -> "PartitionMap":
         changes = {p: Placement(self.placement(p).slots, target) for p, target in enumerate(targets)}
-        return replace(self.place(changes), planned_for=sorted(set().union(*targets)))
+        return replace(self, planned_for=sorted(set().union(*targets))).place(changes)
 
 
 def _shared(by_partition: Iterable[Placement]) -> tuple[list[Placement], list[int]]:

@@ -1,0 +1,37 @@
+"""Real older releases, built from this repository's history."""
+
+import atexit
+import functools
+import io
+import shutil
+import subprocess
+import sys
+import sysconfig
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+COMMITS = {"0.3.0": "2ec590d", "0.4.0": "e607ba3"}
+ROOT = Path(__file__).parents[2]
+
+
+@functools.cache
+def prefix_of(release):
+    """Put before a Python command, it makes that command run the release."""
+    archive = subprocess.run(["git", "-C", ROOT, "archive", COMMITS[release], "src"], capture_output=True)
+    if archive.returncode:
+        pytest.skip(f"needs the Git history, for release {release}")
+    folder = Path(tempfile.mkdtemp(prefix=f"clippool-{release}-"))
+    atexit.register(shutil.rmtree, folder)
+    with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as packed:
+        packed.extractall(folder, filter="data")
+    for source in folder.rglob("*.c"):
+        include, module = sysconfig.get_path("include"), source.with_suffix(".so")
+        subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-I", include, source, "-o", module], check=True)
+    return ["env", f"PYTHONPATH={folder / 'src'}"]
+
+
+def python_of(release, *arguments):
+    return [*prefix_of(release), sys.executable, "-P", *map(str, arguments)]
