@@ -10,7 +10,8 @@ from clippool.model.spec import key_of
 from clippool.protocol import values
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import Table
-from tests.reducer.staging import restart, run, submit, until
+from clippool.storage import repair
+from tests.reducer.staging import links_of, restart, run, submit, until
 from tests.seeded import fakes
 
 SHARDS, SLICE_SHARDS = 1000, 50
@@ -32,9 +33,10 @@ def copied(monkeypatch):
     return sizes
 
 
-async def report(world, shards, attempt=0):
+async def report(world, shards, attempt=0, unscored=0):
     rows = b"".join(
-        packed().pack(key_of("job"), shard, attempt, 0, 0, 0, 0.5, math.inf, 1) for shard in shards
+        packed().pack(key_of("job"), shard, attempt, 0, unscored, 0, shard / SHARDS, math.inf, 1)
+        for shard in shards
     )
     assert (await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0")).refused == []
 
@@ -116,4 +118,47 @@ def test_it_is_written_again_in_slices_while_reports_come_and_a_restart_has_them
             await world.call(lambda reducer: reducer.reading.read("job"))
         ).progress.coverage == saved / SHARDS
 
+    run(scenario)
+
+
+def test_a_peek_and_progress_see_every_saved_report_and_move_a_slice_at_a_time(copied):
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await asyncio.sleep(0.1)
+        for node, start in ("n0", 0), ("n2", 1), ("n3", 2):  # so the replicas differ
+            world.cuts.update(links_of(world, node))
+            await report(world, range(start, 900, 3), unscored=1)
+            world.cuts.clear()
+            await asyncio.sleep(0.2)
+        for name in world.processes:
+            copied.clear()
+            peek = await world.call(lambda reducer: reducer.reading.peek("job"), name)
+            progress = (await world.call(lambda reducer: reducer.reading.read("job"), name)).progress
+            assert peek.coverage == 0.9 and peek.provisional_estimate == pytest.approx(0.4495, abs=0.01)
+            assert progress.short == progress.counted == [[0, 899]]
+            assert max(copied) <= SLICE_SHARDS
+
+    run(scenario, nodes=4)
+
+
+def test_its_counted_reports_reach_an_empty_disk_in_slices(monkeypatch):
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await report(world, range(SHARDS))
+        closed = await world.call(lambda reducer: reducer.jobs.wait("job", 2), "n1/0")
+        await asyncio.sleep(1)
+        packed_bytes = sum(world.machines["n1"].disks["n1/0"].archive.folders["counted"].sizes().values())
+        monkeypatch.setattr(repair, "MAX_FETCHED_BYTES", 100)
+        monkeypatch.setattr(values, "SLICE_BYTES", 100)
+        monkeypatch.setattr(repair.Repair, "answer", answer)
+        restart(world, "n0", empty=True)
+        await until(lambda: not world.waiting())
+        copy = await world.processes["n0/0"].reducer.ports.archive.counted(key_of("job"))
+        assert copy.digest() == closed.digest and max(sizes) < packed_bytes / 2
+
+    async def answer(self, body):
+        sizes.append(len(reply := await real(self, body)))
+        return reply
+
+    sizes, real = [], repair.Repair.answer
     run(scenario)

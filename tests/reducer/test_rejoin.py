@@ -194,3 +194,73 @@ def test_a_dead_node_is_replaced_with_no_operator():
         assert not any(lacking(world, name) for name in world.processes)
 
     run(scenario, nodes=4, replace_after_s=1)
+
+
+def hang_disk(world, node, monkeypatch):
+    """Its writes never end, and its reads go on."""
+    for name in world.machines[node].disks:
+        ports = world.processes[name].reducer.ports
+        monkeypatch.setattr(ports.log, "_write", lambda block: None)
+        monkeypatch.setattr(ports.archive, "_writer", lambda work: asyncio.Event().wait())
+        world.loop.call_later(5, setattr, ports.log, "problem", "its disk")
+
+
+@pytest.mark.parametrize("hung", ["n0", "n2"])
+@pytest.mark.parametrize("empty", [False, True])
+def test_a_hung_disk_does_not_keep_another_reducer_from_recovering(hung, empty, monkeypatch):
+    async def scenario(world):
+        hang_disk(world, hung, monkeypatch)
+        for job_id in JOBS[:10]:
+            await submit(world, job_id, shards=1)
+            assert await report(world, job_id, 0) == []
+        await asyncio.sleep(6)
+        if empty:
+            restart(world, "n1", empty=True)
+        else:
+            world.kill("n1/0", is_noticed=True)
+            world.boot(world.machines["n1"])
+        await asyncio.sleep(5)
+        assert world.waiting().keys() == {f"{hung}/0"}
+        assert lacking(world, "n1/0") == JOBS[10:] and await finish(world, "later")
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("hung", ["n0", "n3"])
+def test_a_node_with_a_hung_disk_drains(hung, monkeypatch):
+    async def scenario(world):
+        hang_disk(world, hung, monkeypatch)
+        for job_id in JOBS:
+            await submit(world, job_id, shards=1)
+            assert await report(world, job_id, 0) == []
+        await asyncio.sleep(6)
+        world.change_node(hung, draining=True)
+        await asyncio.sleep(15)
+        assert not world.map.holds(hung) and world.waiting().keys() == {f"{hung}/0"}
+        assert not any(lacking(world, name) for name in world.processes.keys() - {f"{hung}/0"})
+
+    run(scenario, nodes=4)
+
+
+def test_a_reducer_that_starts_on_a_full_disk_says_so_and_is_well_once_there_is_room(monkeypatch):
+    def full(*_):
+        raise OSError("No space left on device")
+
+    async def scenario(world):
+        await with_closed_jobs(world)
+        machine = world.machines["n0"]
+        world.shut_down(machine)
+        machine.troubles["full"] = 1
+        for folder in machine.disks["n0/0"].archive.folders.values():
+            monkeypatch.setattr(folder, "replace", full)
+            monkeypatch.setattr(folder, "truncate", lambda *_: None)
+        world.boot(machine)
+        await asyncio.sleep(3)
+        assert world.waiting() == {"n0/0": "room on its disk"}
+        monkeypatch.undo()
+        machine.troubles["full"] = 0
+        await until(lambda: not world.waiting())
+        await finish(world, "later")
+        await until(lambda: key_of("later") in world.processes["n0/0"].reducer.ports.archive)
+
+    run(scenario)

@@ -164,7 +164,8 @@ class Busy(Message, tag=12):
 
 # Reading
 
-Detail = Literal["entry", "count", "progress", "reports"]
+# "more" and "more_short" ask for a later slice of the reports that "reports" and "progress" began to give.
+Detail = Literal["entry", "count", "progress", "reports", "more", "more_short"]
 
 
 class Look(Message, tag=13):
@@ -174,6 +175,7 @@ class Look(Message, tag=13):
     key: int
     detail: Detail
     shard: int | None = None  # with "reports": only this one's
+    start: int | None = None  # one slice of the reports, from this shard on
 
 
 class Standing(Message, tag=14):
@@ -187,6 +189,7 @@ class Standing(Message, tag=14):
     seen: bytes = b""  # a bitmap of shards
     note: Note = Note()
     reports: Reports | None = None  # with "progress": only those with unscored rollouts
+    next: int = 0  # the first shard of the next slice of reports, if there is one
 
 
 class Watch(Message, tag=15):

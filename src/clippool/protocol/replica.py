@@ -9,7 +9,9 @@ from dataclasses import dataclass, field
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import (
@@ -32,7 +34,7 @@ from clippool.protocol.messages import (
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, partition_of
 from clippool.protocol.register import NO_BALLOT
 from clippool.protocol.state import State
-from clippool.protocol.tables import NEVER
+from clippool.protocol.tables import NEVER, WHOLE
 from clippool.protocol.values import Closed, Decision, Unreadable
 
 
@@ -250,10 +252,28 @@ class Replica:
             standing = Standing(job.step, entry, job.redos[:], table.count, now - job.opened_at)
             if look.detail in ("progress", "reports"):
                 standing.seen, standing.note = to_bitmap(table.seen()), job.note()
-                wanted = table.short() if look.detail == "progress" else None
+            if look.detail not in ("entry", "count"):
+                wanted, part = (
+                    table.short() if look.detail.endswith(("progress", "short")) else table.seen(),
+                    WHOLE,
+                )
                 if look.shard is not None:
-                    wanted = np.arange(table.shards) == look.shard
-                standing.reports = table.copy(self.state.names, wanted)
+                    part = slice(look.shard, look.shard + 1)
+                elif look.start is not None:
+                    standing.next = _next_slice(wanted, look.start, table.tables.dtype.itemsize)
+                    part = slice(look.start, standing.next or None)
+                standing.reports = table.copy(self.state.names, wanted, part)
             return standing
 
         return self._ask(look.key, look.version, describe)
+
+
+def _next_slice(wanted: NDArray[np.bool_], start: int, row_bytes: int) -> int:
+    """Where the slice after the one from `start` begins, or 0 if there is none."""
+    rows = max(values.SLICE_BYTES // row_bytes, 1)
+    span = 4 * rows
+    while len(shards := wanted[start : start + span].nonzero()[0]) <= rows:
+        if start + span >= len(wanted):
+            return 0
+        span *= 4
+    return start + int(shards[rows])

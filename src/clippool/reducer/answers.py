@@ -95,7 +95,7 @@ class Answers:
 
     async def _counted(self, key: int) -> Reports | None:
         """A large set is read once for all its slices and readers, and let go soon after the last."""
-        if (unarchived := self._state.unarchived.get(key)) and unarchived.reports:
+        if (unarchived := self._state.unarchived.get(key)) and unarchived.reports and unarchived.reports.rows:
             return unarchived.reports
         if key not in self._reads:
             self._reads[key] = asyncio.ensure_future(self._archive.counted(key))

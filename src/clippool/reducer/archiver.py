@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+import math
+from collections.abc import Awaitable, Iterator
 
 from clippool.model.errors import Unavailable
 from clippool.protocol import values
@@ -10,23 +11,27 @@ from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import Ages, Checkpoint, Copy
 from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.tables import WHOLE
+from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
 from clippool.reducer.driver import Driver
 from clippool.reducer.ports import Ports
+from clippool.reducer.tasks import Tasks, resolve, within
 
 MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer is short of disk speed
 SPARE_SEGMENTS = 8  # the log may have this many, and three times what its open jobs need
 SEGMENT_SHARDS = 2**18  # about what one holds
+STUCK_AFTER_S = 2 * SLOW_TICK_S  # of one write to the archive
 COPY_OVERHEAD_BYTES = 5_000  # a job with no reports takes about as long as so many bytes of them
 
 logger = logging.getLogger(__name__)
 
 
 class Archiver:
-    def __init__(self, driver: Driver, history: DiskHistory, ports: Ports) -> None:
+    def __init__(self, driver: Driver, history: DiskHistory, ports: Ports, tasks: Tasks) -> None:
         self._driver, self._state, self._history = driver, driver.replica.state, history
         self._log, self._archive, self._now = ports.log, ports.archive, ports.clock.now
-        self._turn = asyncio.Lock()
+        self._tasks, self._turn = tasks, asyncio.Lock()
+        self._writing_since = math.inf
         self.problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
 
@@ -49,23 +54,55 @@ class Archiver:
         """On return, the archive has every job that was closed here when the call began."""
         state = self._state
         async with self._turn:
+            late, late_segment = state.late[:], self._log.segment  # their jobs go first
+            for keys in self._portions():
+                jobs = [(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys]
+                await self._write(self._archive.put(jobs))
+                for key in keys:
+                    del state.unarchived[key]
+            if late:
+                await self._write(self._archive.put_late(late))
+                state.forget_late(len(late), late_segment)
+
+    async def mend_archive(self) -> None:
+        """Call once the log says that this disk has to be filled again."""
+        while not self._archive.intact:
             try:
-                late, late_segment = state.late[:], self._log.segment  # their jobs go first
-                for keys in self._portions():
-                    await self._archive.put(
-                        [(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys]
-                    )
-                    for key in keys:
-                        del state.unarchived[key]
-                if late:
-                    await self._archive.put_late(late)
-                    state.forget_late(len(late), late_segment)
-            except OSError as error:
-                if not self.problem:
-                    logger.error("the archive cannot be written: %s", error)
-                self.problem = str(error)
-                raise Unavailable(f"the archive cannot be written: {error}") from None
+                await self._write(self._archive.mark_intact())
+            except Unavailable:
+                await asyncio.sleep(SLOW_TICK_S)
+
+    async def _write(self, write: Awaitable[None]) -> None:
+        self._writing_since = self._now()
+        try:
+            await write
+        except OSError as error:
+            if not self.problem:
+                logger.error("the archive cannot be written: %s", error)
+            self.problem = f"room on its disk: {error.strerror or error}"
+            raise Unavailable(f"the archive cannot be written: {error}") from None
+        else:
             self.problem = None
+        finally:
+            self._writing_since = math.inf
+
+    async def archive_unless_stuck(self) -> None:
+        """For a peer that wants all that is here. A full or hung disk still gives what it has."""
+        ended: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+
+        async def archive() -> None:
+            try:
+                await self.archive()
+            finally:
+                resolve(ended, True)
+
+        def patience_s() -> float:
+            return min(self._writing_since - self._now(), 0) + STUCK_AFTER_S
+
+        if (self._state.unarchived or self._state.late) and patience_s() > 0:
+            self._tasks.spawn(archive())
+            while patience_s() > 0 and not await within(patience_s() + RETRY_S, asyncio.shield(ended)):
+                pass
 
     async def checkpoint(self) -> None:
         replica = self._driver.replica

@@ -30,6 +30,7 @@ from clippool.protocol.state import State, ranges_of
 from clippool.protocol.tables import merged, reports_of
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports, Unreadable
+from clippool.reducer.looking import look
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
@@ -101,9 +102,7 @@ class Jobs:
 
     async def look(self, key: int, detail: Detail, shard: int | None = None) -> Closed | list[Standing]:
         """The result, or the word of a quorum that is at one step."""
-        return await self._quorum.ask(
-            key, lambda version: Look(version, key, detail, shard), lambda one: one.step
-        )
+        return await look(self._quorum, key, detail, shard)
 
     async def wait(self, job_id: str, wait_s: float) -> Closed | None:
         found = await self.find(job_id)

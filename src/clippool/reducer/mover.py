@@ -101,7 +101,6 @@ class Mover:
             await self._maps.change(
                 lambda latest: latest.take_back(self._name) if self._name in latest.given_up else None
             )
-        await self._replan()
         if self._dropped_for != (version := self._replica.map.version):
             await self._drop_moved()
             self._dropped_for = version
@@ -119,7 +118,8 @@ class Mover:
     async def _copy_ahead(self, placement: Placement, partitions: list[int]) -> None:
         """So that the slot is without a vote only while the open jobs are copied."""
         self._may_have.update(partitions)
-        for donor in filter(self._peers.is_started, placement.reducers):
+        donors = filter(self._peers.is_started, placement.reducers)
+        for donor in sorted(donors, key=lambda name: not self._peers.is_able(name, partitions[0])):
             await self._repair.copy_jobs(donor, partitions)
             await self._repair.copy_reports(self._holders_of, self.expired_before_ms())
             return
@@ -192,9 +192,16 @@ class Mover:
         logger.info("spreading the partitions over %s", ", ".join(node.name for node in nodes))
         return latest.aim_at(plan(nodes, replicas, [latest.placement(p).target for p in range(PARTITIONS)]))
 
-    async def _replan(self) -> None:
-        """The first reducer that is alive does this. Should two think so, each plan is still safe."""
-        alive = [name for name in self._peers.everyone if not self._peers.is_lost(name)]
+    async def replan(self) -> None:
+        """The first reducer that has started does this. Should two think so, each plan is still safe.
+
+        It runs apart from `move`, which waits for this reducer's disk.
+        """
+        peers = self._peers
+        # One that waits for its disk before its claim is alive, but has yet to run this.
+        alive = [
+            n for n in peers.everyone if peers.is_started(n) or not (peers.is_live(n) or peers.is_lost(n))
+        ]
         if alive[:1] == [self._name] and self._planned(self._replica.map):
             await self._maps.hear_ledger()
             await self._maps.change(self._planned)

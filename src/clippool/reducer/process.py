@@ -70,7 +70,7 @@ class Reducer:
         self.driver = driver = Driver(self.replica, peers, ports, tasks)
         self.admission = Admission(state, tuning)
         state.on_closed = self.admission.on_closed
-        self.archiver = archiver = Archiver(driver, history, ports)
+        self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest = RelayingIngest(peers, ports.clock)
         self._quorum = Quorum(peers, maps, ports.clock)
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
@@ -138,8 +138,7 @@ class Reducer:
         if self._prepare:
             await self._prepare(self)
         await self._rejoin.claim()
-        if not self.ports.archive.intact:  # the log now says that this disk has to be filled again
-            await self.ports.archive.mark_intact()
+        await archiver.mend_archive()
         self.driver.listen()
         self._answers.listen()
         self._beat(0, to_everyone=True)
@@ -147,6 +146,7 @@ class Reducer:
         tasks.every(SLOW_TICK_S / 4, archiver.archive)
         tasks.every(SLOW_TICK_S, archiver.reclaim)
         tasks.every(SLOW_TICK_S / 2, self._mover.repair)
+        tasks.every(SLOW_TICK_S / 2, self._mover.replan)
         tasks.every(SLOW_TICK_S / 2, self._mover.move)
         tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
         tasks.every(WATCH_AGAIN_S, self._compare)
@@ -208,8 +208,7 @@ class Reducer:
     async def _answer_repair(self, body: bytes) -> bytes:
         if not self.replica.has_claimed:
             raise Unavailable("this reducer is starting")
-        with suppress(Unavailable):  # a full disk can still give what it has
-            await self.archiver.archive()
+        await self.archiver.archive_unless_stuck()
         return await self._repair.answer(body)
 
     # Periodic work
@@ -316,7 +315,7 @@ class Reducer:
 
     def waiting_for(self) -> str | None:
         """Why this process is not fully able, if it is not."""
-        if reason := self.ports.log.problem:
+        if reason := self.ports.log.problem or self.archiver.problem:
             return reason
         if self.maps.is_ledger_silent:
             return "a quorum of the ledger"

@@ -47,6 +47,7 @@ class Rejoin:
         )
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
+        self._failed_donors: set[str] = set()  # at their last try
         self.on_recovered: Callable[[], None] = lambda: None
         peers.answer(Recover, self._on_recover)
 
@@ -136,17 +137,7 @@ class Rejoin:
             self._reasons[placement] = self._reason(placement, verdicts[0], probed)
             return
         self._reasons.pop(placement, None)
-        for name in list(probed):  # copy from no more donors than the verdicts need
-            fewer = {other: answer for other, answer in probed.items() if other != name}
-            if (
-                self._disks(partitions[:1]) == [Disk.SURE]
-                and self._verdicts(placement, partitions, fewer) == verdicts
-            ):
-                probed = fewer
-        for name in probed:
-            await self._copy_open_jobs(name, partitions)
-            await self._repair.copy_jobs(name, partitions)
-            await self._repair.copy_late(name, partitions)
+        probed = await self._copy_from_enough(placement, partitions, probed)
         # A donor that restarted meanwhile may have given from another disk.
         again = await self._probe(probed, partitions)
         for name, first in probed.items():
@@ -159,7 +150,39 @@ class Rejoin:
             first.disks = list(map(min, first.disks, again[name].disks))
         verdicts = self._verdicts(placement, partitions, probed)
         ready = [p for p, verdict in zip(partitions, verdicts, strict=True) if verdict == Verdict.VOTE]
-        await self._finish(placement, ready, epoch, tenure)
+        if ready:
+            await self._finish(placement, ready, epoch, tenure)
+
+    async def _copy_from_enough(
+        self, placement: Placement, partitions: list[int], probed: dict[str, Donation]
+    ) -> dict[str, Donation]:
+        """The donors whose copies it got whole. Only those may count towards its vote.
+
+        It tries the soundest first, and goes on to the next when one fails. A disk that is not sure takes
+        from every sound donor, needed or not.
+        """
+
+        def is_troubled(name: str) -> bool:
+            return name in self._failed_donors or bool(self._peers.heartbeats[name].short_of)
+
+        copied: dict[str, Donation] = {}
+        verdicts, is_sure = (
+            self._verdicts(placement, partitions, probed),
+            self._disks(partitions[:1]) == [Disk.SURE],
+        )
+        for name in sorted(probed, key=lambda name: (is_troubled(name), -min(probed[name].disks))):
+            if (is_sure or is_troubled(name)) and self._verdicts(placement, partitions, copied) == verdicts:
+                break
+            try:
+                await self._copy_open_jobs(name, partitions)
+                await self._repair.copy_jobs(name, partitions)
+                await self._repair.copy_late(name, partitions)
+            except Unavailable:
+                self._failed_donors.add(name)
+            else:
+                self._failed_donors.discard(name)
+                copied[name] = probed[name]
+        return copied
 
     async def _copy_open_jobs(self, donor: str, partitions: list[int]) -> None:
         receiver = Receiver(self._replica, partitions)

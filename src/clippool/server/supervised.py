@@ -21,7 +21,7 @@ from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed
 from clippool.reducer.process import Reducer
-from clippool.storage.encoding import PackedJob, unpack_closed, unpack_reports
+from clippool.storage.encoding import PackedJob, is_one_slice, unpack_closed, unpack_reports
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
@@ -133,8 +133,10 @@ async def _restore_all(reducer: Reducer, jobs: list[PackedJob]) -> list[Outcome]
 
 
 async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
+    """Large reports are not proposed with their result. They go to each replica's archive, as they are."""
     archive, closed = reducer.ports.archive, unpack_closed(job.closed)
-    key, reports = key_of(closed.summary.id), unpack_reports(job.counted) if job.counted else None
+    key, is_large = key_of(closed.summary.id), bool(job.counted and not is_one_slice(job.counted))
+    reports = unpack_reports(job.counted) if job.counted and not is_large else None
     was_here = key in archive
     outcome: Outcome = "stands"
     if was_here and await archive.is_lost_copy_of(key, closed):
@@ -143,11 +145,13 @@ async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
     standing = await reducer.jobs.restore(closed, reports)
     if not isinstance(standing, Closed) or standing.body != closed.body:
         return "conflicts"
-    if was_here and reports and standing.digest == closed.digest and not await archive.counted(key):
-        await archive.put([(key, standing, reports)])
+    counted = job.counted if standing.digest == closed.digest else None
+    if counted and (was_here or is_large) and not await archive.has_counted(key):
+        await archive.absorb("counted", [(key, standing.closed_ms, counted)])
         outcome = "mended"
+    if job.late or outcome == "mended":
+        await archive.put([(key, standing, reports if counted else None)])
     if job.late:
-        await archive.put([(key, standing, reports if standing.digest == closed.digest else None)])
-        await archive.put_late([(key, closed.closed_ms, unpack_reports(job.late))])
+        await archive.absorb("late", [(key, closed.closed_ms, job.late)])
         outcome = "mended"
     return outcome

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
+from clippool.protocol import values
 from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unreadable
 from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
@@ -20,7 +21,7 @@ from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
 from clippool.storage.late import Late, LateReports
 from clippool.storage.results import Matches, Results
-from clippool.storage.segment import MARK_BYTES, Record
+from clippool.storage.segment import MARK_BYTES, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, Store
 
 READER_THREADS = 3
@@ -162,6 +163,10 @@ class Archive:
 
         return await self._read(read)
 
+    async def has_counted(self, key: int) -> bool:
+        """A copy that passes its checksum."""
+        return await self._read(lambda: self._counted.record(key) is not None)
+
     async def late(self, key: int) -> Reports | None:
         found = await self._read(lambda: self._late.read(key))
         return found[1] if found and found[0].closed_ms >= self._expired_before_ms else None
@@ -266,6 +271,15 @@ class Archive:
             return items, len(keys)
 
         return await self._read(export)
+
+    async def export_slice(self, key: int, start: int) -> Slice | None:
+        """Of a job's packed counted reports. The receiver checks the whole."""
+
+        def read() -> Slice | None:
+            place = self._counted.store.index.get(key)
+            return self._counted.store.read_slice(key, place, start, values.SLICE_BYTES) if place else None
+
+        return await self._read(read)
 
     async def export_jobs(self, keys: Sequence[int], max_bytes: int) -> list[PackedJob | None]:
         """The first of these jobs, until they pass `max_bytes`."""

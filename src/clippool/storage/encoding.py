@@ -64,8 +64,12 @@ def pack_reports(reports: Reports) -> bytes:
     return slices[0] if len(slices) == 1 else _encode((len(reports.rows), slices))
 
 
+def is_one_slice(packed: bytes) -> bool:
+    return packed.startswith(ZSTD_MAGIC)
+
+
 def unpack_reports(packed: bytes) -> Reports:
-    if packed.startswith(ZSTD_MAGIC):
+    if is_one_slice(packed):
         return _unpack_slice(packed)
     size, slices = msgspec.msgpack.decode(packed, type=tuple[int, list[memoryview]])
     rows, names = io.BytesIO(bytes(size)), dict[int, str]()

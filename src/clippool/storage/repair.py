@@ -7,10 +7,13 @@ jobs close meanwhile.
 """
 
 import asyncio
+import io
 import logging
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 
+import google_crc32c
 import msgspec
 import numpy as np
 
@@ -19,11 +22,12 @@ from clippool.protocol.partitions import PARTITION_SHIFT
 from clippool.storage.archive import Archive, Item, Kind
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Index, Keys
+from clippool.storage.segment import Slice
 
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
 MAX_FETCHED_KEYS = 1024
-MAX_FETCHED_BYTES = 2**20  # passed by one value at most
+MAX_FETCHED_BYTES = 2**20  # passed by one value at most. Counted reports of more than this come in slices
 MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
 LAST_KEY = 2**64 - 1
 
@@ -55,12 +59,24 @@ class Differing(msgspec.Struct):
 class FetchItems(msgspec.Struct, tag=2):
     kind: Kind
     keys: list[int]
+    takes_slices: bool = False
+
+
+class FetchSlice(msgspec.Struct, tag=4):
+    """Answered with a `Slice` of a job's packed counted reports, or None."""
+
+    key: int
+    start: int
 
 
 class FetchedItems(msgspec.Struct):
     items: list[Item]
     done: int  # how many of the keys this answers
     has_more_later: bool  # it lacks some of them only so far
+    large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
+
+
+Request = ComparePartitions | Compare | FetchItems | FetchSlice
 
 
 def _numbers(data: bytes) -> Keys:
@@ -108,7 +124,10 @@ class Repair:
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
-        request = msgspec.msgpack.decode(_opened(body), type=ComparePartitions | Compare | FetchItems)
+        request = msgspec.msgpack.decode(_opened(body), type=Request)
+        if isinstance(request, FetchSlice):
+            with _unless_disk_fails():
+                return _seal(await self._archive.export_slice(request.key, request.start))
         if isinstance(request, ComparePartitions):
             own = self._archive.index(request.kind).digests(request.partitions)
             return _seal(
@@ -120,7 +139,10 @@ class Repair:
         with _unless_disk_fails():
             items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)
         lacking = set(request.keys[:done]) - {item[0] for item in items}
-        return _seal(FetchedItems(items, done, not coming.isdisjoint(lacking)))
+        most = MAX_FETCHED_BYTES if request.takes_slices and request.kind == "counted" else math.inf
+        large = [(key, closed_ms, len(packed)) for key, closed_ms, packed in items if len(packed) > most]
+        items = [item for item in items if len(item[2]) <= most]
+        return _seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -162,7 +184,7 @@ class Repair:
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS])
             body, stored = await asyncio.gather(
-                self._ask(donor, _seal(FetchItems(kind, page))),
+                self._ask(donor, _seal(FetchItems(kind, page, takes_slices=True))),
                 self._absorb(kind, items),
                 return_exceptions=True,
             )
@@ -171,13 +193,28 @@ class Repair:
             if isinstance(body, BaseException):
                 raise body
             reply = msgspec.msgpack.decode(_opened(body), type=FetchedItems)
-            items, given = reply.items, {item[0] for item in reply.items}
+            items = reply.items
+            for key, closed_ms, size in reply.large:
+                items.append((key, closed_ms, await self._fetch_in_slices(donor, key, size)))
+            given = {item[0] for item in items}
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
         await self._absorb(kind, items)
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
         return refused
+
+    async def _fetch_in_slices(self, donor: str, key: int, size: int) -> bytes:
+        whole, checksum = io.BytesIO(bytes(size)), 0  # `getvalue` will not copy it
+        while whole.tell() < size:
+            body = await self._ask(donor, _seal(FetchSlice(key, whole.tell())))
+            if not (part := msgspec.msgpack.decode(_opened(body), type=Slice | None)) or not part.data:
+                break
+            whole.write(part.data)
+            checksum = google_crc32c.extend(checksum, part.data)
+        if not part or part.checksum != checksum:
+            raise Unavailable(f"the reports of job {key:016x} changed at {donor} while they were copied")
+        return whole.getvalue()
 
     async def _absorb(self, kind: Kind, items: list[Item]) -> None:
         if items:

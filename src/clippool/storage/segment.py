@@ -32,6 +32,13 @@ class Record(NamedTuple):
     payload: bytes
 
 
+class Slice(NamedTuple):
+    """Of a record's payload. It is not verified: only the whole can be."""
+
+    data: bytes
+    checksum: int  # of the whole
+
+
 def mark(length: int) -> bytes:
     return twice(_MARK.pack(length))
 
@@ -52,9 +59,22 @@ def parse(data: bytes, key: int, at: int = 0) -> Record | None:
 
 def read(folder: Folder, name: str, offset: int, key: int) -> Record | None:
     data = folder.read(name, offset, FIRST_READ_BYTES)
-    if (fields := _fields(data)) and HEADER_BYTES + fields[3] > len(data):
-        data = folder.read(name, offset, HEADER_BYTES + fields[3])
-    return parse(data, key)
+    if not (fields := _fields(data)) or HEADER_BYTES + fields[3] <= len(data):
+        return parse(data, key)
+    payload = folder.read(name, offset + HEADER_BYTES, fields[3])  # by itself, since a copy holds the GIL
+    return (
+        Record(key, fields[1], fields[2], payload)
+        if (key, crc32c(payload)) == (fields[0], fields[4])
+        else None
+    )
+
+
+def read_slice(folder: Folder, name: str, offset: int, key: int, start: int, size: int) -> Slice | None:
+    if not (fields := _fields(folder.read(name, offset, HEADER_BYTES))) or fields[0] != key:
+        return None
+    return Slice(
+        folder.read(name, offset + HEADER_BYTES + start, max(min(size, fields[3] - start), 0)), fields[4]
+    )
 
 
 def _fields(data: bytes) -> tuple[int, ...] | None:

@@ -9,7 +9,10 @@ not in the index was never stored, unless `intact` is false. One thread writes, 
 """
 
 import logging
-from collections.abc import Iterable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -20,7 +23,7 @@ from clippool.protocol.partitions import PARTITIONS
 from clippool.storage import segment
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import Index, Keys, partitions_of
-from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record
+from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Slice
 
 FORMAT = 2
 MAX_SEGMENT_RECORDS = 8192
@@ -62,20 +65,32 @@ class Store:
         self.spans: dict[int, Span] = {}  # of the segments that have records
         self.active = 0
         self._end = MARK_BYTES
-        self._rows: dict[int, bytearray] = {}  # the table of the active segment
+        self._rows: dict[int, bytearray] = {}  # the tables that are not on disk, as the active segment's
         self._void_before = np.zeros(PARTITIONS, np.uint64)
+        self._put_off: deque[Callable[[], None]] = deque()  # the writes that opening calls for, in order
+        self._is_damaged = False  # found so in opening, and not yet in the manifest
         sizes = folder.sizes()
         self._manifest = self._read_manifest(sizes)
         for partition, place in self._manifest.dropped.items():
             self._void_before[partition] = place
         self.index.load(self._load(sizes))
+        with suppress(OSError):  # a full disk can still be read
+            self._catch_up()
+
+    def _catch_up(self) -> None:
+        """Call before any write."""
+        while self._put_off:
+            self._put_off[0]()
+            self._put_off.popleft()
 
     @property
     def intact(self) -> bool:
-        return self._manifest.intact
+        return self._manifest.intact and not self._is_damaged
 
     def set_intact(self, intact: bool) -> None:
+        self._catch_up()
         self._save(intact=intact)
+        self._is_damaged = False
 
     @property
     def end(self) -> int:
@@ -110,7 +125,7 @@ class Store:
 
     def _load(self, sizes: dict[str, int]) -> Iterator[tuple[Keys, Keys]]:
         lengths = dict(self._manifest.lengths)
-        self.active = max(lengths, default=-1)
+        self.active, can_grow = max(lengths, default=-1), False
         for number, length in sorted(lengths.items()):
             name, size = file_name(number), sizes.get(file_name(number), 0)
             table = self._stored_table(number) if size == length > 0 else None
@@ -119,25 +134,29 @@ class Store:
                 table = np.array(rows, TABLE)
                 if not whole:
                     logger.error("%s/%s is damaged; the other replicas will refill it", self.folder, name)
-                    self._save(intact=False)
+                    self._is_damaged = True
+                    self._put_off.append(partial(self._save, intact=False))
                 if size < MARK_BYTES:
                     del lengths[number]
                     continue
                 self.folder.truncate(name, end)  # a killed run may have left records in the page cache alone
-                self.folder.write(name, 0, segment.mark(end), sync=False)
+                self._put_off.append(partial(self.folder.write, name, 0, segment.mark(end), sync=False))
+                self._rows[number], self._end = bytearray(table.tobytes()), end
                 if number == self.active and whole:
-                    self._rows[number], self._end = bytearray(table.tobytes()), end
+                    can_grow = True
                 else:
                     lengths[number] = end
-                    self._write_table(number, table)
+                    self._put_off.append(partial(self._save_table, number))
             self._widen(number, table)
             keys, at = table["key"], places(number, table)
             live = at >= self._void_before[partitions_of(keys)] if self._manifest.dropped else slice(None)
             yield keys[live].copy(), at[live]
-        if self.active in self._rows:
-            self._save(lengths=lengths)
+        if can_grow:
+            self._put_off.append(partial(self._save, lengths=lengths))
         else:
-            self._start_segment(lengths)
+            self._put_off.append(partial(self._start_segment, lengths, self.active + 1))
+            self.active, self._end = self.active + 1, MARK_BYTES
+            self._rows[self.active] = bytearray()
 
     def _widen(self, number: int, table: Rows) -> None:
         if len(table):
@@ -152,6 +171,10 @@ class Store:
 
     def _write_table(self, number: int, table: Rows) -> None:
         self.folder.replace(file_name(number, "table"), with_checksum(table.tobytes()))
+
+    def _save_table(self, number: int) -> None:
+        self._write_table(number, self.table(number))
+        del self._rows[number]
 
     def table(self, number: int) -> Rows:
         """A row for each record of the segment, whether or not the index still points to it."""
@@ -168,6 +191,9 @@ class Store:
     def read(self, key: int, place: int) -> Record | None:
         """None if it fails its checksum."""
         return segment.read(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key)
+
+    def read_slice(self, key: int, place: int, start: int, size: int) -> Slice | None:
+        return segment.read_slice(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key, start, size)
 
     def read_many(self, keys: Iterable[int]) -> Iterator[Record | None]:
         """Quick for keys in the order of their places, since one read then serves many records."""
@@ -186,6 +212,7 @@ class Store:
         """Durably, and all in one segment. A record replaces any earlier one of its key. Gives places."""
         if not records:
             return []
+        self._catch_up()
         if self.active_records >= self._segment_records or self._end >= MAX_SEGMENT_BYTES:
             self.seal()
         parts: list[bytes] = []
@@ -206,14 +233,14 @@ class Store:
         return list(written)
 
     def seal(self) -> None:
+        self._catch_up()
         number = self.active
         self.folder.truncate(file_name(number), self._end)  # a failed write may have left more
         self._write_table(number, self.table(number))
-        self._start_segment(self._manifest.lengths | {number: self._end})
+        self._start_segment(self._manifest.lengths | {number: self._end}, number + 1)
         del self._rows[number]
 
-    def _start_segment(self, lengths: dict[int, int]) -> None:
-        number = self.active + 1
+    def _start_segment(self, lengths: dict[int, int], number: int) -> None:
         self.folder.replace(file_name(number), segment.mark(MARK_BYTES))
         self._save(lengths=lengths | {number: 0})
         self._rows[number] = bytearray()
@@ -221,6 +248,7 @@ class Store:
 
     def remove(self, number: int) -> Rows:
         """Delete a segment. Returns the rows that the index loses with it."""
+        self._catch_up()
         if number == self.active:
             self.seal()
         table = self.table(number)
@@ -239,6 +267,7 @@ class Store:
         """A segment's space comes back once all of its records are void."""
         if not (held := sorted(set(partitions) & set(self.index.partitions()))):
             return
+        self._catch_up()
         self._save(dropped=self._manifest.dropped | dict.fromkeys(held, self.end))
         self._void_before[held] = self.end
         for partition in held:
@@ -265,11 +294,13 @@ class Store:
             start = stop
 
     def check_files(self) -> None:
+        self._catch_up()
         if not self.folder.read(name := file_name(self.active), 0, 1):
             raise FileNotFoundError(f"{self.folder}/{name}")
 
     def mend(self, number: int) -> None:
         """Write again whatever describes the segment and has gone bad."""
+        self._catch_up()
         if self.folder.read("manifest") != twice(msgspec.msgpack.encode(self._manifest)):
             self._save()
         if self._manifest.lengths.get(number) and self._stored_table(number) is None:

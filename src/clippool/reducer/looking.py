@@ -1,0 +1,54 @@
+"""Asks a quorum how an open job stands. Its reports come a slice at a time, with other jobs' work between."""
+
+import io
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from clippool.protocol.messages import Detail, Look, Standing
+from clippool.protocol.tables import merged
+from clippool.protocol.values import Closed, Reports
+from clippool.reducer.quorum import Quorum
+
+
+async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> Closed | list[Standing]:
+    """Reports that took several slices are merged already, and are all in the first `Standing`."""
+
+    async def ask(detail: Detail, start: int) -> Closed | list[Standing]:
+        return await quorum.ask(key, lambda version: Look(version, key, detail, shard, start), _step_of)
+
+    while True:
+        first = await ask(detail, 0)
+        if isinstance(first, Closed) or not any(one.next for one in first):
+            return first
+        # Shards that come meanwhile are left out, so that the reports agree with the rest of the answer.
+        seen = np.unpackbits(np.bitwise_or.reduce([np.frombuffer(one.seen, np.uint8) for one in first]))
+        rows, names, page = io.BytesIO(), dict[int, str](), first
+        while page[0].step == first[0].step:  # after a redo, it starts again
+            end = min((one.next for one in page if one.next), default=len(seen))
+            part = _merged_before(page, end, seen.view(bool))
+            rows.write(part.rows)
+            names |= part.names
+            if end == len(seen):
+                whole = Reports(rows.getvalue(), names, part.metrics)
+                return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
+            if isinstance(more := await ask("more_short" if detail == "progress" else "more", end), Closed):
+                return more
+            page = more
+
+
+def _step_of(standing: Standing) -> int:
+    return standing.step
+
+
+def _merged_before(page: list[Standing], end: int, seen: NDArray[np.bool_]) -> Reports:
+    sets: list[Reports] = []
+    for reports in (one.reports for one in page if one.reports):
+        shards = reports.array["shard"]
+        if not (wanted := seen[shards] & (shards < end)).all():
+            stamps = np.frombuffer(reports.stamps, np.uint64)[wanted].tobytes()
+            reports = replace(reports, rows=reports.array.compress(wanted).tobytes(), stamps=stamps)
+        if not sets or reports.rows != sets[0].rows:
+            sets.append(reports)
+    return merged(sets) or sets[0]
