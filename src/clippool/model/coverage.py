@@ -9,6 +9,18 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.spec import Spec
+
+
+def required_column(spec: Spec, accepted_in_format: int) -> int:
+    """The column, in the order of names, that each report must have a score in; -1 if any will do.
+
+    A job that was accepted while nodes of format 2 remained needs its first metric, as their pooling does.
+    """
+    if not spec.metrics:
+        return 0
+    return spec.metric_names.index(next(iter(spec.metrics))) if accepted_in_format < 3 else -1
+
 
 def rollouts_run(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) -> NDArray[np.float64]:
     """Each report's rollouts, scored or not."""

@@ -23,7 +23,7 @@ def packed(metrics: int = 1) -> struct.Struct:
     """Version 2: job key, shard, attempt, generation, unscored, sample, then each metric's three values.
 
     The values are estimate, precision and n. `sample` is `key_of` the name of what the shard scored, or 0.
-    An n of 0 means that the metric has no score, which is invalid for the job's first metric.
+    An n of 0 means that the metric has no score, and a report needs a score for some metric.
     """
     return struct.Struct("<QIIIIQ" + "ddd" * metrics)
 

@@ -39,12 +39,14 @@ static Py_ssize_t find(const uint64_t *keys, Py_ssize_t size, uint64_t key) {
 
 static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, int64_t spare, int64_t version) {
     int fits = gate->key == row->job && row->shard < gate->shards && row->generation <= gate->generation &&
-               (gate->kind | spare) == kind && gate->open_from <= version && row->values[gate->headline].n > 0;
+               (gate->kind | spare) == kind && gate->open_from <= version;
+    int scored = 0;
     for (int at = 0; fits && at < metrics; at++) {
         double estimate = row->values[at].estimate;
+        scored |= row->values[at].n > 0 && (gate->headline < 0 || gate->headline == at);
         fits = row->values[at].n == 0 || (estimate >= gate->range[at].low && estimate <= gate->range[at].high);
     }
-    return fits;
+    return fits && scored;
 }
 
 static int is_allowed(const Gate *gate, const Py_buffer *teams, Py_ssize_t at) {

@@ -6,10 +6,10 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from clippool.model.coverage import required_column
 from clippool.model.report import packed, why_invalid
 from clippool.model.spec import Spec
 from clippool.model.tokens import team_key, why_not_theirs
-from clippool.protocol.job import headline_column
 from clippool.protocol.messages import Ack, Append, Late, Nothing, Vote
 from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
@@ -115,7 +115,7 @@ class _Exceptions:
         entry, table = job.entry, job.table
 
         def judge(row: Row) -> Verdict:
-            if verdict := self._refusal(entry.id, job.spec, row):
+            if verdict := self._refusal(entry.id, job.spec, table.required_column, row):
                 return verdict
             if row[_GENERATION] > table.generation:
                 if job.is_sealed:  # the redo may be decided
@@ -130,7 +130,7 @@ class _Exceptions:
 
     def _judge_late(self, job: Outline, row: Row) -> Verdict:
         shard = int(row[_SHARD])
-        if verdict := self._refusal(job.id, job.spec, row):
+        if verdict := self._refusal(job.id, job.spec, required_column(job.spec, job.format), row):
             return verdict
         for redone in reversed(job.redone):
             if row[_GENERATION] < redone.generation and shard in redone.shards:
@@ -139,11 +139,11 @@ class _Exceptions:
             return Vote.COUNTED, ""
         return Vote.LATE, f"job {job.id} closed without shard {shard}"
 
-    def _refusal(self, job_id: str, spec: Spec, row: Row) -> Verdict | None:
+    def _refusal(self, job_id: str, spec: Spec, required: int, row: Row) -> Verdict | None:
         if spec.task and not self._frame.assigned:
             detail = f"ticket: job {job_id} has a task, so it takes only the reports of assigned shards"
             return Vote.NOT_ASSIGNED, detail
-        detail = _why_unfit(spec, self._frame.metrics, row)
+        detail = _why_unfit(spec, required, self._frame.metrics, row)
         return (Vote.INVALID, detail) if detail else None
 
     def _keep(self, kept: dict[tuple[int, Vote], list[int]], conflicting: list[int]) -> None:
@@ -184,7 +184,7 @@ def out_of_range(spec: Spec, shard: int) -> str:
     return f"shard {shard} is out of range: the job's shards are 0 to {spec.shards - 1}"
 
 
-def _why_unfit(spec: Spec, metrics: tuple[str, ...], row: Row) -> str:
+def _why_unfit(spec: Spec, required: int, metrics: tuple[str, ...], row: Row) -> str:
     """What is wrong with a well-formed report for this job, if anything."""
     if row[_SHARD] >= spec.shards:
         return out_of_range(spec, int(row[_SHARD]))
@@ -199,11 +199,11 @@ def _why_unfit(spec: Spec, metrics: tuple[str, ...], row: Row) -> str:
     values = {name: row[_FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(metrics)}
     for column, (name, value_range) in enumerate(zip(names, ranges_of(spec), strict=True)):
         estimate, precision, n = values.get(name, _NO_SCORE)
-        if not n and column == headline_column(spec):
+        if not n and column == required:
             return f"metrics: a report needs a score for the job's first metric, {name!r}"
         if n and (problem := why_invalid(estimate, precision, n, value_range)):
             return f"metric {name!r}: {problem}"
-    return ""
+    return "" if any(row[_FIRST_VALUE + 2 :: 3]) else "metrics: a report needs a score for some metric"
 
 
 def _widened(row: bytes, given: tuple[str, ...], names: tuple[str, ...]) -> bytes:

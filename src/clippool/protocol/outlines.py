@@ -49,6 +49,7 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
     edges: bytes  # where runs of missing shards start and stop, as int32
     redone: tuple[Redone, ...]
     owner: str | None
+    format: int
 
     def is_missing(self, shard: int) -> bool:
         return bool(bisect_right(memoryview(self.edges).cast("i"), shard) % 2)
@@ -77,6 +78,7 @@ class Outlines:
             edges.tobytes(),
             (*body.result.redone,),
             body.owner,
+            closed.format,
         )
         self._outlines[key] = outline
         self._size_bytes += outline.size_bytes

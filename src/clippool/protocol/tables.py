@@ -15,6 +15,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from clippool.model.coverage import are_short
 from clippool.model.rows import Rows
 from clippool.protocol import values
 from clippool.protocol._place import place
@@ -42,7 +43,7 @@ def _gate_dtype(metrics: int) -> np.dtype[np.void]:
             ("generation", "<u4"),
             ("kind", "<i8"),  # stands for its metrics' names, and for whether it has a task
             ("open_from", "<i8"),  # the least map version whose frames it takes, or NEVER
-            ("headline", "<i8"),  # the column that must have a score
+            ("headline", "<i8"),  # the column that must have a score, or -1 if any will do
             ("handle", "<i8"),
             ("owner", "<u8"),  # the key of its owner's name, or 0
             ("range", "<f8", (metrics, 2)),
@@ -230,6 +231,10 @@ class Table:
     def open_from(self, version: int) -> None:
         self.tables.gate(self.key)["open_from"] = version
 
+    @property
+    def required_column(self) -> int:
+        return int(self.tables.gate(self.key)["headline"])
+
     def _own(self, column: Column) -> NDArray[Any]:
         return column.array[self.base : self.base + self.shards]
 
@@ -237,10 +242,11 @@ class Table:
         return self._own(self.tables._seen).copy()
 
     def short(self) -> NDArray[np.bool_]:
-        """By shard: whether its report has unscored rollouts."""
+        """By shard: whether its report lacks some rollout's score for some metric."""
         self._settle()
-        unscored = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"]["unscored"]
-        short: NDArray[np.bool_] = unscored.astype(bool) & self._own(self.tables._seen)
+        rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"]
+        short = are_short(rows["values"][:, :, 2], rows["unscored"])
+        short &= self._own(self.tables._seen)
         return short
 
     def has(self, shard: int) -> bool:

@@ -59,10 +59,9 @@ def _resend_s(job: Job) -> float:
 def why_unfit(spec: Spec, values: Sequence[float]) -> str | None:
     if not spec.metrics:
         return why_invalid(values[0], values[1], values[2], spec.value_range)
-    headline = next(iter(spec.metrics))
     for at, name in enumerate(spec.metric_names):
         estimate, precision, n = values[3 * at : 3 * at + 3]
         reason = why_invalid(estimate, precision, n, spec.metrics[name].value_range)
-        if reason and (n or name == headline):
+        if reason and n:
             return f"metric {name!r}: {reason}"
-    return None
+    return None if any(values[2::3]) else "no metric has a score"
