@@ -50,7 +50,7 @@ def test_an_option_changes_the_result_as_it_does_in_pool(api, options):
 
 
 def test_several_metrics_share_a_report_and_the_first_is_the_headline(api):
-    job = api.submit(4, metrics={"pass": {"value_range": [0, 1]}, "cost": {}})
+    job = api.submit(4, min_coverage=0.75, metrics={"pass": {"value_range": [0, 1]}, "cost": {}})
     passed, cost = ({"estimate": value, "precision": 50, "n": 20} for value in (0.5, 7.0))
     sent = [
         {"pass": passed, "cost": cost},

@@ -20,6 +20,7 @@ from clippool.protocol.messages import (
     Promise,
     Reject,
     Vote,
+    Working,
 )
 from clippool.protocol.outcome import conclude
 from clippool.protocol.partitions import PARTITIONS, PartitionMap
@@ -53,6 +54,7 @@ class Cluster:
         self.replicas = {name: Replica(name, State(lambda key: None)) for name in NAMES}
         self.proposers = {name: Proposer(replica, self) for name, replica in self.replicas.items()}
         self.sent = []  # every message that has left a replica
+        self.busy, self.pooled = set(), []  # those that do not get to pool; who pooled, each time
         self._stamp = 1
         for name, replica in self.replicas.items():
             replica.run_id = 1
@@ -130,9 +132,11 @@ class Cluster:
         proposer, out = self.proposers[name], self.replicas[name].out
         proposer.wake(self.now)
         proposer.review(self.now)
-        while proposer.to_pool:
-            key, attempt, sealed = proposer.to_pool.pop()
-            proposer.on_pooled(key, attempt, sealed, conclude(sealed, round(self.now * 1000)), self.now)
+        while proposer.work.to_pool and name not in self.busy:
+            asker, sealed = proposer.work.to_pool.pop(0)
+            if asker.needs(sealed):
+                self.pooled.append(name)
+                proposer.on_pooled(KEY, sealed, conclude(sealed, round(self.now * 1000)), self.now)
         mail = [(name, to, message) for to, message in out.messages + out.votes]
         out.messages.clear()
         out.votes.clear()
@@ -144,6 +148,8 @@ class Cluster:
             replica.out.votes.append((sender, vote(message, self.now)))
         elif isinstance(message, Decide):
             replica.on_decide(message, self.now)
+        elif isinstance(message, Working):
+            proposer.on_working(sender, message, self.now)
         elif isinstance(message, Copy):
             replica.on_copy(message, self.now)
         else:

@@ -1,5 +1,6 @@
 from clippool.protocol.messages import Decide, Vote
 from clippool.protocol.notes import Note, RedoRequest
+from clippool.protocol.partitions import PartitionMap
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
 
@@ -75,3 +76,20 @@ def test_a_result_lists_what_was_redone_and_still_refuses_it():
     cluster.run()
     assert [(one.generation, list(one.shards)) for one in cluster.result(B).redone] == [(1, [0])]
     assert cluster.report([B], 0) == [Vote.VOID]
+
+
+def _ask_twice(cluster):
+    cluster.report(NAMES, 1, worker="bad")
+    cluster.note(NAMES, Note(redos=[RedoRequest(name, [], ["bad"]) for name in ("first", "second")]))
+    cluster.run()
+    assert redone(cluster, C) == [([(1, 1)], ["bad"]), ([], [])]
+    return len({message.step for message in cluster.sent if isinstance(message, Decide)})
+
+
+def test_redos_that_wait_together_take_one_decision_and_act_as_if_in_turn():
+    assert _ask_twice(Cluster.with_job()) == 1
+
+
+def test_beside_an_earlier_release_each_redo_has_its_own_decision(monkeypatch):
+    monkeypatch.setattr(PartitionMap, "known_format", 2)
+    assert _ask_twice(Cluster.with_job()) == 2

@@ -1,7 +1,19 @@
+from itertools import pairwise
+
 from msgspec.structs import replace
 
 from clippool.protocol.gaps import Gaps
-from clippool.protocol.messages import Accept, Accepted, Decide, Nothing, Prepare, Promise, Standing, Vote
+from clippool.protocol.messages import (
+    Accept,
+    Accepted,
+    Decide,
+    Nothing,
+    Prepare,
+    Promise,
+    Standing,
+    Vote,
+    Working,
+)
 from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PARTITIONS, Placement, Slot
 from clippool.protocol.register import Proposal, Register
@@ -208,3 +220,37 @@ def test_a_leaver_asks_the_replicas_about_a_job_that_it_still_holds():
     leaver.out.wanted.add(KEY)
     Gaps(leaver).pull_wanted(0)
     assert [name for name, _ in leaver.out.messages] == ["heir/0", B, C]
+
+
+def _pooling_at_a():
+    cluster = Cluster.with_job(shards=1)
+    cluster.busy = set(NAMES)
+    cluster.report(NAMES, 0)
+    cluster.run()
+    return cluster
+
+
+def _time_to_next_bid(cluster, **options):
+    started_at, ballot = cluster.now, cluster.job(C).register.promised
+    while cluster.job(C).register.promised == ballot and cluster.now < started_at + 60:
+        cluster.run(after_s=TAKEOVER_S / 10, **options)
+    return cluster.now - started_at
+
+
+def test_a_proposer_that_says_it_is_working_is_not_outbid():
+    assert _time_to_next_bid(_pooling_at_a()) >= 60
+
+
+def test_each_takeover_from_a_silent_proposer_waits_longer():
+    cluster = _pooling_at_a()
+    waits_s = [_time_to_next_bid(cluster, lose=[Working]) for _ in range(4)]
+    assert all(later > 1.5 * earlier for earlier, later in pairwise(waits_s))
+
+
+def test_a_lost_request_is_sent_again_in_the_same_round():
+    cluster = Cluster.with_job(shards=1)
+    cluster.report(NAMES, 0)
+    cluster.run(lose=[Accept])
+    for _ in range(12):
+        cluster.run(after_s=TAKEOVER_S / 10)
+    assert cluster.result(C) and len({one.ballot for one in cluster.sent if isinstance(one, Accept)}) == 1

@@ -3,6 +3,7 @@ from types import SimpleNamespace
 
 from clippool.protocol.values import Reports
 from clippool.reducer import pooler
+from tests.protocol.cluster import entry_of
 
 
 def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_pooled(monkeypatch):
@@ -11,11 +12,10 @@ def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_poo
     clock = SimpleNamespace(now=lambda: len(pooled) * pooler.MIN_TURN_S / 3.5, wall_ns=lambda: 0)
 
     async def main():
-        one = pooler.Pooler(
-            lambda key, _: key % 2, lambda *_: events.append("x"), SimpleNamespace(clock=clock), None
-        )
+        one = pooler.Pooler(lambda *_: events.append("x"), SimpleNamespace(clock=clock), None)
         for key in range(40):
-            one.add(key, None, SimpleNamespace(reports=Reports()))
+            asker = SimpleNamespace(job=SimpleNamespace(key=key), needs=lambda _, key=key: key % 2)
+            one.add(asker, SimpleNamespace(entry=entry_of(), reports=Reports()))
         for _ in range(10):
             await asyncio.sleep(0)
             events.append("|")

@@ -53,7 +53,7 @@ class Clock:
         self.now, self._process = process.loop.time, process
 
     def busy_s(self):
-        return 0
+        return self._process.loop.busy_s
 
     def wall_ns(self):
         return int((1.8e9 + self._process.world.scheduler.now + self._process.machine.skew_s) * 1e9)
@@ -95,10 +95,15 @@ class Network:
     def _deliver(self, reducer, frame, kind):
         receiver = self._world.process_at(reducer)
         if receiver and receiver.network.on_frame and self._world.reaches(self._process, receiver):
-            arguments = self._process.name, memoryview(frame)
-            receiver.loop.run_now(asyncio.Handle(receiver.network.on_frame, arguments, receiver.loop))
+            arguments = self._process.name, frame, kind
+            receiver.loop.run_now(asyncio.Handle(receiver.network._receive, arguments, receiver.loop))
         else:
             self._lose(reducer, kind)
+
+    def _receive(self, sender, frame, kind):
+        if kind != "Heartbeat":
+            self._process.loop.spend(len(frame) * self._world.costs.frame_s_per_byte)
+        self.on_frame(sender, memoryview(frame))
 
     def _lose(self, reducer, kind):
         """Both ends mostly hear of the broken connection, or schedules would be spent on long time-outs."""
@@ -154,7 +159,8 @@ class Log:
         if self._records and self._in_flight is None:
             block, self._in_flight = self._records, self._callbacks
             self._records, self._callbacks = [], []
-            self._process.loop.call_later(self._process.write_s(), self._write, block)
+            size_s = sum(map(len, block)) * self._world.costs.log_s_per_byte
+            self._process.loop.call_later(self._process.write_s() + size_s, self._write, block)
 
     def _write(self, block):
         self.problem = "room on its disk" if self._process.machine.troubles["full"] else None

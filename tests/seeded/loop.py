@@ -62,6 +62,7 @@ class Loop(asyncio.AbstractEventLoop):
         self.alive, self.paused = True, False
         self._ready = deque()
         self._woken = False
+        self.busy_s, self._busy_until = 0.0, 0.0
         self._tasks = {}  # holds a killed process's tasks, or the collector would run their `finally` blocks
         scheduler.loops.append(self)
 
@@ -119,6 +120,11 @@ class Loop(asyncio.AbstractEventLoop):
                 failure.__cause__ = error
             self.scheduler.fail(failure)
 
+    def spend(self, work_s):
+        """The callback that is running takes so long: nothing else runs here until then."""
+        self.busy_s += work_s
+        self._busy_until = max(self._busy_until, self.scheduler.now) + work_s
+
     def resume(self):
         self.paused = False
         self._wake()
@@ -145,13 +151,16 @@ class Loop(asyncio.AbstractEventLoop):
     def _wake(self):
         if not self._woken:
             self._woken = True
-            self.scheduler.after(0, self._run_ready)
+            self.scheduler.after(self._busy_until - self.scheduler.now, self._run_ready)
 
     def _run_ready(self):
         self._woken = False
         asyncio._set_running_loop(self)
         for _ in range(len(self._ready)):
             if self.paused or not self.alive:
+                return
+            if self._busy_until > self.scheduler.now + 1e-9:
+                self._wake()
                 return
             handle = self._ready.popleft()
             if not handle._cancelled:

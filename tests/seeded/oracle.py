@@ -108,7 +108,8 @@ class Oracle:
         cause, counted, spec = result.closed_by, set(result.counted), story.spec
         self._world.counts[f"jobs {job.status}"] += 1
         self._world.counts[f"closed by {cause}"] += 1
-        suffices = min(len(counted) / spec.shards, result.rollout_coverage) >= spec.min_coverage
+        scored = [one.rollout_coverage for one in (result, *result.metrics.values())]
+        suffices = min(len(counted) / spec.shards, *scored) >= spec.min_coverage
         is_justified = {
             "all_shards": suffices and len(counted) == spec.shards,
             "map_ended": suffices and ("close" in story.asked or spec.task),

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from types import SimpleNamespace
 from typing import NamedTuple
@@ -10,6 +10,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from clippool.protocol import proposer as proposing
 from clippool.protocol.job import JobReplica
 from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
 from clippool.protocol.proposer import Proposer
@@ -135,6 +136,26 @@ def does_not_keep_the_chosen_set(real, state, job, accept):
 @planted(Proposer, "_start_at", "stuck")
 def leaves_another_replicas_seal(real, proposer, job, turn, now):
     return (math.inf, None) if job.is_sealed and turn.highest == NO_BALLOT else real(proposer, job, turn, now)
+
+
+@contextmanager
+def takes_over_after_a_fixed_time():
+    """However well the proposer is getting on, and with nothing kept of the pooling that was outbid."""
+    real = Proposer.on_pooled
+
+    def on_pooled(proposer, key, sealed, *rest):
+        if (turn := proposer._turns.get(key)) and turn.round and turn.round.needs(sealed):
+            real(proposer, key, sealed, *rest)
+            turn.pooled = None
+
+    with (
+        patch.multiple(Proposer, on_working=lambda *_: None, on_pooled=on_pooled),
+        patch.multiple(proposing, MAX_DOUBLINGS=0, STALL_SHARE=0),
+    ):
+        yield
+
+
+BUGS["takes_over_after_a_fixed_time"] = Bug(takes_over_after_a_fixed_time, "stuck")
 
 
 # Answers

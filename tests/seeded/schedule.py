@@ -11,6 +11,7 @@ from clippool.protocol import values
 from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.values import Closed
+from tests.seeded.costs import Costs
 from tests.seeded.faults import Faults
 from tests.seeded.loop import Violation
 from tests.seeded.oracle import Oracle
@@ -31,12 +32,14 @@ TINY_SLICE_BYTES = 100  # so that small jobs go the way of large ones
 def run_schedule(seed, on_trace=None):
     """Raises `Violation` if a promise is broken. Returns counts of what happened."""
     world = World(seed, on_trace)
+    world.costs = Costs.drawn(seed)
     logging.disable()
     gc.disable()  # a collection could run a dead process's code, at a moment that no seed decides
     try:
         with (
             warnings.catch_warnings(action="ignore", category=RuntimeWarning),  # tasks that never began
             patch.object(values, "SLICE_BYTES", values.SLICE_BYTES if seed % 3 else TINY_SLICE_BYTES),
+            world.costs.charged(world),
         ):
             world.scheduler.run(world.loop.create_task(Schedule(world).run()), MAX_STEPS)
     finally:
@@ -150,7 +153,8 @@ class Schedule:
             spec, owed = story.spec, story.owed()
             if inferred and spec.task:
                 owed = {shard for shard in range(spec.shards) if story.mishaps[shard] < spec.max_attempts}
-            short = {report.shard for report in story.candidates() if report.unscored}
+            metrics = len(spec.metric_names)
+            short = {one.shard for one in story.candidates() if one.unscored or len(one.scores) < metrics}
             is_covered = len(owed - short) >= spec.min_shards
             infers = inferred and (
                 spec.task or (spec.close == "auto" and not (spec.from_job or story.redone))

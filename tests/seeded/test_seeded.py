@@ -10,7 +10,7 @@ import pytest
 from tests.seeded.loop import Violation
 from tests.seeded.schedule import run_schedule
 
-SEEDS, SEEDS_PER_TEST = 100, 25
+SEEDS, SEEDS_PER_TEST = 300, 25
 
 
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))

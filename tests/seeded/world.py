@@ -21,6 +21,7 @@ from clippool.reducer.tasks import resolve, within
 from clippool.server.workers import routes as worker_routes
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
+from tests.seeded.costs import Costs
 from tests.seeded.loop import Loop, Scheduler
 
 MAX_TRACE_CHARS = 400
@@ -87,7 +88,9 @@ class Process:
 
     async def _offload(self, work):
         await asyncio.sleep(self.world.weather.delay_s(self.world.random, 0.01))
-        return work()
+        outcome, work_s = self.world.costs.in_thread(work)
+        await asyncio.sleep(work_s)
+        return outcome
 
     def write_s(self):
         usual_s = 0.2 if self.machine.troubles["slow"] else self.world.weather.write_s
@@ -112,6 +115,7 @@ class World:
         self.ledger.on_write = self._read_map
         self.map = None  # the ledger's
         self.weather = fakes.Weather()
+        self.costs = Costs()
         self.repeats_frames = random.random() < 0.5
         self.segment_turnover = random.choice((0, 0.1, 0.7))
         self.tuning = Tuning(

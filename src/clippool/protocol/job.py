@@ -6,14 +6,14 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from clippool.model.coverage import metric_coverages
 from clippool.model.job import Cause, Failure
 from clippool.model.spec import Spec
-from clippool.pooling import rollout_coverage
 from clippool.protocol.closing import Arrivals, Ending, infers_end
 from clippool.protocol.comparing import from_bitmap, to_bitmap
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.names import Names
-from clippool.protocol.notes import Note, Notes, RedoRequest
+from clippool.protocol.notes import Note, Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.register import Register
 from clippool.protocol.tables import NEVER, WHOLE, Table
@@ -66,6 +66,8 @@ class JobReplica:
             self.notes.redos.pop(redo.request, None)
             self.table.redo(redo.shards, now)
             self.start_map(now)
+        for later in redo.then:
+            self.redo(later, now)
 
     def _next_step(self) -> None:
         self.step += 1
@@ -149,12 +151,8 @@ class JobReplica:
     def _rollout_coverage(self) -> float:
         if not self.table.short().any():
             return self.table.count / self.spec.shards
-        unscored = self.table.column("unscored")
-        n = self.table.column("values")[:, headline_column(self.spec), 2]
-        return rollout_coverage(n, unscored, self.spec.shards)
-
-    def pending_redo(self) -> RedoRequest | None:
-        return self.notes.redos[min(self.notes.redos)] if self.notes.redos else None
+        n, unscored = self.table.column("values")[:, :, 2], self.table.column("unscored")
+        return min(metric_coverages(n, unscored, self.spec.shards, headline_column(self.spec)))
 
     def due(self) -> tuple[float, Reason]:
         """When its register should be decided if nothing more arrives, and why."""

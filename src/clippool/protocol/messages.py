@@ -149,6 +149,14 @@ class Decide(Message, tag=10):
     value: Decision
 
 
+class Working(Message, tag=50):
+    """The sender is still at work on this round, so do not take it over."""
+
+    key: int
+    step: int
+    ballot: Ballot
+
+
 class Submit(Message, tag=11):
     """Get a job's first register decided. Answered by `Decide`, `Busy` or `Nothing`."""
 
@@ -343,7 +351,7 @@ Record = Append | Late | AddNote | Prepare | Accept | Decide | Copy | Ages | For
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | Look | Standing | Watch | Fetch | Fetched | Find | Found | Copy | Holding | Doubt | Pull | Recover
-    | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward
+    | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

@@ -1,6 +1,8 @@
 """Which shards a redo makes void."""
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
@@ -8,29 +10,54 @@ from clippool.protocol.job import JobReplica
 from clippool.protocol.notes import RedoRequest
 from clippool.protocol.values import CONFLICTING, Redo, Reports
 
+BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos
+MAX_BATCH_SHARDS = 2_000_000  # the job's shards times the redos in one decision, which bounds its work
 
-def decide_redo(job: JobReplica, request: RedoRequest, merged: Reports, promised: list[Reports]) -> Redo:
+
+def decide_redos(job: JobReplica, merged: Reports, promised: list[Reports], known_format: int) -> Redo:
+    """The requests that wait, as one decision with the effect that they would have had in turn."""
+    most = max(MAX_BATCH_SHARDS // job.spec.shards, 1) if known_format >= BATCH_FORMAT else 1
+    already_void = np.zeros(job.spec.shards, bool)
+    first, *others = (
+        _decide(job.notes.redos[request], merged, promised, already_void)
+        for request in sorted(job.notes.redos)[:most]
+    )
+    return replace(first, then=others)
+
+
+def _decide(
+    request: RedoRequest, merged: Reports, promised: list[Reports], already_void: NDArray[np.bool_]
+) -> Redo:
+    void = np.zeros_like(already_void)
+    if request.workers:
+        _mark_workers(void, request.workers, merged, promised)
+        void &= ~already_void
+    for first, last in request.shards:
+        void[first : last + 1] = True
+    newly_void = void & ~already_void
+    already_void |= void
+    whose = {
+        reports.names[key]
+        for reports in (merged, *promised)
+        for key in set(reports.array["worker"][newly_void[reports.array["shard"]]].tolist())
+    }
+    ranges = [(first, last) for first, last in ShardSet.of_sorted(void.nonzero()[0]).ranges]
+    return Redo(request.request, ranges, sorted(whose))
+
+
+def _mark_workers(
+    void: NDArray[np.bool_], names: list[str], merged: Reports, promised: list[Reports]
+) -> None:
     """Workers become shards here, once.
 
     A worker's saved report may have lost its cell to another's. Unless that other is on the whole quorum, the
     worker's could still come to count, so such a shard is redone too.
     """
-    tables = [merged, *promised]
-    void = np.zeros(job.spec.shards, bool)
-    for first, last in request.shards:
-        void[first : last + 1] = True
-    workers = np.array([key_of(name) for name in request.workers], np.uint64)
-    for reports in tables:
+    workers = np.array([key_of(name) for name in names], np.uint64)
+    for reports in merged, *promised:
         void[reports.array["shard"][np.isin(reports.array["worker"], workers)]] = True
     contested = merged.array[merged.array["attempt"] >= CONFLICTING]
-    for reports in promised if len(workers) and len(contested) else ():
-        worker_of = np.zeros(job.spec.shards, np.uint64)
+    for reports in promised if len(contested) else ():
+        worker_of = np.zeros(len(void), np.uint64)
         worker_of[reports.array["shard"]] = reports.array["worker"]
         void[contested["shard"][worker_of[contested["shard"]] != contested["worker"]]] = True
-    whose = {
-        reports.names[key]
-        for reports in tables
-        for key in np.unique(reports.array["worker"][void[reports.array["shard"]]]).tolist()
-    }
-    ranges = [(first, last) for first, last in ShardSet.of_sorted(void.nonzero()[0]).ranges]
-    return Redo(request.request, ranges, sorted(whose))

@@ -182,8 +182,8 @@ class State:
             is_new = not job.entry
             if is_new:
                 self._open(job, copy.entry, now)
-            for redo in copy.redos[len(job.redos) :]:
-                job.redo(redo, now)
+            while len(job.redos) < len(copy.redos):
+                job.redo(copy.redos[len(job.redos)], now)
             self.names.by_key.update(copy.reports.names)
             job.table.merge(copy.reports, now)
             job.take_age(copy.age_s, now)

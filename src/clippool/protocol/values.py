@@ -67,6 +67,7 @@ class Redo(msgspec.Struct, frozen=True, tag=2):
     request: str = ""
     shards: list[tuple[int, int]] = []  # inclusive ranges, whose reports so far are void
     workers: list[str] = []  # whose reports those were
+    then: "list[Redo]" = []  # decided with it. Each takes a step of its own, which has no register
 
 
 class _WithSpec(msgspec.Struct):

@@ -28,11 +28,13 @@ from clippool.protocol.messages import (
     Promise,
     Pull,
     Reject,
+    Working,
     encode,
 )
 from clippool.protocol.outcome import Sealed
-from clippool.protocol.proposer import Proposer, Round
+from clippool.protocol.proposer import Proposer
 from clippool.protocol.replica import Replica
+from clippool.protocol.rounds import Round
 from clippool.protocol.values import Closed, Decision
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.pooler import Pooler
@@ -48,7 +50,7 @@ TRICKLE_WAIT_S = 0.002  # for other reducers' frames of the same round
 class Driver:
     def __init__(self, replica: Replica, peers: Peers, ports: Ports, tasks: Tasks) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
-        self.pooler = Pooler(self.proposer.is_current, self._on_pooled, ports, tasks)
+        self.pooler = Pooler(self._on_pooled, ports, tasks)
         self._snapshots = Snapshots(replica.state, tasks)
         self.on_decided: list[Callable[[int, Decision], None]] = []
         self.on_result: Callable[[int, Closed], None] = lambda key, closed: None  # of any partition
@@ -84,6 +86,7 @@ class Driver:
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
             Reject: hear(proposer.on_reject),
+            Working: hear(proposer.on_working),
             Holding: hear(gaps.on_holding),
             Pull: hear(gaps.on_pull),
             Copy: hear(lambda _, copy, now: replica.on_copy(copy, now)),
@@ -111,8 +114,8 @@ class Driver:
         else:
             self._step(step, sender, message, reply)
 
-    def _on_snapshot(self, key: int, attempt: Round) -> None:
-        self.proposer.go_on(key, attempt, self._now())
+    def _on_snapshot(self, asker: Round) -> None:
+        asker.on_copied(self._now())
         self.flush_soon()
 
     def _on_decide(self, _sender: str, decide: Decide, now: float) -> None:
@@ -120,8 +123,8 @@ class Driver:
             self.on_result(decide.key, decide.value)
         self.replica.on_decide(decide, now)
 
-    def _on_pooled(self, key: int, attempt: Round, sealed: Sealed, closed: Closed) -> None:
-        self.proposer.on_pooled(key, attempt, sealed, closed, self._now())
+    def _on_pooled(self, key: int, sealed: Sealed, closed: Closed) -> None:
+        self.proposer.on_pooled(key, sealed, closed, self._now())
         self.flush_soon()
 
     def _on_append(self, _sender: str, frame: Append, reply: Reply) -> None:
@@ -171,11 +174,11 @@ class Driver:
             self._peers.tell(name, message)
         if answers:
             self._log.when_durable(partial(_send, answers))
-        while proposer.to_snapshot:
-            key, attempt = proposer.to_snapshot.pop()
-            self._snapshots.when_ready(key, partial(self._on_snapshot, key, attempt))
-        while proposer.to_pool:
-            self.pooler.add(*proposer.to_pool.pop(0))
+        while proposer.work.to_copy:
+            asker = proposer.work.to_copy.pop()
+            self._snapshots.when_ready(asker.job.key, partial(self._on_snapshot, asker))
+        while proposer.work.to_pool:
+            self.pooler.add(*proposer.work.to_pool.pop(0))
         if proposer.next_wake_at < self._timer_at:
             self._set_timer(proposer.next_wake_at, now)
 

@@ -1,0 +1,16 @@
+"""About how long a job's close takes one core. It decides where the work runs, and how long others wait."""
+
+from clippool.model.spec import Spec
+
+# Within a factor of three of what `conclude` was measured to take: see journal/260.
+METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
+MAX_LIGHT_S = 0.01
+
+
+def pooling_s(spec: Spec, reports: int) -> float:
+    return (len(spec.metrics or ()) or 1) * (METRIC_S + reports * VALUE_S + len(spec.groups or ()) * GROUP_S)
+
+
+def is_light(spec: Spec, reports: int) -> bool:
+    """Whether it may be pooled on the event loop, while every other job waits."""
+    return pooling_s(spec, reports) <= MAX_LIGHT_S

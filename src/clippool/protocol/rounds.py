@@ -1,0 +1,241 @@
+"""One round of Paxos on one of a job's registers: seal a quorum, choose a value, and get it accepted."""
+
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from clippool.model.job import Cause
+from clippool.protocol import values
+from clippool.protocol.comparing import holds, lacked, to_bitmap
+from clippool.protocol.job import JobReplica, Reason
+from clippool.protocol.messages import Accept, Copy, Decide, Message, Prepare, Promise, Reject
+from clippool.protocol.notes import Note
+from clippool.protocol.outcome import Sealed
+from clippool.protocol.redo import decide_redos
+from clippool.protocol.register import Ballot, Proposal
+from clippool.protocol.replica import Replica
+from clippool.protocol.timing import TAKEOVER_S
+from clippool.protocol.values import Closed, Redo, Reports
+
+MAX_DRY_GAP_S = 0.2  # replicas that infer the end this close together agree
+
+
+class Phase(Enum):
+    SEALING = auto()  # it waits for a quorum's promises
+    COPYING = auto()  # its large table is being copied, a slice at a time
+    POOLING = auto()
+    ACCEPTING = auto()  # it waits for a quorum to accept its proposal
+    ENDED = auto()
+
+
+@dataclass
+class Work:
+    """What rounds need done outside the protocol, because it takes time."""
+
+    to_pool: list[tuple["Round", Sealed]] = field(default_factory=list)  # for `Proposer.on_pooled`
+    to_copy: list["Round"] = field(default_factory=list)  # make its table quick to choose, then `on_copied`
+
+
+class Round:
+    """It lasts until it is decided or outbid, or its epoch ends. A silent replica is asked again."""
+
+    def __init__(self, replica: Replica, job: JobReplica, ballot: Ballot, work: Work, now: float) -> None:
+        self.job, self.ballot, self.step, self.phase = job, ballot, job.step, Phase.SEALING
+        self.placement = replica.map.placement_of(job.key)
+        self.asked_at, self.repeats = now, 0  # of this phase's request
+        self.told_at = now  # when the other replicas last heard that it goes on
+        self.answered: set[str] = set()
+        self.rejected: set[str] = set()
+        self.pooled: tuple[Sealed, Closed] | None = None  # perhaps by an earlier round
+        self.next_not_before = now  # for the job's next round
+        self._replica, self._out, self._names, self._work = replica, replica.out, replica.state.names, work
+        self._epoch = replica.epochs[job.partition]
+        self._reason: Reason | None = None
+        self._request: Prepare | Accept
+        self._have = b""  # the bitmap in its `Prepare`
+        self._promises: dict[str, Promise] = {}
+        self._sealed: Sealed | None = None  # what it last wanted pooled
+        self._proposal: Proposal
+
+    @property
+    def is_current(self) -> bool:
+        job, replica = self.job, self._replica
+        return (
+            self.phase is not Phase.ENDED
+            and job.step == self.step
+            and replica.epochs[job.partition] == self._epoch
+            and replica.state.jobs.get(job.key) is job
+        )
+
+    @property
+    def waits_for_answers(self) -> bool:
+        return self.phase is Phase.SEALING or self.phase is Phase.ACCEPTING
+
+    def end(self) -> None:
+        self.phase, self._out.changed[self.job.key] = Phase.ENDED, self.job
+
+    def _ask_all(self, request: Prepare | Accept, own_vote: Message, now: float) -> None:
+        self._request, self.asked_at, self.told_at, self.repeats = request, now, now, 0
+        self.answered, self.rejected = set(), set()
+        self._out.messages += [(name, request) for name in self._others()]
+        self._out.votes.append((self._replica.name, own_vote))
+
+    def ask_again(self, now: float) -> None:
+        self.asked_at, self.repeats = now, self.repeats + 1
+        self.rejected &= {self._replica.name}
+        self._out.messages += [(name, self._request) for name in self._others() if name not in self.answered]
+
+    def _others(self) -> list[str]:
+        return [name for name in self.placement.reducers if name != self._replica.name]
+
+    def on_reject(self, sender: str, reject: Reject) -> None:
+        # A quorum has promised. Any other replica can get a large set from the archives later.
+        if (
+            reject.why == "lacks_reports"
+            and self.phase is Phase.ACCEPTING
+            and (len(self._proposal.reports.rows) <= values.SLICE_BYTES or sender in self._promises)
+        ):
+            self._out.messages.append((sender, self._accept(with_reports=True)))
+        else:
+            self.rejected.add(sender)
+            self._out.changed[self.job.key] = self.job
+
+    # Sealing
+
+    def prepare(self, reason: Reason | None, wish: Proposal | None, now: float) -> None:
+        job, replica, checksum = self.job, self._replica, b""
+        self._reason = reason
+        if job.entry and reason != "redo":  # a redo has to see each replica's own reports
+            checksum, self._have = job.table.checksum(), to_bitmap(job.table.seen())
+        wish = job.register.wish or wish or (None if job.entry else job.register.accepted)
+        prepare = Prepare(replica.map.version, job.key, job.step, self.ballot, checksum, wish, self._have)
+        self._ask_all(prepare, replica.on_prepare(prepare, now), now)
+
+    def pool_ahead(self) -> None:
+        """The promises seldom add anything, so pooling can overlap their round trip and their sync."""
+        if self._reason in ("all_shards", "map_ended") and self.job.table.is_quick_to_choose:
+            self._pool(self._reason)
+
+    def on_promise(self, sender: str, promise: Promise, now: float) -> None:
+        job = self.job
+        if self.phase is Phase.ACCEPTING:
+            return
+        if self.phase is Phase.POOLING:
+            self._fill(sender, promise)
+            return
+        if job.entry and sender != self._replica.name:
+            if not holds(job.table, promise.overlap):
+                self._out.messages.append(
+                    (sender, Prepare(self._replica.map.version, job.key, job.step, self.ballot))
+                )
+                return
+            if promise.reports or promise.note != job.note():
+                reports = promise.reports or Reports()
+                self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, promise.note, 0), now)
+        self._promises[sender] = promise
+        self.answered.add(sender)
+        if self.phase is Phase.SEALING and len(self._promises) >= self.placement.quorum:
+            self._choose(now)
+
+    def on_copied(self, now: float) -> None:
+        if self.is_current and self.phase is Phase.COPYING:
+            self._choose(now)
+
+    # Choosing a value
+
+    def _choose(self, now: float) -> None:
+        job = self.job
+        latest = max(self._promises.values(), key=lambda one: one.accepted_in)
+        if earlier := latest.accepted or (None if job.entry else job.register.wish):
+            self.propose(earlier, now)
+        elif not job.entry:
+            self.end()
+        elif job.notes.redos and not job.notes.cancelled:
+            self._choose_redos(now)
+        else:
+            self._choose_result(now)
+
+    def _choose_redos(self, now: float) -> None:
+        if self._reason != "redo":  # it learnt of the request from a promise, which lacks the whole table
+            self.end()
+            return
+        promised = [promise.reports or Reports() for promise in self._promises.values()]
+        merged = self.job.table.copy(self._names)
+        self.propose(Proposal(decide_redos(self.job, merged, promised, self._replica.map.known_format)), now)
+
+    def _choose_result(self, now: float) -> None:
+        """A quorum is sealed, so between them they held every report that was ever saved."""
+        job, dry_in_s = self.job, max(one.dry_in_s for one in self._promises.values())
+        if not (cause := _cause(job, self._reason, dry_in_s, now)):
+            if self._reason == "inferred":
+                self.next_not_before = now + min(dry_in_s, TAKEOVER_S)
+            self.propose(Proposal(Redo()), now)
+        elif job.table.is_quick_to_choose:
+            self.phase = Phase.POOLING
+            self._pool(cause)
+            for name, promise in self._promises.items():
+                self._fill(name, promise)
+            self.propose_if_pooled(now)
+        else:
+            self.phase = Phase.COPYING
+            self._work.to_copy.append(self)
+
+    def _pool(self, cause: Cause) -> None:
+        job = self.job
+        if job.entry:
+            reports, digest = job.table.chosen(self._names)
+            sealed = Sealed(job.entry, reports, digest, job.redos[:], job.note(), cause, job.is_covered())
+            if sealed != self._sealed:
+                self._sealed = sealed
+                self._work.to_pool.append((self, sealed))
+
+    def _result(self) -> Closed | None:
+        return self.pooled[1] if self.pooled and self.pooled[0] == self._sealed else None
+
+    def needs(self, sealed: Sealed) -> bool:
+        """Whether it is still worth pooling."""
+        return sealed is self._sealed and self.is_current and not self._result()
+
+    def _fill(self, name: str, promise: Promise) -> None:
+        """Send what that replica lacks now, so that it can accept the result by its digest alone."""
+        job = self.job
+        have = self._have if not promise.reports else promise.overlap.shards if promise.overlap else b""
+        if name != self._replica.name and (more := lacked(job.table, self._names, have, promise.reports)):
+            self._out.messages.append((name, Copy(job.key, job.entry, job.redos[:], more, Note(), 0)))
+
+    def propose_if_pooled(self, now: float) -> None:
+        if self.phase is Phase.POOLING and self._sealed and (closed := self._result()):
+            self.propose(Proposal(closed, self._sealed.reports), now)
+
+    # Accepting
+
+    def propose(self, proposal: Proposal, now: float) -> None:
+        self.phase, self._proposal = Phase.ACCEPTING, proposal
+        accept = self._accept(with_reports=not self.job.entry)
+        vote = self._replica.on_accept(accept, now)
+        if isinstance(vote, Reject) and vote.why == "lacks_reports":
+            vote = self._replica.on_accept(self._accept(with_reports=True), now)
+        self._ask_all(accept, vote, now)
+        self._out.changed[self.job.key] = self.job
+
+    def _accept(self, *, with_reports: bool) -> Accept:
+        value, reports = self._proposal.value, self._proposal.reports
+        sent = reports if with_reports and reports.rows else None
+        return Accept(self._replica.map.version, self.job.key, self.step, self.ballot, value, sent)
+
+    def on_accepted(self, sender: str, now: float) -> None:
+        if self.phase is Phase.ACCEPTING:
+            self.answered.add(sender)
+            if len(self.answered) >= self.placement.quorum:
+                decide = Decide(self.job.key, self.step, self._proposal.value)
+                self._out.messages += [(name, decide) for name in self._others()]
+                self._replica.on_decide(decide, now)
+
+
+def _cause(job: JobReplica, reason: Reason | None, dry_in_s: float, now: float) -> Cause | None:
+    """Why the sealed job closes. `reason` held before the seal, and the merge may have changed it."""
+    due_at, why = job.due()
+    if due_at <= now and why != "redo" and (why != "inferred" or dry_in_s <= MAX_DRY_GAP_S):
+        return why
+    if job.is_covered() and (reason == "map_ended" or (reason == "inferred" and dry_in_s <= MAX_DRY_GAP_S)):
+        return reason
+    return "deadline" if now >= job.opened_at + job.spec.deadline_s else None
