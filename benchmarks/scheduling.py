@@ -106,7 +106,7 @@ def false_convictions(seed):
             Entry(0, worker, worker, (score, 1, 1))
             for worker, score in zip(whose, scores.tolist(), strict=True)
         ]
-        for conviction in list(reputation.score(block, [""])):
+        for conviction in list(reputation.score(block, {"": 0})):
             reputation.forget(conviction.worker)
             convicted += 1
     return convicted

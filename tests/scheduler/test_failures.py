@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from clippool.wire.work import Tell
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.test_policies import POLICIES
 
@@ -20,6 +21,22 @@ def test_a_shard_that_raises_or_hangs_costs_few_attempts_and_ends_the_map(policy
     assert set(fleet.won) == set(range(20)) - {7}
     assert 3 <= fleet.tries[7] <= 7
     assert error in fleet.job.failures[7].error
+
+
+@pytest.mark.parametrize("policy", POLICIES)
+def test_assignments_that_are_lost_on_their_way_do_not_count_against_their_shards(policy):
+    fleet = OneJob(2, shards=4, redundancy=policy, joins_at={0: 100, 1: 100})
+
+    def ask_and_hear_nothing():
+        while fleet.now < 100:
+            for info in fleet.infos:
+                fleet.scheduler.tell(Tell(info, wants=1), fleet.now)
+            yield 0.5
+        yield math.inf
+
+    fleet.spawn(ask_and_hear_nothing())
+    fleet.run(until=200)
+    assert (len(fleet.won), fleet.job.failures) == (4, {})
 
 
 @pytest.mark.parametrize("max_attempts", [1, 2, 6])

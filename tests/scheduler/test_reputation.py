@@ -6,9 +6,12 @@ import numpy as np
 import pytest
 
 from clippool.model.fleet import Verdict
+from clippool.model.spec import Metric
 from clippool.scheduler.blocks import Entry
 from clippool.scheduler.fleet import Worker
-from clippool.scheduler.reputation import Reputation, is_alarming, log_payoffs
+from clippool.scheduler.reputation import BETS, Reputation, is_alarming, log_payoffs
+from clippool.wire.work import Record
+from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.waves import Wave
 
@@ -59,7 +62,7 @@ def test_an_honest_fleet_with_a_long_record_is_seldom_in_doubt(rollouts, rate):
             for row in scores
             for each, score in zip(workers, row, strict=True)
         ]
-        assert list(reputation.score(block, [""])) == []
+        assert list(reputation.score(block, {"": 0})) == []
         alarms.append(is_alarming(reputation.doubts([worker.name for worker in workers])))
     assert statistics.fmean(alarms) < 0.15
 
@@ -89,6 +92,44 @@ def test_of_two_workers_that_differ_neither_is_convicted_and_of_three_the_odd_on
 def test_a_broken_worker_with_most_of_the_slots_does_not_set_the_standard():
     wave = small(workers=5, jobs=10, fault="zeros", broken=1, first_slots=16).run()
     assert [worker for worker, *_ in wave.fleet.convictions] == [0]
+
+
+def timed_fleet(seconds, passes=lambda worker: 0.5):
+    """Sixty machines whose speeds differ by 15%, in jobs that also report their time."""
+    rng = np.random.default_rng(0)
+    speeds = rng.normal(1, 0.15, 60)
+
+    def plan(worker, job, shard):
+        time_s = 2 * speeds[worker] * rng.uniform(0.9, 1.1)
+        return Plan(
+            time_s, Record(rng.binomial(20, passes(worker)) / 20, 80, 20, 0, {"seconds": (time_s, 9, 20)})
+        )
+
+    fleet = Fleet([Machine() for _ in speeds], plan)
+    for _ in range(10):
+        fleet.submit(shards=600, metrics={"success": Metric(), "seconds": Metric(**seconds)})
+    return fleet
+
+
+def test_machines_that_differ_in_speed_are_convicted_only_if_time_is_judged():
+    assert timed_fleet({}).run().convictions == []
+    verdicts = timed_fleet({"judge": True}).run().verdicts
+    assert {verdict.metric for verdict in verdicts.values()} == {"seconds"}
+
+
+def test_a_worker_that_is_convicted_on_one_metric_loses_its_whole_reports():
+    fleet = timed_fleet({}, passes=lambda worker: 0.5 * (worker > 0)).run()
+    assert [(name, verdict.metric) for name, verdict in fleet.verdicts.items()] == [("0", "success")]
+    assert all(len(job.reports) == 600 and 0 not in job.wins for job in fleet.jobs.values())
+
+
+def test_stored_evidence_on_a_metric_that_is_not_judged_counts_for_nothing():
+    reputation = Reputation()
+    reputation.restore("w", {"seconds": np.full(2 * BETS, 20, "<f2").tobytes()})
+    reputation.judge_on(["success"])
+    assert reputation.doubts(["w"]) == [0]
+    reputation.judge_on(["seconds"])
+    assert reputation.doubts(["w"]) > 1e6
 
 
 def test_a_ban_has_open_jobs_redone_and_gives_no_probation():

@@ -15,6 +15,7 @@ from clippool.model.fleet import WorkerStatus
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.scheduler import tickets
+from clippool.scheduler.fleet import Eligibility
 from clippool.scheduler.job import Job
 from clippool.scheduler.outbox import Note, Read, Redo, Save, Step
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
@@ -136,7 +137,8 @@ class Schedulers:
         fleet, job = task.scheduler.fleet, task.scheduler.jobs.get(job_id)
         members = (fleet.known.get(member) for member in (job.paces.members if job else ()))
         slow = sorted(worker.name for worker in members if worker and worker.is_shown_slow)
-        return FleetView(fleet.census(version, self._port.now()).workers, slow[:MAX_LISTED_SLOW_WORKERS])
+        eligibility = job.eligibility if job else Eligibility(version)
+        return FleetView(fleet.census(eligibility, self._port.now()).workers, slow[:MAX_LISTED_SLOW_WORKERS])
 
     def statuses(self) -> list[WorkerStatus]:
         return [status for task in self._tasks.values() for status in task.scheduler.standings.statuses()]

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import zip_longest
 from random import Random
 from typing import TypeVar
 
@@ -40,6 +41,7 @@ class _Message(Struct, tag=True, array_like=True):
 
 class _Tells(_Message):
     bodies: list[bytes]
+    teams: list[str | None] = []  # of each one's token. Release 0.4.0 sends none
 
 
 class _Take(_Message):
@@ -89,6 +91,8 @@ class _Envelope(Struct):
     wants: int | None = None
 
 
+_QueuedTell = tuple[bytes, str | None, asyncio.Future[_Answer]]  # with its team
+
 _pack = msgspec.msgpack.Encoder().encode
 _message = msgspec.msgpack.Decoder(_Tells | _Take | _ParityPeers | _Fleet | _Statuses | _Changed).decode
 _answers = msgspec.msgpack.Decoder(list[_Answer]).decode
@@ -101,7 +105,7 @@ class Scheduling:
         self._port = port
         self._verdicts = Verdicts(port)
         self._schedulers = Schedulers(port, secret, self._verdicts, random or Random())
-        self._queues: dict[str, list[tuple[bytes, asyncio.Future[_Answer]]]] = {}  # tells, by reducer
+        self._queues: dict[str, list[_QueuedTell]] = {}  # by reducer
         self._queued_bytes = 0
         port.listen(self)
 
@@ -121,24 +125,26 @@ class Scheduling:
     async def on_ask(self, body: bytes) -> bytes:
         message = _message(body)
         if isinstance(message, _Tells):
-            return _pack(await self._hear_all(message.bodies))
+            return _pack(await self._hear_all(message))
         try:
             return _pack([_Answer(await self._serve(message))])
         except ClippoolError as error:
             return _pack([_Answer(b"", error.code, str(error))])
 
-    async def _hear_all(self, tells: list[bytes]) -> list[_Answer]:
+    async def _hear_all(self, tells: _Tells) -> list[_Answer]:
         answers, turn_ends_at = [], self._port.now() + MAX_TURN_S
-        for tell in tells:
-            answers.append(self._hear(tell))
+        for body, team in zip_longest(tells.bodies, tells.teams):
+            answers.append(self._hear(body, team))
             if self._port.now() > turn_ends_at:  # or this reducer's heartbeats would be late
                 await asyncio.sleep(0)
                 turn_ends_at = self._port.now() + MAX_TURN_S
         return answers
 
-    def _hear(self, body: bytes) -> _Answer:
+    def _hear(self, body: bytes, team: str | None) -> _Answer:
         try:
-            return _Answer(encode(self._schedulers.tell(from_json(body, Tell))))
+            tell = from_json(body, Tell)
+            tell.worker = replace(tell.worker, team=team)
+            return _Answer(encode(self._schedulers.tell(tell)))
         except ClippoolError as error:
             return _Answer(b"", error.code, str(error))
 
@@ -180,26 +186,26 @@ class Scheduling:
             await asyncio.sleep(RETRY_S)
         raise Unavailable("this reducer cannot reach the others")
 
-    async def take(self, body: bytes) -> bytes:
-        take, timeout_s = _Take(from_json(body, Take).worker), MAX_POLL_S + ASK_TIMEOUT_S
+    async def take(self, body: bytes, team: str | None = None) -> bytes:
+        take, timeout_s = _Take(replace(from_json(body, Take).worker, team=team)), MAX_POLL_S + ASK_TIMEOUT_S
         return await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s))
 
-    async def parity_peers(self, body: bytes) -> bytes:
-        message = _ParityPeers(from_json(body, WorkerInfo))
+    async def parity_peers(self, body: bytes, team: str | None = None) -> bytes:
+        message = _ParityPeers(replace(from_json(body, WorkerInfo), team=team))
         return await self._to_scheduler(message.worker.task, lambda to: self._ask(to, message))
 
-    async def tell(self, body: bytes) -> bytes:
+    async def tell(self, body: bytes, team: str | None = None) -> bytes:
         envelope = from_json(body, _Envelope)
         task, give_up_at = envelope.worker.task, self._port.now() + SAVE_TIMEOUT_S
-        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body))
+        answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team))
         while envelope.wants is None and _has_unsaved(body, answer):
             if self._port.now() > give_up_at:
                 raise Unavailable("a record is not saved yet")
             await asyncio.sleep(RETRY_S)
-            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body))
+            answer = await self._to_scheduler(task, lambda to: self._pass_on(to, body, team))
         return answer
 
-    async def _pass_on(self, reducer: str, body: bytes) -> bytes:
+    async def _pass_on(self, reducer: str, body: bytes, team: str | None) -> bytes:
         """This reducer's own workers queue too. Or, under load, all others would seem lost."""
         if self._queued_bytes > MAX_QUEUED_BYTES:
             raise Overloaded("too many workers' messages are waiting for their scheduler")
@@ -207,7 +213,7 @@ class Scheduling:
             self._queues[reducer] = []
             self._port.spawn(self._send(reducer))
         answer: asyncio.Future[_Answer] = asyncio.get_running_loop().create_future()
-        self._queues[reducer].append((body, answer))
+        self._queues[reducer].append((body, team, answer))
         self._queued_bytes += len(body)
         return (await answer).unwrap()
 
@@ -216,19 +222,18 @@ class Scheduling:
         queue = self._queues[reducer]
         while batch := queue[:MAX_BATCH_TELLS]:
             del queue[:MAX_BATCH_TELLS]
-            bodies = [body for body, _ in batch]
+            tells = _Tells([body for body, _, _ in batch], [team for _, team, _ in batch])
             try:
                 if reducer == self._port.name:
-                    answers = await self._hear_all(bodies)
+                    answers = await self._hear_all(tells)
                 else:
-                    answers = _answers(await self._port.ask(reducer, _pack(_Tells(bodies)), TELLS_TIMEOUT_S))
+                    answers = _answers(await self._port.ask(reducer, _pack(tells), TELLS_TIMEOUT_S))
             except Unavailable as error:
                 batch += queue
-                bodies += [body for body, _ in queue]
                 queue.clear()
                 answers = [_Answer(b"", Unavailable.code, str(error))] * len(batch)
-            self._queued_bytes -= sum(map(len, bodies))
-            for (_, future), answer in zip(batch, answers, strict=True):
+            self._queued_bytes -= sum(len(body) for body, _, _ in batch)
+            for (_, _, future), answer in zip(batch, answers, strict=True):
                 if not future.done():
                     future.set_result(answer)
             if 1 < len(batch) < MAX_BATCH_TELLS:

@@ -26,12 +26,13 @@ class Attempt:
     longest_pause_s: float = 0
     hangs_before: int = 0
     is_past_share: bool = False
+    has_begun: bool = False  # its worker has spoken of it, so the assignment arrived
     is_noted: bool = False  # the team has been told that it may be hung
 
     def hear(self, steps: int, now: float) -> bool:
         """Returns whether it has moved on."""
         self.longest_pause_s = max(self.longest_pause_s, self.heard_at - self.stepped_at)
-        self.heard_at = now
+        self.heard_at, self.has_begun = now, True
         if steps <= self.steps:
             return False
         self.last_step_s = (now - self.stepped_at) / (steps - self.steps)

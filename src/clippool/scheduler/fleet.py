@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from clippool.coding.placement import spread
 from clippool.model.fleet import Verdict
+from clippool.model.tokens import may_report
 from clippool.scheduler.failures import STREAK, Streak
 from clippool.wire.work import Mailbox, WorkerInfo
 
@@ -64,6 +65,25 @@ class Worker:
         self.overtaken &= ratio > SLOW
 
 
+class Eligibility(NamedTuple):
+    """Which workers may run a job. A job that names no version, or has no owner, takes those of any."""
+
+    version: str | None = None
+    owner: str | None = None
+    without: frozenset[str] = frozenset()
+
+    def admits(self, info: WorkerInfo) -> bool:
+        return (
+            self.version in (None, info.task_version)
+            and may_report(info.team, self.owner)
+            and info.name not in self.without
+        )
+
+
+EVERYONE = Eligibility()
+_ANY_OTHER_OWNER = " "  # no token has this name
+
+
 class Census(NamedTuple):
     """The live workers that may run a job."""
 
@@ -81,7 +101,8 @@ class Fleet:
         self.known: dict[str, Worker] = {}
         self.live: dict[str, Worker] = {}
         self.has_grown = False
-        self._censuses: dict[str | None, Census] = {}
+        self._censuses: dict[Eligibility, Census] = {}
+        self._teams: set[str | None] = set()  # of every worker so far
 
     def named(self, name: str) -> Worker:
         return self.known.get(name) or self.known.setdefault(name, Worker(name))
@@ -89,6 +110,7 @@ class Fleet:
     def greet(self, worker: Worker, info: WorkerInfo, now: float) -> None:
         if worker.name not in self.live or worker.info != info:
             self.live[worker.name], worker.info, self.has_grown = worker, info, True
+            self._teams.add(info.team)
             self.recount()
         worker.heard_at = now
 
@@ -109,18 +131,19 @@ class Fleet:
     def recount(self) -> None:
         self._censuses.clear()
 
-    def able(self, version: str | None) -> list[tuple[Worker, WorkerInfo]]:
-        """A job that names no version takes workers of any."""
+    def able(self, eligibility: Eligibility = EVERYONE) -> list[tuple[Worker, WorkerInfo]]:
         return [
             (worker, worker.info)
             for worker in self.live.values()
-            if worker.info and not worker.verdict and version in (None, worker.info.task_version)
+            if worker.info and not worker.verdict and eligibility.admits(worker.info)
         ]
 
-    def census(self, version: str | None, now: float) -> Census:
-        if version not in self._censuses:
-            able = self.able(version)
-            self._censuses[version] = Census(
+    def census(self, eligibility: Eligibility, now: float) -> Census:
+        if eligibility.owner and eligibility.owner not in self._teams:  # so that many owners share one count
+            eligibility = Eligibility(eligibility.version, _ANY_OTHER_OWNER, eligibility.without)
+        if eligibility not in self._censuses:
+            able = self.able(eligibility)
+            self._censuses[eligibility] = Census(
                 workers=len(able),
                 slots=sum(info.slots for _, info in able),
                 failing=sum(worker.streak.is_wide for worker, _ in able),
@@ -129,11 +152,12 @@ class Fleet:
                 hasty=sum(worker.is_hasty for worker, _ in able),
                 zones=len({info.zone for _, info in able}),
             )
-        return self._censuses[version]
+        return self._censuses[eligibility]
 
     def parity_peers(self, asker: WorkerInfo) -> list[Mailbox]:
         """Who should hold this worker's fragments, best first. Each worker gets its own order."""
-        others = [info for _, info in self.able(None) if info.mailbox and info.name != asker.name]
+        able = self.able(Eligibility(owner=asker.team))
+        others = [info for _, info in able if info.mailbox and info.name != asker.name]
         others.sort(key=lambda info: (info.name < asker.name, info.name))
         chosen = spread([asker, *others], lambda info: info.zone, MAX_PARITY_PEERS + 1)[1:]
         return [info.mailbox for info in chosen if info.mailbox]

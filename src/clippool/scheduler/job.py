@@ -14,7 +14,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.scheduler import hedging
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.blocks import Blocks
-from clippool.scheduler.fleet import LEASE_S, SLOW, Census, Worker
+from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
 from clippool.scheduler.outbox import Outbox, Report
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
 from clippool.scheduler.retries import MIN_HANG_S, Retries
@@ -27,10 +27,20 @@ MIN_BEAT_S = 0.05
 MAX_TICK_S = 0.25
 
 
+def _judged_columns(spec: Spec) -> dict[str, int]:
+    """The metrics that workers are tested on, headline first. Honest machines may differ in the others."""
+    metrics, names = spec.metrics or {}, spec.metric_names
+    return {name: names.index(name) for at, name in enumerate(metrics) if not at or metrics[name].judge} or {
+        "": 0
+    }
+
+
 class Job:
     def __init__(self, id: str, spec: Spec, accepted_ms: int, owner: str | None, shared: Shared, now: float):
         self.id, self.spec, self.accepted_ms, self.owner = id, spec, accepted_ms, owner
         self.key, self.policy, self.metrics = key_of(id), spec.policy, tuple(spec.metrics or ())
+        self.eligibility = Eligibility(spec.task_version, owner, frozenset(spec.without_workers or ()))
+        self.judged = _judged_columns(spec)
         self.generation = 0
         self.opens_at = self.tick_at = self.hold_until = now
         self.shards = Shards(spec, owner, shared.running)
@@ -59,7 +69,7 @@ class Job:
         return has_work and now >= self.opens_at and not self.outbox.is_failing
 
     def _census(self, now: float) -> Census:
-        return self._shared.fleet.census(self.spec.task_version, now)
+        return self._shared.fleet.census(self.eligibility, now)
 
     # Dealing
 
@@ -68,7 +78,9 @@ class Job:
     ) -> tuple[int, Attempt] | None:
         shards, deck, fleet = self.shards, self.shards.deck, self._census(now)
         member = self.paces.members.get(worker.name) or Member()
-        if not deck or now < member.rest_until or self._is_too_slow(worker, now):
+        if not deck or not self.eligibility.admits(info):
+            return None
+        if now < member.rest_until or self._is_too_slow(worker, now):
             return None
         is_past_share = self._shares.is_past(worker, info.slots, member, fleet, now)
         if is_past_share and not self._shares.may_pass(worker, member, fleet, now):
@@ -217,7 +229,7 @@ class Job:
         self.outbox.note_failure(Failure(index, error, attempt.worker.name, attempt.number))
 
     def fail(self, attempt: Attempt, error: str, now: float) -> None:
-        self._retries.note_failure(self.shards.attempts[attempt], attempt, now)
+        self._retries.note_failure(self.shards.attempts[attempt], attempt, self.eligibility, now)
         self._note(attempt, error)
         self.release(attempt, now)
 
@@ -256,12 +268,17 @@ class Job:
         return min(max(self.paces.shard_s * (0.1 if is_watched else 1.5), MIN_BEAT_S), MAX_BEAT_S)
 
     def _lose(self, attempt: Attempt, now: float) -> None:
-        """Copies that fall silent together are one loss: a pause of the fleet is not the shard's doing."""
+        """A shard is blamed only if it may have taken its worker down.
+
+        An assignment that a live worker never spoke of was lost on its way. Copies that fall silent together
+        are one loss, since that is a pause of the fleet.
+        """
         shard = self.shards.attempts[attempt]
-        if attempt.started_at >= shard.lost_at:
-            shard.losses, shard.lost_at = shard.losses + 1, attempt.heard_at + MIN_BEAT_S
+        if attempt.has_begun or now - attempt.worker.heard_at > SILENT_S:
+            self._note(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
+            if attempt.started_at >= shard.lost_at:
+                shard.losses, shard.lost_at = shard.losses + 1, attempt.heard_at + MIN_BEAT_S
         self.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
-        self._note(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
         self.shards.end(attempt, now)
         self.paces.note_change()
 

@@ -14,6 +14,7 @@ from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from itertools import islice
 
+from clippool.model.tokens import may_report
 from clippool.scheduler.job import Job
 from clippool.scheduler.shared import MAX_SCAN
 
@@ -84,10 +85,13 @@ class Order:
                 del self._queues[job.spec.task_version]
         return True
 
-    def candidates(self, version: str | None) -> Iterator[tuple[Job, bool]]:
-        """For a worker of this version. File nothing until you stop iterating."""
+    def candidates(self, version: str | None, team: str | None) -> Iterator[tuple[Job, bool]]:
+        """For a worker of this version and team. File nothing until you stop iterating."""
         queues = [
-            each for name in dict.fromkeys((None, version)) for each in self._queues.get(name, {}).items()
+            each
+            for name in dict.fromkeys((None, version))
+            for each in self._queues.get(name, {}).items()
+            if may_report(team, each[0])
         ]
         if len(queues) > 1:
             queues.sort(

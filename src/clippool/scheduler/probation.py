@@ -5,7 +5,7 @@ is still broken keeps winning that bet, and a mended one loses it.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from random import Random
 
@@ -69,15 +69,13 @@ class Probation:
         return not round.trial or now - round.trial.heard_at > LEASE_S
 
     def deal(
-        self, worker: str, job: str, block: Sequence[Entry], metrics: Sequence[str], now: float
+        self, worker: str, job: str, block: Sequence[Entry], metrics: Mapping[str, int], now: float
     ) -> Trial:
-        """`metrics` has the job's headline first."""
+        """`metrics` has the column of each metric that the job judges on, its headline first."""
         round = self._rounds[worker]
-        metric = round.verdict.metric if round.verdict.metric in metrics else metrics[0]
+        metric = round.verdict.metric if round.verdict.metric in metrics else next(iter(metrics))
         number = FIRST_ATTEMPT + self._random.getrandbits(29)
-        round.trial = Trial(
-            job, number, self._random.choice(block), block, sorted(metrics).index(metric), now
-        )
+        round.trial = Trial(job, number, self._random.choice(block), block, metrics[metric], now)
         self._credit -= 1
         return round.trial
 

@@ -13,7 +13,7 @@ are.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from statistics import NormalDist
 from typing import NamedTuple
@@ -77,6 +77,15 @@ class Reputation:
         self._free_rows: list[int] = []
         self._capacity = 0
         self._sums: dict[str, Floats] = {}  # by metric: by row, R and then C for each bet
+        self._judged: set[str] = set()  # stored records may have other metrics too, and those do not count
+
+    def judge_on(self, metrics: Iterable[str]) -> None:
+        for metric in metrics:
+            self._sums_of(metric)
+            self._judged.add(metric)
+
+    def _judged_sums(self) -> dict[str, Floats]:
+        return {metric: sums for metric, sums in self._sums.items() if metric in self._judged}
 
     def _row(self, worker: str) -> int:
         if worker not in self._rows:
@@ -92,7 +101,8 @@ class Reputation:
     def _sums_of(self, metric: str) -> Floats:
         if metric not in self._sums:
             if len(self._sums) >= MAX_METRICS:
-                del self._sums[next(iter(self._sums))]
+                del self._sums[oldest := next(iter(self._sums))]
+                self._judged.discard(oldest)
             self._sums[metric] = np.zeros((self._capacity, 2 * BETS))
         return self._sums[metric]
 
@@ -102,11 +112,12 @@ class Reputation:
             for sums in self._sums.values():
                 sums[row] = 0
 
-    def score(self, entries: Sequence[Entry], metrics: Sequence[str]) -> Iterator[Conviction]:
+    def score(self, entries: Sequence[Entry], metrics: Mapping[str, int]) -> Iterator[Conviction]:
         """Yields the worst worker past the limit. If it then has a verdict, the block is scored again.
 
-        A liar shifts the ranks of everyone else.
+        A liar shifts the ranks of everyone else. `metrics` has the column of each metric to judge on.
         """
+        self.judge_on(metrics)
         while sound := comparable(entries):
             workers = {entry.charged: None for entry in sound}
             places = {worker: place for place, worker in enumerate(workers)}
@@ -114,7 +125,7 @@ class Reputation:
             charged = np.array([places[entry.charged] for entry in sound])
             values = np.array([entry.values for entry in sound])
             updated = {}
-            for column, metric in enumerate(metrics):
+            for metric, column in metrics.items():
                 is_scored = values[:, 3 * column + 2] > 0
                 if len(np.unique(whose := charged[is_scored])) >= MIN_WORKERS:
                     logs = np.zeros((len(rows), BETS))
@@ -123,7 +134,8 @@ class Reputation:
                     sums, e = self._sums_of(metric)[rows], np.exp(np.minimum(logs, 100))
                     grown = np.hstack([(sums[:, :BETS] + stakes) * e, np.maximum(sums[:, BETS:], 1) * e])
                     updated[metric] = np.minimum(grown, 1e100)
-            now = {metric: updated.get(metric, sums[rows])[:, :BETS] for metric, sums in self._sums.items()}
+            judged = self._judged_sums().items()
+            now = {metric: updated.get(metric, sums[rows])[:, :BETS] for metric, sums in judged}
             evidence = sum((sums.mean(1) for sums in now.values()), np.zeros(len(rows)))
             if evidence[worst := int(evidence.argmax())] >= LIMIT:
                 worker, metric = list(workers)[worst], max(now, key=lambda name: now[name][worst].max())
@@ -136,8 +148,9 @@ class Reputation:
 
     def doubts(self, workers: Sequence[str]) -> Floats:
         rows = [self._row(worker) for worker in workers]
-        total = sum((sums[rows, BETS:].max(1) for sums in self._sums.values()), np.zeros(len(rows)))
-        return total / max(len(self._sums), 1)
+        judged = self._judged_sums().values()
+        total = sum((sums[rows, BETS:].max(1) for sums in judged), np.zeros(len(rows)))
+        return total / max(len(judged), 1)
 
     def record_of(self, worker: str) -> dict[str, bytes]:
         if (row := self._rows.get(worker)) is None:

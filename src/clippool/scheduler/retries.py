@@ -6,7 +6,7 @@ from clippool.model.spec import Spec
 from clippool.scheduler import failures
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.failures import Streak, Strike
-from clippool.scheduler.fleet import Census, Worker
+from clippool.scheduler.fleet import Census, Eligibility, Worker
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.shared import PATIENCE, Shared
@@ -69,7 +69,7 @@ class Retries:
         worker.streak.end()
         member.failures_in_a_row, member.rest_until, worker.rest_until = 0, 0, 0
 
-    def note_failure(self, shard: OpenShard, attempt: Attempt, now: float) -> None:
+    def note_failure(self, shard: OpenShard, attempt: Attempt, eligibility: Eligibility, now: float) -> None:
         worker, deadline_s = attempt.worker, self._spec.deadline_s
         # Copies that ran together are one try, and so is whatever an outage left running.
         counts = attempt.started_at >= max(shard.failed_at, self._recovered_at)
@@ -79,7 +79,7 @@ class Retries:
         self._streak.add(strike, now)
         self._blame(worker, strike, now)
         self.rest(attempt.member, now)
-        fleet = self._shared.fleet.census(self._spec.task_version, now)
+        fleet = self._shared.fleet.census(eligibility, now)
         if self._is_outage(fleet, now):
             self._shared.excused += self._streak.excuse()
             shard.retry_at = max(shard.retry_at, now + failures.probe_s(now - self._streak.since, deadline_s))

@@ -9,7 +9,7 @@ import msgspec
 
 from clippool.model.fleet import Standing, Verdict, WorkerStatus
 from clippool.scheduler.blocks import MIN_WORKERS, Entry
-from clippool.scheduler.fleet import Fleet, Worker
+from clippool.scheduler.fleet import Eligibility, Fleet, Worker
 from clippool.scheduler.probation import Probation
 from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
 
@@ -28,7 +28,7 @@ class Standings:
         self.to_store: dict[str, Verdict | None] = {}  # None: it has passed its probation
         self.newly_out: list[Worker] = []
         self._task, self._fleet = task, fleet
-        self._reputation = Reputation()
+        self.reputation = Reputation()
         self._verdicts: dict[str, Verdict] = {}
 
     @property
@@ -47,7 +47,7 @@ class Standings:
             self.newly_out.append(worker)
         worker.verdict, worker.is_suspect = verdict, False
         self.probation.end(name)
-        self._reputation.forget(name)
+        self.reputation.forget(name)
         self._fleet.recount()
         if verdict is None:
             del self._verdicts[name]
@@ -57,10 +57,13 @@ class Standings:
         if verdict.kind == "convicted":
             self.probation.begin(verdict, now)
 
-    def score(self, block: Sequence[Entry], metrics: Sequence[str], now: float) -> None:
-        """The test tells only who differs, so it never quarantines half of the fleet."""
-        for name, metric, bet in self._reputation.score(block, metrics):
-            if 2 * (self._fleet.census(None, now).workers - 1) > len(self._fleet.live):
+    def score(
+        self, block: Sequence[Entry], metrics: Mapping[str, int], eligibility: Eligibility, now: float
+    ) -> None:
+        """The test tells only who differs, so it never quarantines half of a job's workers."""
+        for name, metric, bet in self.reputation.score(block, metrics):
+            live = sum(bool(one.info and eligibility.admits(one.info)) for one in self._fleet.live.values())
+            if 2 * (self._fleet.census(eligibility, now).workers - 1) > live:
                 reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
                 verdict = Verdict(
                     worker=name, kind="convicted", reason=reason, task=self._task, metric=metric, bet=bet
@@ -76,9 +79,9 @@ class Standings:
     def review(self, now: float) -> None:
         """The fleet is in doubt until it has a record, and again whenever that record is alarming."""
         for name in self._fleet.expire(now):
-            self._reputation.forget(name)
-        workers = [worker for worker, _ in self._fleet.able(None)]
-        doubts = self._reputation.doubts([worker.name for worker in workers])
+            self.reputation.forget(name)
+        workers = [worker for worker, _ in self._fleet.able()]
+        doubts = self.reputation.doubts([worker.name for worker in workers])
         for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
             worker.is_suspect = is_suspect
         self.is_in_doubt = len(workers) >= MIN_WORKERS and (
@@ -91,7 +94,7 @@ class Standings:
         latest = sorted(self._fleet.known.values(), key=lambda worker: -worker.heard_at)[:MAX_STORED_WORKERS]
         return msgspec.msgpack.encode(
             {
-                each.name: (each.shards, each.failures, each.vouched_s, self._reputation.record_of(each.name))
+                each.name: (each.shards, each.failures, each.vouched_s, self.reputation.record_of(each.name))
                 for each in latest
             }
         )
@@ -106,7 +109,7 @@ class Standings:
             worker.shards += shards
             worker.failures += failures
             worker.vouched_s = worker.vouched_s or vouched_s
-            self._reputation.restore(name, evidence)
+            self.reputation.restore(name, evidence)
 
     def statuses(self) -> list[WorkerStatus]:
         """Of the live workers, and of those that have a record and a verdict."""

@@ -9,6 +9,7 @@ from clippool.model import limits
 from clippool.model.fleet import Verdict
 from clippool.model.report import Refusal
 from clippool.model.spec import Spec
+from clippool.model.tokens import may_report
 from clippool.scheduler import tickets
 from clippool.scheduler.blocks import Entry, comparable
 from clippool.scheduler.fleet import Fleet, Worker
@@ -89,7 +90,8 @@ class TaskScheduler:
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
         job.hold_until = now - age_s + MAX_HOLD * spec.deadline_s
         self._unread[id] = job
-        if self.fleet.census(spec.task_version, now).workers:
+        self.standings.reputation.judge_on(job.judged)
+        if self.fleet.census(job.eligibility, now).workers:
             self._changed(job, now)
 
     def close(self, id: str) -> None:
@@ -198,7 +200,7 @@ class TaskScheduler:
             return None
         if worker.verdict:
             return self._deal_trial(worker, info, now)
-        for job, may_finish in self._order.candidates(info.task_version):
+        for job, may_finish in self._order.candidates(info.task_version, info.team):
             if dealt := job.deal(worker, info, now, keep_last=not may_finish and self._keeps_last(job, now)):
                 break
         else:
@@ -215,12 +217,8 @@ class TaskScheduler:
             return None
         for id, block in reversed(self._references.items()):
             job = self.jobs[id]
-            if (
-                job.shards.undealt > 1
-                and job.spec.task_version in (None, info.task_version)
-                and (sound := comparable(block))
-            ):
-                trial = probation.deal(worker.name, id, sound, job.metrics or ("",), now)
+            if job.shards.undealt > 1 and job.eligibility.admits(info) and (sound := comparable(block)):
+                trial = probation.deal(worker.name, id, sound, job.judged, now)
                 return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
         return None
 
@@ -249,7 +247,7 @@ class TaskScheduler:
         elif not job:
             self.unknown_jobs[news.job] = now
             beat_s = RESEND_S if is_running or news.record else None
-        elif news.shard < job.spec.shards:
+        elif news.shard < job.spec.shards and may_report(info.team, job.owner):
             beat_s = hear(job, worker, info.zone, news, now)
             if not (is_running and beat_s) or job.shards.wanting or job.id not in self._active:
                 self._changed(job, now)
@@ -277,7 +275,7 @@ class TaskScheduler:
     def _score(self, job: Job, now: float) -> None:
         while job.blocks.complete:
             entries = job.blocks.complete.pop(0).entries
-            self.standings.score(entries, job.spec.metric_names or ("",), now)
+            self.standings.score(entries, job.judged, job.eligibility, now)
             self._references.pop(job.id, None)
             self._references[job.id] = entries
             if len(self._references) > MAX_REFERENCES:
@@ -342,7 +340,7 @@ class TaskScheduler:
         if self.fleet.has_grown:
             self.fleet.has_grown = False
             for job in list(self._unread.values()):
-                if self.fleet.census(job.spec.task_version, now).workers:
+                if self.fleet.census(job.eligibility, now).workers:
                     self._changed(job, now)
 
     def steps(self, now: float) -> list[tuple[Job, Step]]:

@@ -28,7 +28,10 @@ class Mailbox(Struct, frozen=True, gc=False):
 
 
 class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
-    """`zone` names what fails together with this worker. `code` is a fingerprint of the task's source."""
+    """`zone` names what fails together with this worker. `code` is a fingerprint of the task's source.
+
+    The service fills in `team` from the caller's token, whatever was sent.
+    """
 
     name: Name
     task: TaskName
@@ -37,6 +40,7 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     mailbox: Mailbox | None = None
     task_version: TaskName | None = None
     code: Name | None = None
+    team: str | None = None
 
 
 class Take(Struct, gc=False):
