@@ -33,6 +33,18 @@ def test_reports_of_another_evaluation_are_refused(api, change):
     assert api("GET", path).status == 404
 
 
+@pytest.mark.parametrize("planned", [20, None])
+def test_more_rollouts_than_the_earlier_job_ran_are_refused(api, planned):
+    old = api.submit(rollouts_per_shard=planned)
+    api.save(old, range(10))
+    api.closed(old)
+    for rollouts in (21, 20):
+        reply = api("PUT", f"/v1/jobs/{new_id()}", SPEC | {"from_job": old, "rollouts_per_shard": rollouts})
+        if rollouts > 20:
+            assert_problem(reply, 422, "invalid", "ran 20 rollouts a shard")
+    assert reply.status == 201
+
+
 def test_what_is_left_out_comes_from_the_earlier_job_and_a_repeat_is_the_same_job(api):
     same = {"task": "suite:run", "params": {"checkpoint": 1}, "seed": 7, "task_version": "v1"}
     path, spec = f"/v1/jobs/{new_id()}", SPEC | {"from_job": cancelled(api, **same)}

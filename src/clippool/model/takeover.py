@@ -1,12 +1,13 @@
 """`from_job`: whether a job may take over an earlier one's reports, and which of them it takes."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.errors import Invalid
 from clippool.model.ranges import ids_in
+from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import SHARED_WITH_FROM_JOB, Submission, differences
 
@@ -31,6 +32,19 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
     if spec.without_workers and set(spec.without_workers).isdisjoint(old_workers):
         raise Invalid(f"without_workers: job {old_id} has no report from {spec.without_workers[0][:200]!r}")
     return spec
+
+
+def check_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> None:
+    """No shard is topped up, so a job that plans more rollouts would close at once on too few."""
+    had = old.rollouts_per_shard or (1 if old.task else None)
+    if not had and spec.rollouts_per_shard:
+        sizes = [(rows["values"][..., 2].max(1) + rows["unscored"]).max() for rows in reports if len(rows)]
+        had = int(max(sizes, default=0))
+    if had and (spec.rollouts_per_shard or 0) > had:
+        raise Invalid(
+            f"from_job: job {spec.from_job} ran {had:,} rollouts a shard, and none can be added to reach a "
+            f"rollouts_per_shard of {spec.rollouts_per_shard:,}. Submit it without from_job"
+        )
 
 
 def are_taken_over(spec: Spec, shard: NDArray[np.uint32], worker: NDArray[np.uint64]) -> NDArray[np.bool_]:

@@ -17,7 +17,7 @@ from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission
-from clippool.model.takeover import are_taken_over, spec_taking_over
+from clippool.model.takeover import are_taken_over, check_rollouts, spec_taking_over
 from clippool.protocol.closing import check_expected
 from clippool.protocol.intake import out_of_range
 from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fetched, Look, Standing, Submit
@@ -162,6 +162,7 @@ class Jobs:
         names = counted.names | late.names
         workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
         spec = spec_taking_over(asked, old.spec, [names[key] for key in workers])
+        check_rollouts(spec, old.spec, [counted.array, late.array])
         taken = [
             rows.compress(are_taken_over(spec, rows["shard"], rows["worker"]))
             for rows in (counted.array, late.array)
