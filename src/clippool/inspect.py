@@ -139,16 +139,24 @@ def run(
     metrics: Sequence[str] = (),
     spec: dict[str, Any] | None = None,
     client: Client | None = None,
+    exist_ok: bool = False,
     **options: Any,
 ) -> JobHandle:
     """Submit a job, run the task here, report each sample as it finishes, and close the job.
 
     `group_by` is a key of the samples' metadata. `metrics` are by default the task's scorers. `spec` has
-    further fields of the job, and `options` go to `inspect_ai.eval`.
+    further fields of the job, and `options` go to `inspect_ai.eval`. The job's `params` name the model.
+
+    If the job has closed already, nothing is run: this raises `Conflict`, or with `exist_ok` returns the job.
     """
     plan = _Plan(task, Rules(metrics=tuple(metrics), group_by=group_by), options)
     client = client or Client()
-    handle = client.submit(job, **(plan.spec() | (spec or {})))
+    fields = plan.spec() | (spec or {})
+    if isinstance(params := fields.get("params") or {}, dict):
+        fields["params"] = {"model": plan.header["eval"]["model"]} | params
+    handle = client.submit(job, exist_ok=exist_ok, **fields)
+    if exist_ok and handle.status().status != "running":
+        return handle
     with client.reporter() as reporter:
         _running.append(live := _Live(plan, job, reporter))
         try:

@@ -59,7 +59,9 @@ def test_a_job_from_submit_to_verify(run, client, name):
     final = run("result", name, "--json")
     assert final == json.loads(client.call("GET", f"/v1/jobs/{name}").body)
     assert run("cancel", name, "--json") == run("status", name, "--json") == final
-    lines = [" ".join(line.split()) for line in run("submit", name, *options, "--wait").splitlines()]
+    lines = [
+        " ".join(line.split()) for line in run("submit", name, *options, "--wait", "--exist-ok").splitlines()
+    ]
     assert lines[0] == f"{name}: final"
     assert lines[1].startswith(f"estimate {final['result']['estimate']:.3f}")
     assert {"missing 1 shard: 99", "downweighted 1 shard: 98"} <= set(lines)

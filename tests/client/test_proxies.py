@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 import clippool
+from clippool.client.address import Access
 from clippool.node import config
 from clippool.node.local import LocalCluster
 from clippool.worker.process import _own_address
@@ -29,7 +30,7 @@ http {{
   access_log access.log;
   client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
   upstream nodes {{ {servers} {upstream} }}
-  server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {scheme}://nodes; {location} }} }}
+  server {{ listen 127.0.0.1:{port}; location {prefix}/ {{ proxy_pass {scheme}://nodes/; {location} }} }}
 }}
 """
 SETUPS = {
@@ -61,12 +62,14 @@ def serving(command, port):
             process.kill()
 
 
-def nginx(folder, urls, setup):
+def nginx(folder, urls, setup, prefix=""):
     upstream, location = SETUPS[setup]
     servers, port = " ".join(f"server {urlsplit(url).netloc};" for url in urls), free_port()
     scheme = urlsplit(urls[0]).scheme
     (folder / "nginx.conf").write_text(
-        NGINX_CONF.format(servers=servers, upstream=upstream, location=location, port=port, scheme=scheme)
+        NGINX_CONF.format(
+            servers=servers, upstream=upstream, location=location, port=port, scheme=scheme, prefix=prefix
+        )
     )
     return serving([NGINX, "-p", folder, "-e", "error.log", "-c", "nginx.conf"], port)
 
@@ -114,6 +117,47 @@ def test_a_job_through_nginx(cluster, tmp_path, name, setup):
         ):
             reader.reporter().report(name, 0, 0.5, 10, 20)
     assert ("POST /v1/records" in (tmp_path / "access.log").read_text()) == (setup != "upgrade")
+
+
+@needs_nginx
+@pytest.mark.parametrize("setup", ["plain", "upgrade"])
+def test_nginx_may_serve_the_cluster_under_a_path(cluster, tmp_path, name, setup):
+    with (
+        nginx(tmp_path, cluster.urls, setup, "/evals/pool") as url,
+        clippool.Client(f"{url}/evals/pool/", cluster.token) as client,
+    ):
+        run_a_job(client, name, 100)
+        run_a_task(client, f"{name}-task", tmp_path, cluster.env() | {"CLIPPOOL_URL": f"{url}/evals/pool"})
+    with pytest.raises(clippool.Unavailable, match="leave /v1 out"):
+        clippool.Client(f"{cluster.urls[0]}/v1", cluster.token).jobs()
+
+
+@needs_nginx
+def test_the_pages_of_nginx_are_put_in_plain_words(cluster, tmp_path, name):
+    with nginx(tmp_path, cluster.urls, "plain", "/pool") as url:
+        with pytest.raises(clippool.Invalid, match=r"^a proxy .* client_max_body_size$"):
+            clippool.Client(f"{url}/pool", cluster.token).submit(name, shards=1, params="x" * 1_100_000)
+        with pytest.raises(clippool.Unavailable, match=r"not a clippool node: HTTP 404 Not Found$"):
+            clippool.Client(url, cluster.token).jobs()
+
+
+@pytest.mark.parametrize(
+    ("no_proxy", "exempt", "proxied"),
+    [
+        ("localhost, 10.0.0.0/8", "10.1.2.3", "11.1.2.3"),
+        ("10.1.2.3", "10.1.2.3", "110.1.2.3"),
+        ("fd00::/8", "[fd00::1]", "[fe00::1]"),
+        ("[fd00::1]:7400,::1", "[fd00::1]", "[fd00::2]"),
+        ("*.corp.invalid", "a.b.corp.invalid", "notcorp.invalid"),
+        (".Corp.invalid", "corp.invalid", "corp.invalid.other.invalid"),
+        ("a.invalid:7400,b.invalid:1", "a.invalid", "b.invalid"),
+    ],
+)
+def test_no_proxy_takes_ranges_and_wildcards(monkeypatch, no_proxy, exempt, proxied):
+    monkeypatch.setenv("https_proxy", "http://127.0.0.1:1")  # nothing is dialled
+    monkeypatch.setenv("no_proxy", no_proxy)
+    addresses = Access.of([f"https://{host}:7400" for host in (exempt, proxied)], "token", None).addresses()
+    assert [one.url for one in addresses if one.proxy] == [f"https://{proxied}:7400"]
 
 
 @needs_nginx

@@ -2,6 +2,7 @@ import asyncio
 import json
 import math
 import multiprocessing
+import os
 import pickle
 import shutil
 import signal
@@ -440,6 +441,24 @@ async def test_refused_reports_are_kept_until_they_are_saved(nodes, tmp_path):
     sent = [(batch.worker, *row[:4]) for batch in nodes[0].batches for row in rows_in(batch)]
     assert sent == [("a", key_of("new"), 0, 0, 0), ("a", key_of("other"), 2, 0, 0)]
     assert not list(tmp_path.iterdir())
+
+
+@on_fakes(1)
+async def test_a_refused_report_always_has_a_copy_that_outlasts_a_power_cut(nodes, tmp_path, monkeypatch):
+    folder, events, unlink = tmp_path / "new", [], os.unlink
+    nodes[0].refuse = {0: "closed"}
+    monkeypatch.setattr(os, "fsync", lambda fd: events.append(os.fstat(fd).st_ino))
+    monkeypatch.setattr(os, "unlink", lambda path: (events.append("unlink"), unlink(path)))
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        reporter = client.reporter(spool=folder)
+        reporter.report("old", 0, 0.5, 10, 20)
+        await reporter.flush()
+        ((refused,), (segment,)) = folder.glob("*.refused"), folder.glob("*.spool")
+        names = [folder.stat().st_ino, tmp_path.stat().st_ino]
+        assert events == [refused.stat().st_ino, *names]
+        events.clear()
+        assert reporter.resend() == 1
+        assert events == [segment.stat().st_ino, *names, "unlink"]
 
 
 @on_fakes(1)

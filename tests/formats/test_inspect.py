@@ -144,6 +144,19 @@ def test_clusters_and_reducers_give_the_number_of_their_log_too(options, client,
     assert_same_numbers(job, as_json("pool", options["log_dir"])[0])
 
 
+def test_a_second_run_under_one_id_runs_no_sample(options, client, name):
+    first = clippool.inspect.run(passages(), name, client=client, **options).wait(120)
+    assert first.spec.params == {"model": MODEL}
+    with pytest.raises(clippool.Conflict, match="exist_ok"):
+        clippool.inspect.run(passages(), name, client=client, **options)
+    with pytest.raises(clippool.Conflict, match="differs in params"):
+        clippool.inspect.run(
+            passages(), name, client=client, exist_ok=True, **options | {"model": "mockllm/new"}
+        )
+    assert clippool.inspect.run(passages(), name, client=client, exist_ok=True, **options).status() == first
+    assert len(list(Path(options["log_dir"]).glob("*.eval"))) == 1
+
+
 def test_a_task_runs_on_a_worker_and_gives_the_number_of_a_plain_run(
     options, cluster, client, name, tmp_path
 ):

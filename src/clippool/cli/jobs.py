@@ -137,11 +137,14 @@ def submit(
     spec_file: Annotated[
         Path | None, _option("A JSON spec, which other options override.", "FILE", "--spec")
     ] = None,
+    exist_ok: Annotated[
+        bool, typer.Option("--exist-ok", help="If this same job has closed already, show it and do not fail.")
+    ] = False,
     wait: Wait = False,
     timeout: Timeout = None,
     as_json: AsJson = False,
 ) -> None:
-    """Submit a job. Submitting the same one again changes nothing."""
+    """Submit a job. The same one again changes nothing while it runs, and fails once it has closed."""
     given = {
         "shards": shards,
         "deadline_s": deadline_s,
@@ -173,13 +176,13 @@ def submit(
         if not isinstance(metrics, dict) or not isinstance(metrics.get(name), dict):
             raise typer.BadParameter(f"{name!r} is not one of the job's metrics", param_hint="--judge")
         metrics[name]["judge"] = True
-    if reserved := spec.keys() & {"id", "timeout"}:
+    if reserved := spec.keys() & {"id", "exist_ok", "timeout"}:
         raise Invalid(f"{spec_file}: a spec has no field `{reserved.pop()}`")
     for name in ("shards", "deadline_s"):
         if name not in spec and not spec.get("from_job"):
             raise typer.BadParameter("it is required", param_hint=f"--{name.replace('_', '-')}")
     with clippool.Client() as client:
-        handle = client.submit(job_id, **spec)
+        handle = client.submit(job_id, exist_ok=exist_ok, **spec)
         if wait:
             _show_result(client, job_id, timeout, as_json)
         else:

@@ -46,8 +46,11 @@ def worker(
     Ctrl-C or SIGTERM finishes the running shards and exits. A second one hands them back unfinished.
     """
     import asyncio
+    import importlib.util
     import logging
 
+    if not importlib.util.find_spec("fcntl"):
+        raise clippool.Invalid("a worker needs Linux or macOS. Elsewhere, send reports with the SDK")
     from clippool.worker.process import serve
 
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")

@@ -6,8 +6,9 @@ import random
 import ssl
 from collections.abc import Sequence
 from functools import cache
+from ipaddress import ip_address, ip_network
 from typing import NamedTuple
-from urllib.parse import SplitResult, urlsplit
+from urllib.parse import SplitResult, quote, urlsplit
 
 from clippool.model.errors import Invalid, Unauthorized
 
@@ -21,6 +22,7 @@ class Address(NamedTuple):
     tls: ssl.SSLContext | None
     proxy: SplitResult | None
     headers: list[tuple[str, str]]
+    prefix: str = ""  # the path under which a reverse proxy serves the API
 
     def __repr__(self) -> str:  # `headers` holds the token
         return self.url
@@ -68,21 +70,23 @@ class Access(NamedTuple):
             port = parts.port or (443 if parts.scheme == "https" else 80)
         except ValueError as error:
             raise Invalid(f"cluster URL {url!r} is not valid: {error}") from None
-        if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.query or parts.fragment:
             raise Invalid(f"cluster URL {url!r} must look like http://HOST:PORT or https://HOST:PORT")
         tls = _tls_context(self.ca) if parts.scheme == "https" else None
         headers = [("Host", parts.netloc.rpartition("@")[2]), ("Authorization", f"Bearer {self.token}")]
-        return Address(url, parts.hostname, port, tls, _proxy_for(parts) if tls else None, headers)
+        proxy, prefix = _proxy_for(parts) if tls else None, quote(parts.path.rstrip("/"), safe="/%:@")
+        return Address(url, parts.hostname, port, tls, proxy, headers, prefix)
 
 
 def _proxy_for(url: SplitResult) -> SplitResult | None:
     """As HTTPS_PROXY and NO_PROXY say. Plain http never takes a proxy, which would see the token."""
     if not (os.environ.get("HTTPS_PROXY") or os.environ.get("https_proxy")):
         return None
-    from urllib.request import getproxies, proxy_bypass  # slow to import
+    from urllib.request import getproxies  # slow to import
 
-    text = getproxies().get("https")
-    if not text or proxy_bypass(url.netloc):
+    proxies = getproxies()
+    exempt = proxies.get("no", "").lower().replace(",", " ").split()
+    if not (text := proxies.get("https")) or any(_names(entry, url) for entry in exempt):
         return None
     try:
         proxy = urlsplit(text if "://" in text else f"http://{text}")
@@ -91,6 +95,16 @@ def _proxy_for(url: SplitResult) -> SplitResult | None:
     except ValueError:
         pass
     raise Invalid("HTTPS_PROXY must look like http://HOST:PORT or https://HOST:PORT")
+
+
+def _names(entry: str, url: SplitResult) -> bool:
+    """Whether an entry of NO_PROXY covers the URL. It is `*`, an address, a CIDR range or a domain."""
+    host = url.hostname or ""
+    entry = entry.removesuffix(f":{url.port or 443}") if entry.count(":") == 1 or "]" in entry else entry
+    try:
+        return ip_address(host) in ip_network(entry.strip("[]"), strict=False)
+    except ValueError:
+        return entry == "*" or f".{host}".endswith(f".{entry.lstrip('*.')}")
 
 
 def _tls_context(ca: str | None) -> ssl.SSLContext:

@@ -7,6 +7,7 @@ import time
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from http import HTTPStatus
 from typing import TYPE_CHECKING, Any
 from urllib.parse import urlencode
 
@@ -31,6 +32,7 @@ from clippool.client.outbox import Outbox
 from clippool.client.records import Metrics, rows_of_records
 from clippool.client.reporter import AsyncReporter, worker_name
 from clippool.client.sender import OnRecords, Sender
+from clippool.client.submits import Submit, Submits, check_was_open
 from clippool.client.tables import ReportList
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
@@ -65,6 +67,12 @@ class _HeldRequest(Request):
         super().write_to(transport)
 
 
+def _call(method: str, target: str, body: bytes) -> Call:
+    if len(body) > limits.MAX_BODY_BYTES:
+        raise TooLarge(f"the body has {len(body):,} bytes, and the limit is {limits.MAX_BODY_BYTES:,}")
+    return Call(0, method, target, body)
+
+
 def _as_rows(on_receipt: OnReceipt) -> OnRecords:
     def on_records(records: bytes, metrics: Metrics, refused: list[Refusal]) -> None:
         on_receipt(rows_of_records(records, metrics), refused)
@@ -89,6 +97,7 @@ class AsyncClient(AsyncClosesOnExit):
         self.timeout = timeout
         self._channel = Channel(Access.of(url, token, ca).addresses())
         self._senders: set[Sender] = set()
+        self._submits = Submits()
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
@@ -117,20 +126,31 @@ class AsyncClient(AsyncClosesOnExit):
 
         Those are retried, and raise `Overloaded` or `Unavailable` if `timeout` is too short for that.
         """
-        if len(body) > limits.MAX_BODY_BYTES:
-            raise TooLarge(f"the body has {len(body):,} bytes, and the limit is {limits.MAX_BODY_BYTES:,}")
-        return await self._ask(Request(Call(0, method, target, body), self._deadline(timeout)))
+        return await self._ask(Request(_call(method, target, body), self._deadline(timeout)))
 
-    async def submit(self, id: str, *, timeout: float | None = None, **spec: Any) -> "AsyncJobHandle":
+    async def submit(
+        self, id: str, *, exist_ok: bool = False, timeout: float | None = None, **spec: Any
+    ) -> "AsyncJobHandle":
         """Submit a job with these spec fields. The same id and spec again is the same job.
 
+        Raises `Conflict` if that job had closed before this call, unless `exist_ok`.
         With `from_job`, that job's spec supplies the fields that are not given.
         """
         handle, spec = self.job(id), as_spec(spec)
         if spec.get("from_job") is not None:
             inherited = inherited_from((await self.job(spec["from_job"]).status()).spec)
             spec = inherited | spec
-        body_of(await self.call("PUT", f"/v1/jobs/{id}", to_json(spec), timeout=timeout))
+        request = Submit(_call("PUT", f"/v1/jobs/{id}", to_json(spec)), self._deadline(timeout))
+        submitted_at, answer = time.time(), None
+        try:
+            answer = await self._ask(request)
+        finally:
+            answered_tries = 1 if answer and answer.status < 500 else 0
+            if request.tries > answered_tries:
+                self._submits.note_unanswered(id, submitted_at)
+        body, unanswered_at = body_of(answer), self._submits.note_answered(id)
+        if answer.status != HTTPStatus.CREATED and not exist_ok:
+            check_was_open(id, body, unanswered_at)
         return handle
 
     def job(self, id: str) -> "AsyncJobHandle":

@@ -1,11 +1,12 @@
 """Errors that arise in the client, and the service's problem documents as exceptions."""
 
 from collections.abc import Sequence
+from http import HTTPStatus
 from typing import NamedTuple
 
 import msgspec
 
-from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailable
+from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, TooLarge, Unavailable
 from clippool.model.job import Job
 from clippool.wire.stream import Answer
 
@@ -75,7 +76,14 @@ def error_of(answer: Answer) -> ClippoolError:
     try:
         problem = msgspec.json.decode(answer.body, type=_Problem)
     except (msgspec.DecodeError, UnicodeDecodeError):
+        if answer.status == TooLarge.status:
+            return TooLarge(
+                "a proxy in front of the cluster refused the request as too large (HTTP 413): raise its "
+                "limit, which in nginx is client_max_body_size"
+            )
         quoted = answer.body[:MAX_QUOTED_CHARS].decode(errors="replace").strip()
+        if quoted.startswith("<"):  # a proxy's page of HTML says no more than its status
+            quoted = next((one.phrase for one in HTTPStatus if one == answer.status), "")
         problem = _Problem("", f"HTTP {answer.status} {quoted}".strip())
     if answer.status in (Unavailable.status, Overloaded.status):
         kind = Overloaded if answer.status == Overloaded.status else Unavailable

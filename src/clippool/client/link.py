@@ -136,8 +136,9 @@ class Link:
 
     async def _upgrade(self, http: Http) -> Transport:
         url, headers = self.address.url, [*self.address.headers, *_UPGRADE]
+        path = f"{self.address.prefix}/v1/stream"
         try:
-            status, fields, body = await http.exchange("GET", "/v1/stream", headers, b"", MAX_UPGRADE_BYTES)
+            status, fields, body = await http.exchange("GET", path, headers, b"", MAX_UPGRADE_BYTES)
             if status == 101 and http.transport.is_closing():
                 raise ConnectionResetError
         except OSError:
@@ -155,4 +156,6 @@ class Link:
             raise Unavailable(f"{url} cannot serve: {error}")
         if not fields.get(b"content-type", b"").startswith(b"application/problem+json"):
             raise Unavailable(f"{url} is not a clippool node: {error}")
+        if self.address.prefix and path in str(error):  # the node itself got the prefix
+            raise Unavailable(f"{url} has a path that no proxy removes: leave {self.address.prefix} out")
         return PlainHttp(self.address, self.answered)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from clippool.client.names import job_key
 from clippool.client.records import Metrics, Source, record_bytes
-from clippool.model.errors import ClippoolError, Overloaded
+from clippool.model.errors import ClippoolError, Invalid, Overloaded
 
 if TYPE_CHECKING:
     from clippool.client.spool import Spool
@@ -95,7 +95,10 @@ class Outbox:
         return self.added - self.settled
 
     def _open_spool(self, folder: str | os.PathLike[str]) -> None:
-        from clippool.client.spool import Spool  # needs POSIX locks, which the rest of the client does not
+        try:
+            from clippool.client.spool import Spool
+        except ModuleNotFoundError as error:  # the rest of the client needs no `fcntl`
+            raise Invalid(f"a spool needs the file locks of Linux or macOS: {error}") from None
 
         self.spool = Spool(folder)
         for entry in self.spool.adopt(_MAX_PENDING_BYTES // 2):

@@ -75,7 +75,7 @@ class PlainHttp:
                 http = await self._connection()
                 http.on_data = lambda: _put_off(timeout, timeout_s)
                 status, fields, body = await http.exchange(
-                    call.method, call.target, self._address.headers, call.body
+                    call.method, self._address.prefix + call.target, self._address.headers, call.body
                 )
         except TimeoutError:
             self._timeouts_s[call.id] = min(2 * timeout_s, MAX_TIMEOUT_S)

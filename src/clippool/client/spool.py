@@ -42,6 +42,8 @@ class Spool:
         self._failing = False
         self._keeps_all = False
         try:
+            above = (folder.parent for folder in (self.folder, *self.folder.parents) if not folder.exists())
+            self._folders = [self.folder, *above]
             self.folder.mkdir(parents=True, exist_ok=True)
             self._open: _Segment | None = self._create()
         except OSError as error:
@@ -130,6 +132,10 @@ class Spool:
                     fcntl.flock(file, fcntl.LOCK_EX)
                     if (status := os.fstat(file.fileno())).st_nlink:  # else it has just been taken
                         file.write(MAGIC[status.st_size :] + pack_entry(source, job, records))
+                        file.flush()
+                        os.fsync(file.fileno())  # before the segment that has them is trimmed
+                        if not status.st_size:
+                            self._sync_names()
                         return
         except OSError as error:
             log.error("cannot keep refused reports in %s, so the spool is no longer trimmed: %s", path, error)
@@ -144,6 +150,16 @@ class Spool:
             raise OSError(f"cannot write to {self.folder}")
         for segment in self._segments():
             os.fsync(segment.fd)
+        self._sync_names()
+
+    def _sync_names(self) -> None:
+        """A power cut loses a synced file unless its name, and any new folder's, is synced too."""
+        for folder in self._folders:
+            fd = os.open(folder, os.O_RDONLY)
+            try:
+                os.fsync(fd)
+            finally:
+                os.close(fd)
 
     def close(self) -> None:
         """Leave what is unsent, durably, to the next reporter."""
@@ -153,6 +169,8 @@ class Spool:
                     segment.path.unlink(missing_ok=True)
                 else:
                     os.fsync(segment.fd)
+            if self._full or (self._open and self._open.size):
+                self._sync_names()
         except OSError as error:
             log.error("cannot sync the spool in %s: %s", self.folder, error)
         self.disown()

@@ -84,8 +84,10 @@ class Client(ClosesOnExit):
     def call(self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None) -> Answer:
         return _run(self._start().call(method, target, body, timeout=timeout))
 
-    def submit(self, id: str, *, timeout: float | None = None, **spec: Any) -> "JobHandle":
-        _run(self._start().submit(id, timeout=timeout, **spec))
+    def submit(
+        self, id: str, *, exist_ok: bool = False, timeout: float | None = None, **spec: Any
+    ) -> "JobHandle":
+        _run(self._start().submit(id, exist_ok=exist_ok, timeout=timeout, **spec))
         return self.job(id)
 
     def job(self, id: str) -> "JobHandle":
