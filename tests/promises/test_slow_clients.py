@@ -35,7 +35,7 @@ class Crowd(ExitStack):
         self.grown_mib()
 
     def stream(self, frames):
-        self.send("GET /v1/stream", frames, "Upgrade: clippool.1\r\n")
+        self.send("GET /v1/stream", frames, "Upgrade: clippool.1\r\nClippool-Format: 2\r\n")
 
     def grown_mib(self, watch_s=0):
         for _ in range(1 + int(10 * watch_s)):

@@ -10,9 +10,10 @@ import pytest
 from clippool.model.cluster import Tuning
 from clippool.model.spec import key_of
 from clippool.node.local import LocalCluster
+from clippool.wire.stream import upgrade_request
 from tests.plain_http import Api, report
 
-RECORDS, OLD_REPORTS, CALL, SAVED, ANSWER = 6, 1, 2, 4, 5
+RECORDS, SAVED = 6, 4
 
 
 @pytest.fixture(scope="module")
@@ -34,10 +35,9 @@ def split(tmp_path_factory):
 
 def exchange(api, message):
     url = urlsplit(api.urls[0])
-    opening = f"GET /v1/stream HTTP/1.1\r\nUpgrade: clippool.1\r\nAuthorization: Bearer {api.token}\r\n\r\n"
     frame = msgspec.msgpack.encode(message)
     with socket.create_connection((url.hostname, url.port), 60) as link, link.makefile("rb") as answers:
-        link.sendall(opening.encode() + struct.pack("<I", len(frame)) + frame)
+        link.sendall(upgrade_request(url.netloc, api.token) + struct.pack("<I", len(frame)) + frame)
         while answers.readline() != b"\r\n":
             pass
         return msgspec.msgpack.decode(answers.read(*struct.unpack("<I", answers.read(4))))
@@ -63,27 +63,8 @@ def test_packed_reports_are_refused_one_by_one_over_the_stream_and_over_http(spl
         struct.pack("<QIIIIQddd", key_of(job), 50, 0, 0, 0, 0, 0.5, 9, 9) for job in (healthy, stuck)
     )
     posted = api("POST", "/v1/records", msgspec.msgpack.encode([RECORDS, 7, "w", rows, []]))
-    for tag, number, refused in (
+    for tag, number, refused, *_ in (
         exchange(api, [RECORDS, 7, "w", rows, []]),
         msgspec.msgpack.decode(posted.body),
     ):
         assert (tag, number, codes(refused)) == (SAVED, 7, [(1, "unavailable")])
-
-
-def test_a_client_that_knows_no_retryable_refusal_gets_a_503(split):
-    api, stuck, healthy = split
-    rows = [struct.pack("<QIIddd", key_of(job), 60, 0, 0.5, 9, 9) for job in (healthy, stuck)]
-    assert exchange(api, [OLD_REPORTS, 1, "w", rows[0]]) == [SAVED, 1, []]
-    assert exchange(api, [OLD_REPORTS, 2, "w", b"".join(rows)])[:3] == [ANSWER, 2, 503]
-
-
-def test_an_sdk_of_the_first_release_is_sent_nothing_that_it_cannot_decode(api, client):
-    plain, grouped = api.submit(), api.submit(groups={"all": [[0, 9]]})
-    assert exchange(api, [CALL, 1, "GET", f"/v1/jobs/{plain}", b""])[2] == 200
-    _, _, status, body, _ = exchange(api, [CALL, 1, "GET", f"/v1/jobs/{grouped}", b""])
-    assert status == 422 and b"upgrade clippool" in body
-    assert client.job(grouped).status().spec.groups == {"all": [[0, 9]]}
-    api.save(plain, [0])
-    api("POST", f"/v1/jobs/{plain}/redo", {"shards": [0]})
-    void = struct.pack("<QIIddd", key_of(plain), 0, 0, 0.5, 9, 9)
-    assert codes(exchange(api, [OLD_REPORTS, 1, "w", void])[2]) == [(0, "invalid")]

@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 import pytest
 
 import clippool
-from clippool.model.report import PACKED, packed
+from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.wire import stream
 from tests.node.harness import cli, eventually
@@ -71,8 +71,8 @@ def by_packed_http(api, token, jobs):
     return [(one.index, one.code) for one in stream.decode_answer(reply.body).refused]
 
 
-def by_stream(api, token, jobs, request=None):
-    frame, url = stream.encode(request or stream.Records(1, "w", records_for(jobs))), urlsplit(api.urls[0])
+def by_stream(api, token, jobs):
+    frame, url = stream.encode(stream.Records(1, "w", records_for(jobs))), urlsplit(api.urls[0])
     with socket.create_connection((url.hostname, url.port), 60) as link, link.makefile("rb") as answers:
         link.sendall(stream.upgrade_request(url.netloc, token) + len(frame).to_bytes(4, "little") + frame)
         assert answers.read(len(stream.SWITCHED)) == stream.SWITCHED
@@ -80,14 +80,7 @@ def by_stream(api, token, jobs, request=None):
     return [(one.index, one.code) for one in saved.refused]
 
 
-def by_stream_in_version_1(api, token, jobs):
-    rows = b"".join(PACKED.pack(key_of(job), 0, 0, 0.5, 1, 1) for job in jobs)
-    return by_stream(api, token, jobs, stream.Reports(1, "w", rows))
-
-
-@pytest.mark.parametrize(
-    "send", [by_json, by_json_with_a_ticket, by_packed_http, by_stream, by_stream_in_version_1]
-)
+@pytest.mark.parametrize("send", [by_json, by_json_with_a_ticket, by_packed_http, by_stream])
 def test_a_team_reports_only_to_its_own_jobs_and_those_with_no_owner(api, teams, send):
     reds, blues, nobodys = new_id(), new_id(), api.submit()
     api("PUT", f"/v1/jobs/{reds}", SPEC, token=teams["red"])

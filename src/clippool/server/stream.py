@@ -12,14 +12,12 @@ from typing import cast
 import msgspec
 
 from clippool.model import limits
-from clippool.model.errors import ClippoolError, Overloaded, Unavailable
-from clippool.model.report import PACKED, Refusal, all_or_nothing
-from clippool.model.rows import from_version_1
+from clippool.model.errors import ClippoolError, Forbidden, Overloaded, Unavailable
+from clippool.model.report import Refusal
 from clippool.reducer.process import Reducer
-from clippool.server import first_sdk
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
-from clippool.server.reports import check_packed, check_records
+from clippool.server.reports import check_records
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.stream import (
@@ -29,7 +27,6 @@ from clippool.wire.stream import (
     Answer,
     Call,
     Records,
-    Reports,
     Saved,
     around_body,
     decode_request,
@@ -68,13 +65,14 @@ class Opening(asyncio.Protocol):
         header = _AUTHORIZATION.search(head)
         credential = credential_in(header[1].decode("latin-1") if header else "")
         try:
+            if FORMAT_HEADER[0].lower().encode() not in head.lower():  # it would retry after any other error
+                raise Forbidden("this cluster no longer serves the SDK of release 0.3: upgrade clippool")
             self._router.auth.require(credential, ("read", "submit", "report"))
         except ClippoolError as error:
             self._refuse(problem(error))
         else:
             self._transport.write(SWITCHED)
-            is_first_sdk = FORMAT_HEADER[0].lower().encode() not in head.lower()
-            self._hand_over(Stream(self._reducer, self._router, credential, is_first_sdk), rest)
+            self._hand_over(Stream(self._reducer, self._router, credential), rest)
 
     def _hand_over(self, protocol: asyncio.Protocol, data: bytes) -> None:
         self._timer.cancel()
@@ -95,10 +93,9 @@ class Opening(asyncio.Protocol):
 class Stream(Framed):
     max_frame_bytes = limits.MAX_BODY_BYTES + 2**16
 
-    def __init__(self, reducer: Reducer, router: Router, credential: bytes, is_first_sdk: bool) -> None:
+    def __init__(self, reducer: Reducer, router: Router, credential: bytes) -> None:
         super().__init__()
         self._reducer, self._router, self._credential = reducer, router, credential
-        self._is_first_sdk = is_first_sdk
         self._unsent: deque[Body] = deque()  # what the client has not made room for
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
@@ -204,8 +201,6 @@ class Stream(Framed):
                 check_records(request)
                 done = partial(self._saved, request.id)
                 self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done, False, team)
-            elif isinstance(request, Reports):
-                self._save_version_1(request)
             elif isinstance(request, Call):
                 if len(self._calls) >= MAX_CALLS_PER_STREAM:
                     raise Overloaded(f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
@@ -221,20 +216,9 @@ class Stream(Framed):
     def _saved(self, request_id: int, refused: list[Refusal], conflicting: list[int]) -> None:
         self.send_frame(encode(Saved(request_id, refused, conflicting)))
 
-    def _save_version_1(self, batch: Reports) -> None:
-        def done(refused: list[Refusal], conflicting: list[int]) -> None:
-            if isinstance(outcome := all_or_nothing(refused), list):
-                self._saved(batch.id, first_sdk.refusals(outcome), conflicting)
-            else:
-                self._answer(batch.id, problem(outcome))
-
-        team = self._router.auth.require(self._credential, "report").team_key
-        check_packed(batch.worker, batch.rows, PACKED.size)
-        self._reducer.ingest.submit(batch.worker, from_version_1(batch.rows).tobytes(), (), done, False, team)
-
     async def _serve(self, call: Call) -> None:
         response = await self._router.serve(self._credential, call.method, call.target, call.body, self._turn)
-        self._answer(call.id, first_sdk.answer(call.method, response) if self._is_first_sdk else response)
+        self._answer(call.id, response)
 
     def _answer(self, request_id: int, response: Response) -> None:
         body = response.body

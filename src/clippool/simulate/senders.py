@@ -18,6 +18,7 @@ from clippool.wire import stream
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_BATCH_BYTES = 10_000 * PACKED.size
+FIRST_REPORTS_TAG = 1  # of a frame of `PACKED` rows, which only release 0.3.0 takes
 TIMEOUT_S = 2.0
 RETRY_S = 0.05
 NAMING_BYTES = 16  # the job, shard and attempt, with which both layouts begin
@@ -244,7 +245,7 @@ class FirstStreamSender(_SocketSender):
         return stream.upgrade_request(address.host, self._access.token)
 
     def _request(self, rows: bytes) -> bytes:
-        return with_length(stream.encode(stream.Reports(1, self._worker, rows)))
+        return with_length(stream.encode([FIRST_REPORTS_TAG, 1, self._worker, rows]))
 
     def data_received(self, data: bytes) -> None:
         self._received = received = (self._received + data).removeprefix(stream.SWITCHED)

@@ -19,17 +19,6 @@ def upgrade_request(host: str, token: str) -> bytes:
     return REQUEST_LINE + f"{headers}\r\n{': '.join(FORMAT_HEADER)}\r\n\r\n".encode()
 
 
-class Reports(msgspec.Struct, array_like=True, tag=1, gc=False):
-    """`rows` is reports packed as `model.report.PACKED`. Answered by `Saved`, or by an error `Answer`.
-
-    Its senders take every refusal as final, so one `unavailable` report makes the whole answer a 503.
-    """
-
-    id: int
-    worker: str
-    rows: bytes
-
-
 class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
     """`rows` is reports packed as `model.report.packed`. Answered by `Saved`, or by an error `Answer`.
 
@@ -74,7 +63,7 @@ class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
 
 
 encode = msgspec.msgpack.Encoder().encode
-decode_request = msgspec.msgpack.Decoder(Reports | Records | Call | Ping).decode
+decode_request = msgspec.msgpack.Decoder(Records | Call | Ping).decode
 decode_answer = msgspec.msgpack.Decoder(Saved | Answer).decode
 
 
