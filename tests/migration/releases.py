@@ -3,6 +3,7 @@
 import atexit
 import functools
 import io
+import os
 import shutil
 import subprocess
 import sys
@@ -20,6 +21,8 @@ ROOT = Path(__file__).parents[2]
 @functools.cache
 def prefix_of(release):
     """Put before a Python command, it makes that command run the release."""
+    if release == "0.3.0":
+        pytest.importorskip("hpack")
     archive = subprocess.run(["git", "-C", ROOT, "archive", COMMITS[release], "src"], capture_output=True)
     if archive.returncode:
         pytest.skip(f"needs the Git history, for release {release}")
@@ -30,7 +33,8 @@ def prefix_of(release):
     for source in folder.rglob("*.c"):
         include, module = sysconfig.get_path("include"), source.with_suffix(".so")
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-I", include, source, "-o", module], check=True)
-    return ["env", f"PYTHONPATH={folder / 'src'}"]
+    paths = filter(None, [str(folder / "src"), os.environ.get("PYTHONPATH")])
+    return ["env", f"PYTHONPATH={os.pathsep.join(paths)}"]
 
 
 def python_of(release, *arguments):

@@ -1,67 +1,39 @@
-"""A cluster of release 0.3, killed under load, opens whole.
+"""A cluster of release 0.3, killed under load, opens whole. The last tests run that release itself."""
 
-With CLIPPOOL_OLD_PYTHON set to the Python of an installed 0.3, the real old programs take part as well.
-"""
-
-import asyncio
 import json
 import os
 import random
 import shutil
 import signal
+import socket
 import struct
 import subprocess
-import tarfile
 import time
 from pathlib import Path
 
 import pytest
 
-from clippool.ledger import admin
-from clippool.ledger.store import MEMBERSHIP_KEY, Txn
-from clippool.model.cluster import Tuning
+from clippool.ledger.store import Txn
+from clippool.migration.disk import FENCE
 from clippool.node.local import LocalCluster
 from tests.migration.old_release import call
+from tests.migration.releases import prefix_of, python_of
+from tests.migration.stored import from_fixture, ledger_keys, on_ledger
 from tests.node.harness import cli, command, eventually
 
-FIXTURE = Path(__file__).parent.parent / "fixtures" / "cluster-0.3.tar.xz"
-OLD_PYTHON = os.environ.get("CLIPPOOL_OLD_PYTHON")
-needs_old_release = pytest.mark.skipif(not OLD_PYTHON, reason="needs CLIPPOOL_OLD_PYTHON")
-
-
-def on_ledger(cluster, work):
-    async def run():
-        async with admin.connect(cluster.config.nodes, cluster.config.tls()) as ledger:
-            ledger.give_up_after_s = 60
-            await ledger.read([])
-            return await work(ledger)
-
-    return asyncio.run(run())
-
-
-def ledger_keys(cluster):
-    return [stored.key for stored in on_ledger(cluster, lambda ledger: ledger.scan(b"\0", b"\xff"))]
+OLD = "0.3.0"
+NEVER_FINISHES_COPYING = """
+import asyncio, sys
+if "clippool.server" in sys.orig_argv:
+    from clippool.migration import steps
+    steps.copy_closed = lambda *_: asyncio.Event().wait()
+"""
 
 
 @pytest.fixture
 def old(tmp_path):
-    """Stopped, with the fixture's keys in its ledger, and the fixture's files for its reducers."""
-    with LocalCluster(tmp_path / "old", reducers=2, tuning=Tuning(keep_reports_s=1e10)) as cluster:
-        for pid in [pid for name in cluster.names for pid in cluster.reducer_pids(name)]:
-            os.kill(pid, signal.SIGSTOP)
-        for folder in cluster.dir.glob("data/*/reducer-*"):
-            shutil.rmtree(folder)
-        with tarfile.open(FIXTURE) as packed:
-            packed.extractall(cluster.dir, filter="data")
-        puts = {
-            k.encode(): bytes.fromhex(v)
-            for k, v in json.loads((cluster.dir / "ledger.json").read_text()).items()
-        }
-        new_keys = [key for key in ledger_keys(cluster) if key != MEMBERSHIP_KEY]
-        on_ledger(cluster, lambda ledger: ledger.commit(Txn({b"reducer/n1/0": 0}, puts, new_keys)))
-        cluster.kill(*cluster.names)
+    with from_fixture(tmp_path / "old", "cluster-0.3.tar.xz") as cluster:
         yield cluster
-    shutil.rmtree(cluster.dir / "data")
 
 
 def check_whole(cluster, *names):
@@ -106,7 +78,8 @@ def check_freed(cluster):
     old_prefixes = b"closed/", b"accepted/", b"done/", b"pages/", b"reducer/"
     eventually(lambda: not any(key.startswith(old_prefixes) for key in ledger_keys(cluster)))
     assert [key for key in ledger_keys(cluster) if key.startswith(b"open/")] == [b"open/" + b"0" * 16]
-    eventually(lambda: {path.name for path in cluster.dir.glob("data/*/reducer-*/*")} == {"archive", "wal"})
+    eventually(lambda: {p.name for p in cluster.dir.glob("data/*/reducer-*/*")} == {"archive", "wal", "log"})
+    eventually(lambda: {path.name for path in cluster.dir.glob("data/*/reducer-*/log/*")} == {FENCE})
 
 
 def crash_until_upgraded(cluster, rng):
@@ -202,10 +175,9 @@ def test_a_node_that_is_gone_for_good_can_be_given_up(old):
 
 def written_by_old_release(folder, *options):
     script = Path(__file__).with_name("old_release.py")
-    subprocess.run([OLD_PYTHON, "-P", script, folder, *map(str, options)], check=True)
+    subprocess.run(python_of(OLD, script, folder, *options), check=True)
 
 
-@needs_old_release
 @pytest.mark.parametrize(("nodes", "reducers", "ledger"), [(3, 1, 3), (3, 3, 3), (5, 2, 3), (5, 2, 5)])
 def test_real_folders_open_whole_through_crashes(tmp_path, nodes, reducers, ledger):
     written_by_old_release(
@@ -230,11 +202,9 @@ def test_real_folders_open_whole_through_crashes(tmp_path, nodes, reducers, ledg
         cluster.close()
 
 
-@needs_old_release
 def test_old_programs_run_until_the_last_is_replaced_and_never_again(tmp_path):
     def program(name):
-        as_old = 'exec "$0" -P -m clippool node "$1" --name "$2"'
-        return ["sh", "-c", as_old, OLD_PYTHON, str(tmp_path), name] if name in still_old else []
+        return prefix_of(OLD) if name in still_old else []
 
     written_by_old_release(tmp_path)
     cluster, still_old = LocalCluster(tmp_path, prefix=program), {"n2", "n3"}
@@ -252,11 +222,76 @@ def test_old_programs_run_until_the_last_is_replaced_and_never_again(tmp_path):
         cluster.stop("n1", "n2")
         still_old = {"n1", "n2"}
         cluster.start("n1", "n2")
-        eventually(lambda: "needs a later release" in cluster.log_path("n1").read_text())
-        assert cluster.trouble("n1")
+
+        def has_failed_often():
+            with pytest.raises(ConnectionRefusedError):
+                socket.create_connection(("127.0.0.1", port)).close()
+            return cluster.log_path("n1").read_text().count("needs a later release") >= 6
+
+        port = cluster.config.node("n1").port
+        eventually(has_failed_often)
         cluster.kill("n1", "n2")
         still_old = set()
         cluster.start("n1", "n2")
         check_whole(cluster)
     finally:
         cluster.close()
+
+
+@pytest.fixture
+def real(tmp_path):
+    """Four nodes of the real 0.3. One starts on this release once its name has left `real.prefixes`."""
+    create = "import sys; from clippool.node.local import LocalCluster; LocalCluster(sys.argv[1], 4, 1)"
+    subprocess.run(python_of(OLD, "-c", create, tmp_path), check=True)
+    cluster = LocalCluster(tmp_path, prefix=lambda name: cluster.prefixes.get(name, []))
+    cluster.prefixes, cluster.addresses = dict.fromkeys(cluster.names, prefix_of(OLD)), cluster.urls[:3]
+    with cluster:
+        yield cluster
+
+
+def test_a_node_that_was_removed_after_a_rollback_is_not_waited_for(real):
+    call(real, "PUT", "/v1/jobs/kept", {"shards": 1, "deadline_s": 3600})
+    real.stop("n1")
+    del real.prefixes["n1"]
+    real.start("n1")
+    eventually(lambda: "to run this release" in (real.trouble("n1") or ""))
+    real.stop("n1")
+    real.prefixes["n1"] = prefix_of(OLD)
+    real.start("n1")
+    real.wait_healthy()
+    subprocess.run(python_of(OLD, "-m", "clippool", "cluster", "remove", real.dir, "n4"), check=True)
+    real.stop("n4", *real.names)
+    real.prefixes.clear()
+    real.start(*real.names)
+    real.wait_healthy()
+    assert json.loads(call(real, "GET", "/v1/jobs/kept"))["status"] == "running"
+
+
+def test_the_time_that_the_upgrade_waits_counts_toward_no_deadline(real):
+    deadline_s, jobs = 15, [f"job-{number}" for number in range(8)]
+    for job in jobs:
+        call(real, "PUT", f"/v1/jobs/{job}", {"shards": 1, "deadline_s": deadline_s})
+    real.kill(*real.names)
+    real.prefixes.clear()
+    stall = real.dir / "stall"
+    stall.mkdir()
+    (stall / "sitecustomize.py").write_text(NEVER_FINISHES_COPYING)
+    real.prefixes = {"n4": ["env", f"PYTHONPATH={stall}"]}
+    real.start(*real.names)
+    eventually(lambda: all("copied and verified" in real.log_path(n).read_text() for n in ("n1", "n2", "n3")))
+    real.kill("n1", "n4")
+    real.prefixes.clear()
+    real.start("n1")
+    time.sleep(deadline_s + 2)
+    real.start("n4")
+    real.wait_healthy()
+    time.sleep(1)  # for a deadline that has passed to fire
+    rows = [{"job": job, "shard": 0, "estimate": 0.5, "precision": 90, "n": 20} for job in jobs]
+    call(real, "POST", "/v1/reports", {"worker": "w", "reports": rows})
+    assert {json.loads(call(real, "GET", f"/v1/jobs/{job}?wait=15"))["status"] for job in jobs} == {"final"}
+
+
+def test_the_old_sdk_is_told_to_upgrade(cluster):
+    asked = python_of(OLD, "-m", "clippool", "submit", "from-0.3", "--shards", 1, "--deadline", 60)
+    done = subprocess.run(asked, env=os.environ | cluster.env(), capture_output=True, text=True, timeout=20)
+    assert done.returncode == 1 and "upgrade clippool" in done.stderr

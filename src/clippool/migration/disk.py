@@ -1,6 +1,5 @@
 """One reducer's old files, and the questions that other reducers ask about them."""
 
-import shutil
 import sqlite3
 import threading
 from collections.abc import Generator, Iterator
@@ -11,7 +10,9 @@ import msgspec
 
 from clippool.migration.log import Note, OldLog
 from clippool.migration.values import OldReports, OldSlot, sound_reports
+from clippool.model.files import sync_folder
 
+FENCE = "this folder needs a later release of clippool.log"
 MAX_ANSWER_BYTES = 4 * 2**20  # passed by one job at most
 # These say nothing of whether there is a copy, so its job must not be taken for lost.
 PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM
@@ -40,13 +41,23 @@ class Held(msgspec.Struct):
     is_whole: bool  # it had a slot, and has all that the slot saved
 
 
+def shut_out_old_release(folder: Path) -> None:
+    """Release 0.3 takes the name of each log file for a number, and does so before it opens a port."""
+    if not (path := folder / "log" / FENCE).exists():
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+        sync_folder(path.parent)
+        sync_folder(folder)
+
+
 def old_files(folder: Path) -> list[Path]:
-    return [*folder.glob("log"), *folder.glob("archive.db*"), *folder.glob("archive.damaged*")]
+    logs = [path for path in folder.glob("log/*") if path.name != FENCE]
+    return [*logs, *folder.glob("archive.db*"), *folder.glob("archive.damaged*")]
 
 
 def remove_old_files(folder: Path) -> None:
     for path in old_files(folder):
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+        path.unlink()
 
 
 @contextmanager

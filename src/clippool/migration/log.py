@@ -123,7 +123,7 @@ class OldLog:
         self.jobs: dict[int, Logged] = defaultdict(Logged)
         self._names: dict[int, str] = {}
         self._incarnations: set[int] = set()
-        paths = sorted(folder.glob("*.log"))
+        paths = sorted(folder.glob("[0-9]*.log"))
         self._intact = bool(paths) and int(paths[-1].stem) - int(paths[0].stem) + 1 == len(paths)
         for path in paths:
             for record in self._records(path.read_bytes()):

@@ -1,7 +1,7 @@
 """The migration's steps. A reducer takes them before it claims its slots, so none votes till all are done.
 
 1. Wait until every reducer runs this release. Nothing has changed yet, so a node can still be rolled back.
-2. Write the state, which shuts old programs out. The old keys and files now stand still.
+2. Write the state, and a file in its folder, which shut old programs out. The old data now stands still.
 3. Copy its partitions' jobs, read them back, and add its name to the state.
 4. Wait for every other name. Only then delete the old files, and free the old keys.
 
@@ -18,15 +18,25 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from clippool.ledger.membership import read_membership
 from clippool.ledger.store import PAST_ALL
-from clippool.migration.copying import Sources, copy_closed, copy_open
-from clippool.migration.disk import GetCounted, GetOpen, OldDisk, Present, old_files, remove_old_files
+from clippool.migration.copying import OpenJob, Sources, copy_closed, copy_open
+from clippool.migration.disk import (
+    GetCounted,
+    GetOpen,
+    OldDisk,
+    Present,
+    old_files,
+    remove_old_files,
+    shut_out_old_release,
+)
 from clippool.migration.ledger import STARTS, OldLedger, old_ledger
 from clippool.migration.state import State, change_state
 from clippool.model.cluster import Tls
 from clippool.model.errors import Unavailable
-from clippool.protocol.layout import reducers_of
-from clippool.protocol.partitions import node_of
+from clippool.model.spec import key_of
+from clippool.protocol.layout import plan, reducers_of, replicas_for
+from clippool.protocol.partitions import PartitionMap, node_of
 from clippool.reducer.process import Reducer
 
 EXTENSION = "migration"
@@ -47,6 +57,8 @@ class Migration:
         self._folder, self._tls, self._reducer, self._name = folder, tls, reducer, reducer.name
         self._change = partial(change_state, reducer.ports.store)
         self._disk: OldDisk | None = None
+        # By open job, its age when release 0.3 stopped. These are from a start that was interrupted.
+        self._ages_s = {key: reducer.started_at - job.opened_at for key, job in reducer.state.jobs.items()}
 
     async def run(self) -> None:
         self._reducer.peers.handle_extension(EXTENSION, self._answer)
@@ -61,8 +73,18 @@ class Migration:
                 self._say(f"its disk: {error}")
                 await asyncio.sleep(SLOW_RETRY_S)
         self._disk = self._reducer.preparing = None
+        if not self._reducer.maps.current.run_of(self._name).incarnation:
+            self._start_clocks()
         if old_files(self._folder) or state.stage != "freed":
             self._reducer.tasks.spawn(self._clean_up(state))
+
+    def _start_clocks(self) -> None:
+        """Nobody could report during the upgrade, so its time does not count toward a deadline."""
+        now = self._reducer.ports.clock.now()
+        for key, job in self._reducer.state.jobs.items():
+            if job.entry:
+                job.opened_at = now - self._ages_s[key]
+                job.resume(now)
 
     def _say(self, reason: str) -> None:
         self._reducer.preparing = f"the upgrade, which waits for {reason}"
@@ -84,12 +106,15 @@ class Migration:
     async def _advance(self) -> State:
         state = await self._change(lambda _: None)
         if state and state.stage != "copying":
+            if state.verified_by:
+                await _logging_failure(partial(shut_out_old_release, self._folder))
             return state
         await self._reducer.maps.hear_ledger()
         if not state:
             first = await self._first_state()
             state = await self._change(lambda state: state or first)
         if state and state.stage == "copying":
+            await asyncio.to_thread(shut_out_old_release, self._folder)
             self._disk = self._disk or await asyncio.to_thread(OldDisk, self._folder)
             if self._name not in state.verified_by:
                 await self._copy(state)
@@ -102,10 +127,24 @@ class Migration:
     async def _first_state(self) -> State:
         if not await self._reducer.ports.store.scan(STARTS, STARTS + PAST_ALL, limit=1):
             return State("freed")
+        await self._drop_removed_nodes()
         for name in self._everyone():
             await self._ask(name, msgspec.msgpack.encode(Present()), SLOW_RETRY_S)
         now_ms = self._reducer.ports.clock.wall_ns() // 10**6
         return State("copying", now_ms - int(self._reducer.tuning.keep_reports_s * 1000))
+
+    async def _drop_removed_nodes(self) -> None:
+        """A node that ran this release and was rolled back left a map, which 0.3 does not keep current."""
+        stored = await read_membership(self._reducer.ports.store, fresh=True)
+        nodes = stored[0].nodes if stored else self._reducer.maps.membership.nodes
+
+        def without_them(latest: PartitionMap) -> PartitionMap | None:
+            if latest.runs or set(latest.planned_for).issubset(reducers_of(nodes)):
+                return None
+            first = PartitionMap.first(plan(nodes, replicas_for(nodes)))
+            return replace(first, version=latest.version + 1, given_up=latest.given_up)
+
+        await self._reducer.maps.change(without_them)
 
     def _with_own_name(self, state: State | None) -> State | None:
         if not state or state.stage != "copying":
@@ -123,10 +162,14 @@ class Migration:
             await self._ask(name, msgspec.msgpack.encode(GetOpen([])), SLOW_RETRY_S)
         async with self._ledger() as ledger:
             sources = Sources(ledger, self._everyone(), self._ask, state.expired_before_ms, accept_loss)
-            opened = await copy_open(sources, partitions, lambda job: reducer.import_open_job(*job))
+            opened = await copy_open(sources, partitions, self._import)
             closed = await copy_closed(sources, partitions, reducer.ports.archive, self._folder, self._say)
         await reducer.driver.durable()
         logger.info("copied and verified %d closed jobs and %d open ones from release 0.3", closed, opened)
+
+    async def _import(self, job: OpenJob) -> None:
+        self._ages_s[key_of(job.entry.id)] = job.age_s
+        await self._reducer.import_open_job(*job)
 
     async def _ask(self, name: str, body: bytes, timeout_s: float = ANSWER_TIMEOUT_S) -> bytes:
         try:
@@ -176,4 +219,4 @@ async def _logging_failure(work: Callable[[], None]) -> None:
     try:
         await asyncio.to_thread(work)
     except OSError as error:
-        logger.warning("cannot delete the files of release 0.3: %s", error)
+        logger.warning("cannot change the files of release 0.3: %s", error)

@@ -61,7 +61,8 @@ class Reducer:
         self.state = state = State(ports.archive.lookup)
         state.segment = ports.log.oldest_segment
         records, is_log_whole = ports.log.replay()
-        history, misfits = replay(state, map(decode_record, records), self._now())
+        self.started_at = self._now()
+        history, misfits = replay(state, map(decode_record, records), self.started_at)
         self._history = history
         self.tasks = tasks = Tasks()
         self.peers = peers = Peers(name, ports, tasks)
