@@ -6,13 +6,26 @@ BUILD_INPUTS := pyproject.toml $(wildcard setup.py src/clippool/*/*.[ch])
 # Each test process may start a cluster of its own.
 TEST_PROCESSES ?= $(shell $(PYTHON) -c "import os; print(min(max(len(getattr(os, 'sched_getaffinity', lambda _: range(os.cpu_count()))(0)) // 2, 2), 8))")
 
-.PHONY: demo test lint
+.PHONY: demo test test-floors lint
 
 demo: $(VENV)/installed
 	$(BIN)/clippool demo
 
 test: $(VENV)/installed-dev
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist loadgroup -ra
+
+# Each dependency at the least version that pyproject.toml allows, in an environment of its own.
+FLOORS := build/floors
+FLOOR_TESTS := tests/storage tests/protocol tests/coding tests/test_http_api.py tests/cli/test_job_verbs.py \
+	tests/migration/test_release_0_4.py
+test-floors:
+	$(PYTHON) -m venv $(FLOORS)
+	$(PYTHON) -c 'import tomllib; print(*tomllib.load(open("pyproject.toml", "rb"))["project"]["dependencies"], sep="\n")' \
+		| sed 's/>=/==/' >$(FLOORS)/pins.txt
+	$(FLOORS)/bin/pip install --quiet --disable-pip-version-check --requirement $(FLOORS)/pins.txt \
+		--editable . hypothesis pytest pytest-timeout pytest-xdist
+	$(FLOORS)/bin/python -c 'import google_crc32c; assert google_crc32c.implementation == "c"'
+	$(FLOORS)/bin/pytest -n $(TEST_PROCESSES) --dist loadgroup -ra $(FLOOR_TESTS)
 
 lint: $(VENV)/installed-dev
 	$(BIN)/ruff check .
