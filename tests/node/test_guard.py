@@ -75,11 +75,11 @@ def test_a_member_joins_a_ledger_that_has_a_leader_whatever_its_disk():
     assert decide("n0", reports(BLANK, BLANK, BLANK, led="n1")) is Start.JOIN
 
 
-def test_a_silent_voter_is_waited_for_unless_an_operator_waives_it():
+def test_a_silent_voter_is_waited_for_unless_an_operator_forces_a_start():
     heard = reports((2, 9), (2, 9), (2, 9))
     del heard["n2"]
     assert "n2 must answer" in decide("n0", heard).reason
-    assert decide("n0", heard, waived=["n2"]) is Start.RESUME
+    assert decide("n0", heard, forced_without=["n2"]) is Start.RESUME
 
 
 def test_the_newest_roster_says_who_must_answer():
@@ -102,7 +102,7 @@ def test_one_founder_goes_first_and_only_if_all_are_new():
 def test_two_bad_disks_of_three_wait_for_an_operator():
     heard = reports((2, 9), (2, 3), BLANK, damaged="n1")
     assert all("recover" in decide(name, heard).reason for name in heard)
-    assert decide("n0", heard, waived=[]) is Start.RESUME
+    assert decide("n0", heard, forced_without=[]) is Start.RESUME
 
 
 def test_a_member_that_cannot_run_counts_as_the_one_bad_disk():

@@ -171,8 +171,10 @@ def test_recovering_from_two_lost_disks_still_asks_before_it_accepts_loss(own):
 def test_a_dead_node_that_a_replica_waits_for_is_removed_after_accept_loss(own):
     closed = start_jobs(own)
     own.wipe("n3")
+    [reducer] = own.reducer_pids("n2")
+    os.kill(reducer, signal.SIGSTOP)  # or it would see its archive go, and end by itself
     shutil.rmtree(own.data_dir("n2") / "reducer-0")
-    os.kill(own.reducer_pids("n2")[0], signal.SIGKILL)
+    os.kill(reducer, signal.SIGKILL)
     cli("cluster", "add", own.dir)
     own.start("n4")
     own.wait_healthy("n4")

@@ -109,7 +109,7 @@ def replace(
         new = await operator.add(host, name, port, like.reducers if reducers is None else reducers)
         print(_how_to_start(folder, new), flush=True)
         await operator.wait_for_start(new)
-        await operator.remove(old, heir=new.name)
+        await operator.remove(old, successor=new.name)
         return new
 
     print(f"{_run(folder, steps, timeout_s).name} has replaced {old}. Stop {old}, and delete its data.")

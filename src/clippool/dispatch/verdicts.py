@@ -13,6 +13,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.fleet import Verdict
 
 PREFIX = "verdicts/"
+CLEARED_PREFIX = "cleared/"  # when a worker was last cleared, so that no restore undoes it
 REFRESH_S = 1.0
 STALE_S = 3.0  # a read of the store may lack a change for this long
 
@@ -66,6 +67,9 @@ class Verdicts:
             self._port.spawn(refresh())
 
     async def _store(self, worker: str, verdict: Verdict | None) -> None:
+        if not verdict:
+            cleared = {"at_ms": int(self._port.wall_s() * 1000)}
+            await self._port.store(CLEARED_PREFIX + worker, msgspec.json.encode(cleared))
         await self._port.store(PREFIX + worker, msgspec.json.encode(verdict) if verdict else None)
 
     async def change(self, worker: str, verdict: Verdict | None) -> None:

@@ -76,8 +76,8 @@ class LedgerAdmin(EtcdStore):
         before = await self.leader()
         if not before.followers:
             raise Unavailable("no other ledger member can take the lead")
-        heir = max(before.followers, key=lambda status: status.raftIndex).header.member_id
-        await before.member.call(rpc.MoveLeaderRequest(targetID=heir))
+        successor = max(before.followers, key=lambda status: status.raftIndex).header.member_id
+        await before.member.call(rpc.MoveLeaderRequest(targetID=successor))
         if (await self.leader()).status.raftTerm <= before.status.raftTerm:
             raise Unavailable("the ledger's leader has not changed")
         await self.read([])

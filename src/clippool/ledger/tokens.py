@@ -10,13 +10,22 @@ from clippool.model.errors import Unavailable
 from clippool.model.tokens import NamedToken
 
 TOKENS_KEY = b"tokens"
+REVOKED = b"revoked/"  # followed by a token's hash, so that no backup brings that token back
 
 Tokens = dict[str, NamedToken]
 
 
+def revocation_key(token: NamedToken) -> bytes:
+    return REVOKED + token.sha256.hex().encode()
+
+
 def _unpack(stored: Stored | None) -> Tokens:
+    return unpack_tokens(stored.value if stored else None)
+
+
+def unpack_tokens(value: bytes | None) -> Tokens:
     try:
-        return msgspec.msgpack.decode(zlib.decompress(stored.value), type=Tokens) if stored else {}
+        return {} if value is None else msgspec.msgpack.decode(zlib.decompress(value), type=Tokens)
     except (zlib.error, msgspec.DecodeError):
         raise Unavailable("the ledger's list of tokens is damaged") from None
 

@@ -13,13 +13,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from clippool.dispatch import scheduled_jobs, verdicts
 from clippool.ledger.partitions import read_map
-from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
-from clippool.node import backup_file
+from clippool.node import backup_file, backup_ledger
 from clippool.node.backup_file import Writer
 from clippool.node.operations import Operator
 from clippool.protocol.layout import reducers_of
@@ -34,7 +32,6 @@ PAGE_SHARDS = 200_000  # of a restore
 LIST_TIMEOUT_S = 5
 PATIENCE_S = 30  # for reducers that are restarting
 RETRY_S = 0.5
-VERDICTS = (scheduled_jobs.STORE_PREFIX + verdicts.PREFIX).encode()  # workers' convictions and bans
 
 Home = tuple[Node, int]
 
@@ -66,8 +63,7 @@ def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
 async def back_up(operator: Operator, path: Path) -> Summary:
     with backup_file.writing(path) as writer:
         summary = await _Backup(operator, writer).run()
-        found = await operator.ledger.scan(VERDICTS, VERDICTS + PAST_ALL)
-        writer.header.ledger = {stored.key: stored.value for stored in found}
+        writer.header.ledger = await backup_ledger.read(operator.ledger)
         return summary
 
 
@@ -171,8 +167,7 @@ class _Backup:
 async def restore(operator: Operator, path: Path) -> Summary:
     """Safe to repeat. It replaces no job, and mends lost reports of those that the cluster already has."""
     summary, silent = Summary(), set[str]()
-    for key, value in backup_file.read_ledger(path).items():
-        await operator.ledger.commit(Txn({key: 0}, {key: value}))
+    await backup_ledger.restore(operator.ledger, backup_file.read_ledger(path))
     for page in _pages(backup_file.read(path), summary):
         homes, partition_map = await _cluster(operator)
         groups: dict[tuple[str, ...], list[CheckedJob]] = {}

@@ -8,7 +8,7 @@ import subprocess
 import time
 from collections.abc import AsyncIterator
 
-from clippool.node.tether import tethered
+from clippool.node.parent_death import ending_with_parent
 
 FIRST_RESTART_DELAY_S = 0.05
 MAX_RESTART_DELAY_S = 2
@@ -26,7 +26,7 @@ async def running(
 ) -> AsyncIterator[asyncio.subprocess.Process]:
     """The child shares the lock on the data folder, so no supervisor can start while it lives."""
     child = await asyncio.create_subprocess_exec(
-        *tethered(command, signal.SIGKILL), stdin=stdin, stderr=stderr, env=env, pass_fds=[lock_fd]
+        *ending_with_parent(command, signal.SIGKILL), stdin=stdin, stderr=stderr, env=env, pass_fds=[lock_fd]
     )
     try:
         yield child

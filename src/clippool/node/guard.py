@@ -61,21 +61,23 @@ def newest_roster(reports: Mapping[str, Report]) -> Roster:
     return max((report.roster for report in reports.values()), key=lambda roster: roster.index)
 
 
-def decide(me: str, reports: Mapping[str, Report], waived: Collection[str] | None = None) -> Start | Wait:
-    """`reports` includes our own. `waived` is an operator's word to go on without those nodes."""
+def decide(
+    me: str, reports: Mapping[str, Report], forced_without: Collection[str] | None = None
+) -> Start | Wait:
+    """`reports` includes our own. `forced_without` is an operator's word to go on without those nodes."""
     if any(report.led for name, report in reports.items() if name != me):
         return Start.JOIN
     roster = newest_roster(reports)
     voters = [node.name for node in roster.voters]
     if me not in voters:
         return Wait("the ledger has no leader to take this member in")
-    if silent := [name for name in voters if name not in reports and name not in (waived or ())]:
+    if silent := [name for name in voters if name not in reports and name not in (forced_without or ())]:
         return Wait(f"the ledger has no quorum, and {_names(silent)} must answer before it can safely start")
     present = {name: reports[name] for name in voters if name in reports}
     unborn = all(report.position[0] <= FOUNDING_TERM and not report.damaged for report in present.values())
     if unborn and roster.index == 0 and len(present) == len(voters):
         return _found(me, present, roster)
-    return _resume(me, present, len(voters) // 2 + 1, forced=waived is not None)
+    return _resume(me, present, len(voters) // 2 + 1, forced=forced_without is not None)
 
 
 def _found(me: str, founders: Mapping[str, Report], roster: Roster) -> Start | Wait:

@@ -33,13 +33,13 @@ class Ask(msgspec.Struct, tag="ask"):
     """Answered with a `Report`."""
 
 
-class Waive(msgspec.Struct, tag="waive"):
+class ForceStart(msgspec.Struct, tag="waive"):
     """Start the ledger with what is left, without these nodes. Answered with a `Report`."""
 
     gone: list[str]
 
 
-Request = Ask | Waive | supervised.Request
+Request = Ask | ForceStart | supervised.Request
 
 
 async def serve(node: Node, tls: Tls, handle: Callable[[Request], Awaitable[object]]) -> asyncio.Server:
@@ -85,7 +85,9 @@ class Link:
         except (OSError, EOFError, ValueError) as error:
             raise Unavailable(f"{node.name} did not answer: {str(error) or 'timed out'}") from None
 
-    async def reports(self, nodes: Iterable[Node], request: Ask | Waive | None = None) -> dict[str, Report]:
+    async def reports(
+        self, nodes: Iterable[Node], request: Ask | ForceStart | None = None
+    ) -> dict[str, Report]:
         """By name, from those that answer."""
         answers: dict[str, Report] = {}
 

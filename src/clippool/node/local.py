@@ -20,8 +20,8 @@ import psutil
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
 from clippool.node import config, etcd_program
+from clippool.node.parent_death import CLIPPOOL, ending_with_parent
 from clippool.node.ports import LOOPBACK, reserve_block_of, reserve_free_block
-from clippool.node.tether import CLIPPOOL, tethered
 
 HEALTHY_TIMEOUT_S = 60
 STOP_TIMEOUT_S = 15
@@ -125,7 +125,7 @@ class LocalCluster:
             command = [*self._prefix(name), *CLIPPOOL, "node", str(self.dir), "--name", name]
             with open(self.log_path(name), "ab") as log:
                 self._processes[name] = subprocess.Popen(
-                    tethered(command, signal.SIGKILL),
+                    ending_with_parent(command, signal.SIGKILL),
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,

@@ -16,7 +16,7 @@ from clippool.model.cluster import PORTS_PER_NODE, ClusterView, Node
 from clippool.model.errors import Conflict, Invalid, NotFound, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.config import MIN_NODES, Config, check_node
-from clippool.node.link import Link, Waive
+from clippool.node.link import ForceStart, Link
 from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap, node_of
 
@@ -106,14 +106,14 @@ class Operator:
         reducers = list(reducers_of([find(await self.nodes(), name)]))
         await change_map(self.ledger, lambda latest: reduce(PartitionMap.take_back, reducers, latest))
 
-    async def remove(self, name: str, heir: str | None = None) -> None:
-        """Drains the node and drops it. Its ledger seat goes to `heir`, or to any running node with none."""
+    async def remove(self, name: str, successor: str | None = None) -> None:
+        """Drains the node and drops it. Its place in the ledger goes to `successor`, or to any spare node."""
         await self.drain(name)
         nodes = await self.nodes()
         if members := [node.name for node in nodes if node.ledger and node.name != name]:
             spares = await self.link.reports(node for node in nodes if not node.ledger and not node.draining)
             if len(members) < MIN_NODES or (find(nodes, name).ledger and len(members) % 2 == 0):
-                members += [heir] if heir else sorted(spares)[:1]
+                members += [successor] if successor else sorted(spares)[:1]
             await self.seat(members)
         await self._change_nodes(lambda nodes: [node for node in nodes if node.name != name])
 
@@ -130,7 +130,7 @@ class Operator:
         running = await self.link.reports(nodes)
         if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
             raise Unavailable(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
-        # etcd takes no new member while it has a dead one. Live ones stay until their heirs vote.
+        # etcd takes no new member while it has a dead one. Live ones stay until their successors vote.
         await self._unseat([node for node in leaving if node.name not in running])
         await self._change_nodes(lambda nodes: _with(nodes, names, ledger=True))
 
@@ -194,7 +194,7 @@ class Operator:
             raise Conflict("most ledger members must run, if need be on a new, empty disk at the old address")
         if all(report.position[0] == 0 for report in reports.values()):
             raise Conflict("no node has any of the ledger's log: make a new cluster, and restore a backup")
-        await self.link.reports([node for node in voters if node not in silent], Waive(gone))
+        await self.link.reports([node for node in voters if node not in silent], ForceStart(gone))
         self.ledger.set_nodes(voters)
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
         await self._remove_seats(silent)

@@ -17,7 +17,7 @@ from clippool.model.errors import Conflict, Unavailable
 from clippool.node import etcd_program, link
 from clippool.node.config import Config
 from clippool.node.folder import DataFolder
-from clippool.node.keeper import Keeper
+from clippool.node.ledger_process import LedgerProcess
 from clippool.node.reducer_process import ReducerProcess
 from clippool.server import supervised
 
@@ -51,12 +51,12 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
     log.info("starting", extra={"url": config.url(node), "reducers": node.reducers})
     folder.set_waiting("this node is starting")
-    keeper = Keeper(config, node, folder, etcds)
+    member = LedgerProcess(config, node, folder, etcds)
     reducers = [ReducerProcess(config, node, folder, index) for index in range(node.reducers)]
 
-    server = await link.serve(node, config.tls(node.name), partial(_answer, reducers, keeper))
+    server = await link.serve(node, config.tls(node.name), partial(_answer, reducers, member))
     async with asyncio.TaskGroup() as group:
-        jobs = *(reducer.run() for reducer in reducers), keeper.run(), _follow(config, node, folder)
+        jobs = *(reducer.run() for reducer in reducers), member.run(), _follow(config, node, folder)
         tasks = [group.create_task(job) for job in jobs]
         await stop.wait()
         server.close()
@@ -65,12 +65,12 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     log.info("stopped")
 
 
-async def _answer(reducers: list[ReducerProcess], keeper: Keeper, request: link.Request) -> object:
+async def _answer(reducers: list[ReducerProcess], member: LedgerProcess, request: link.Request) -> object:
     if isinstance(request, supervised.Request):
         return msgspec.Raw(await reducers[request.reducer].call(request))
-    if isinstance(request, link.Waive):
-        keeper.waive(request.gone)
-    return await keeper.report()
+    if isinstance(request, link.ForceStart):
+        member.force_start(request.gone)
+    return await member.report()
 
 
 async def _follow(config: Config, node: Node, folder: DataFolder) -> None:

@@ -5,8 +5,8 @@ import secrets
 from datetime import UTC, datetime
 from typing import cast, get_args
 
-from clippool.ledger.store import Store
-from clippool.ledger.tokens import Tokens, change_tokens
+from clippool.ledger.store import Store, Txn
+from clippool.ledger.tokens import Tokens, change_tokens, revocation_key
 from clippool.model.cluster import Role
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.tokens import MAX_TOKENS, NamedToken, check_name, digest
@@ -40,7 +40,8 @@ async def add(ledger: Store, name: str, roles: list[str]) -> str:
 
 
 async def revoke(ledger: Store, name: str) -> None:
-    if name not in await listed(ledger):
+    if not (token := (await listed(ledger)).get(name)):
         raise NotFound(f"no token is named {name!r}")
+    await ledger.commit(Txn({revocation_key(token): 0}, {revocation_key(token): b""}))
     await change_tokens(ledger, lambda tokens: {other: one for other, one in tokens.items() if other != name})
     await asyncio.sleep(NEWS_TAKES_S)

@@ -26,8 +26,8 @@ from clippool.client import Client
 from clippool.client.address import Access
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.node.local import LocalCluster
+from clippool.node.parent_death import CLIPPOOL
 from clippool.node.ports import reserve_free_block
-from clippool.node.tether import CLIPPOOL
 from clippool.simulate import gates
 from clippool.simulate.acceptance import Acceptance
 from clippool.simulate.generator import Handed, run_workers

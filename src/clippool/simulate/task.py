@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from clippool.model.shard import Shard
-from clippool.node.tether import CLIPPOOL, tethered
+from clippool.node.parent_death import CLIPPOOL, ending_with_parent
 from clippool.simulate.rollouts import Metric
 
 TASK = f"{__name__}:run_shard"
@@ -52,7 +52,7 @@ class TaskWorker:
         env = os.environ | {CONDUCT_VARIABLE: conduct, "OPENBLAS_NUM_THREADS": "1"}
         with open(folder / "workers.log", "ab") as log:
             self.process = subprocess.Popen(
-                tethered(command, signal.SIGKILL),
+                ending_with_parent(command, signal.SIGKILL),
                 cwd=folder,
                 env=env,
                 stdout=log,

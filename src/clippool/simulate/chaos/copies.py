@@ -13,7 +13,7 @@ from typing import Any
 from clippool.client import AsyncClient
 from clippool.model.errors import ClippoolError, Unavailable
 from clippool.node.local import LocalCluster
-from clippool.node.tether import CLIPPOOL
+from clippool.node.parent_death import CLIPPOOL
 from clippool.simulate.chaos import damage
 from clippool.simulate.checker.recorder import digest_of
 

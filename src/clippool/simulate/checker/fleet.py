@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from clippool.model.errors import ClippoolError
-from clippool.node.tether import CLIPPOOL, tethered
+from clippool.node.parent_death import CLIPPOOL, ending_with_parent
 from clippool.simulate.checker.history import NO_ANSWER, Call, Json
 from clippool.simulate.checker.programs import reporters, shard_task
 from clippool.simulate.checker.recorder import Recorder
@@ -52,7 +52,7 @@ class Fleet:
     async def _process(self, *command: str) -> AsyncIterator[asyncio.subprocess.Process]:
         with open(self._log, "ab") as log:
             process = await asyncio.create_subprocess_exec(
-                *tethered(list(command), signal.SIGKILL),
+                *ending_with_parent(list(command), signal.SIGKILL),
                 env=self._env,
                 cwd=self._log.parent,
                 stdin=asyncio.subprocess.PIPE,

@@ -11,7 +11,7 @@ PR_SET_PDEATHSIG = 1
 CLIPPOOL = (sys.executable, "-P", "-m", "clippool")  # the command, from this very installation
 
 
-def tethered(command: list[str], signal_number: int) -> list[str]:
+def ending_with_parent(command: list[str], signal_number: int) -> list[str]:
     """The command gets the signal when the thread that starts it ends."""
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), str(int(signal_number)), *command]
 

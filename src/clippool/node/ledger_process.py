@@ -29,10 +29,10 @@ log = logging.getLogger(__name__)
 
 FIRST_POLL_S = 0.02
 MAX_POLL_S = 0.25
-RESTART_CHORE_S = 5
+RESTART_TASK_S = 5
 WATCH_EVERY_S = 0.5
 SCRUB_EVERY_S = 30
-WAIVER_LASTS_S = 120
+FORCED_START_LASTS_S = 120
 STOP_TIMEOUT_S = 1  # etcd hands over its lead in far less, and waits for seconds if nobody can take it
 FAILING_AFTER_RUNS = 3
 SETTLED_AFTER_S = 30
@@ -44,7 +44,7 @@ class Launch(NamedTuple):
     state: str = "existing"
 
 
-class Keeper:
+class LedgerProcess:
     def __init__(self, config: Config, node: Node, folder: DataFolder, programs: list[Etcd]) -> None:
         self._config, self._node, self._folder, self._programs = config, node, folder, programs
         self._etcd = programs[0]
@@ -56,13 +56,13 @@ class Keeper:
         self._failed_runs = 0
         self._has_rotted = False
         self._is_unfit = False  # no etcd here can open its data
-        self._waived: tuple[list[str], float] = ([], 0)
+        self._forced_without: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
         self._log: tuple[object, wal.Log] = (None, wal.Log())
 
-    def waive(self, gone: list[str]) -> None:
+    def force_start(self, gone: list[str]) -> None:
         log.warning("an operator lets the ledger start with what is left", extra={"gone": gone})
-        self._waived = (gone, time.monotonic() + WAIVER_LASTS_S)
+        self._forced_without = (gone, time.monotonic() + FORCED_START_LASTS_S)
 
     async def report(self) -> Report:
         if self._serving:
@@ -81,18 +81,18 @@ class Keeper:
     async def run(self) -> None:
         backoff = Backoff()
         while True:
-            launch = await self._wait_for_leave()
+            launch = await self._wait_until_safe_to_start()
             while await self._run_etcd(launch):
                 await backoff.wait()
             self._claimed = False
             await backoff.wait()
 
-    async def _wait_for_leave(self) -> Launch:
+    async def _wait_until_safe_to_start(self) -> Launch:
         """Returns with the claim held."""
         poll_s = FIRST_POLL_S
         while True:
             try:
-                outcome = await self._try_for_leave()
+                outcome = await self._plan_start()
             except (Unavailable, OSError) as error:
                 outcome = Wait(f"this node's ledger member cannot start yet: {error}")
             if isinstance(outcome, Launch):
@@ -102,7 +102,7 @@ class Keeper:
             await asyncio.sleep(poll_s * random.uniform(0.5, 1.5))  # two that raced must not keep step
             poll_s = min(MAX_POLL_S, poll_s * 1.1)
 
-    async def _try_for_leave(self) -> Launch | Wait | None:
+    async def _plan_start(self) -> Launch | Wait | None:
         """None if this node holds no member."""
         known = self._folder.known
         if not any(
@@ -162,7 +162,7 @@ class Keeper:
         }
         reports = {me: await self.report()} | await self._link.reports(peers.values())
         self._folder.adopt(guard.newest_roster(reports))
-        gone, until = self._waived
+        gone, until = self._forced_without
         return guard.decide(me, reports, gone if time.monotonic() < until else None)
 
     async def _join(self) -> Launch | Wait | None:
@@ -217,13 +217,13 @@ class Keeper:
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
             work = partial(self._watch, member), partial(self._scrub, child)
-            chores = [asyncio.create_task(_keep_doing(chore)) for chore in work]
+            tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
             try:
                 await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
                 code = await child.wait()
             finally:
-                for chore in chores:
-                    chore.cancel()
+                for task in tasks:
+                    task.cancel()
                 self._serving = None
                 await member.close()
         log.warning("the ledger member ended", extra={"exit_code": code})
@@ -241,12 +241,12 @@ class Keeper:
         while True:
             # etcd answers only once a write of its own has committed and been applied here.
             if status := await member.status():
-                self._serving, self._waived = member, ([], 0)
+                self._serving, self._forced_without = member, ([], 0)
                 self._committed_index = status.raftIndex
                 if time.monotonic() - started_at > SETTLED_AFTER_S:
                     self._failed_runs = 0
                 with contextlib.suppress(Unavailable):
-                    await self._tend(member, status)
+                    await self._maintain(member, status)
                     if not caught_up and not status.isLearner:
                         caught_up = True
                         self._folder.remember(etcd=self._etcd.version)
@@ -268,7 +268,7 @@ class Keeper:
         with contextlib.suppress(ProcessLookupError):
             child.kill()
 
-    async def _tend(self, member: Member, status: Any) -> None:
+    async def _maintain(self, member: Member, status: Any) -> None:
         own_id = status.header.member_id
         if status.isLearner:
             async with admin.connect(self._folder.known.roster.voters, self._tls) as ledger:
@@ -296,10 +296,10 @@ class Keeper:
             return self._log[1]
 
 
-async def _keep_doing(chore: Callable[[], Awaitable[None]]) -> None:
+async def _restart_on_error(task: Callable[[], Awaitable[None]]) -> None:
     while True:
         try:
-            await chore()
+            await task()
         except Exception:
-            log.exception("a chore of the ledger member failed, and will start again")
-        await asyncio.sleep(RESTART_CHORE_S)
+            log.exception("a task of the ledger member failed, and will start again")
+        await asyncio.sleep(RESTART_TASK_S)

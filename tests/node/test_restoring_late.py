@@ -1,0 +1,69 @@
+"""A backup is restored after the cluster has moved on, or into one with other settings."""
+
+import json
+import time
+
+import pytest
+
+import clippool
+from clippool.node.local import LocalCluster
+from tests.node.harness import cli, eventually
+from tests.plain_http import Api
+
+
+@pytest.fixture
+def new(tmp_path):
+    with LocalCluster(tmp_path / "new", reducers=1) as cluster:
+        yield cluster
+
+
+def back_up(cluster, path):
+    cli("cluster", "backup", cluster.dir, path)
+    return path
+
+
+def check_banned(cluster, expected):
+    time.sleep(4)  # a reducer trusts its own last change for 3 s
+    api = Api(cluster)
+    for _ in api.urls:
+        assert {worker["name"] for worker in api("GET", "/v1/workers").json["workers"]} == expected
+
+
+def test_the_later_verdict_is_kept_in_any_order_of_restores(own, new, tmp_path):
+    with clippool.Client(own.urls, own.token) as client:
+        client.ban("mended"), client.ban("broken"), client.ban("relapsed"), client.clear("relapsed")
+        first = back_up(own, tmp_path / "first.db")
+        client.clear("mended"), client.ban("relapsed")
+    cli("cluster", "restore", own.dir, first)
+    check_banned(own, {"broken", "relapsed"})
+    for path in first, back_up(own, tmp_path / "second.db"), first:
+        cli("cluster", "restore", new.dir, path)
+    check_banned(new, {"broken", "relapsed"})
+
+
+def test_named_tokens_are_restored_but_for_revoked_ones(own, new, tmp_path):
+    def add(cluster, name):
+        return cli("cluster", "token", "add", cluster.dir, name).stdout.strip()
+
+    def working(cluster):
+        return {
+            name
+            for name, token in tokens.items()
+            if Api(cluster)("GET", "/v1/jobs", token=token).status == 200
+        }
+
+    def names(cluster):
+        return {
+            one["name"] for one in json.loads(cli("cluster", "token", "list", cluster.dir, "--json").stdout)
+        }
+
+    tokens = {name: add(own, name) for name in ("kept", "leaked", "taken")} | {"newer": add(new, "taken")}
+    first = back_up(own, tmp_path / "first.db")
+    assert not any(token.encode() in first.read_bytes() for token in tokens.values())
+    cli("cluster", "token", "revoke", own.dir, "leaked")
+    cli("cluster", "restore", own.dir, first)
+    assert names(own) == {"kept", "taken"}
+    for path in first, back_up(own, tmp_path / "second.db"), first:
+        cli("cluster", "restore", new.dir, path)
+    assert names(new) == {"kept", "taken"}
+    eventually(lambda: working(new) == {"kept", "newer"})
