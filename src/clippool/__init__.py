@@ -8,11 +8,10 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
+    from clippool.client.errors import Cancelled, Incomplete
     from clippool.model.errors import (
-        Cancelled,
         ClippoolError,
         Conflict,
-        Incomplete,
         Invalid,
         NotFound,
         Overloaded,
@@ -54,6 +53,7 @@ _HOMES = {
     **dict.fromkeys(
         ["AsyncClient", "AsyncReporter", "Client", "Reporter", "StillRunning", "Undelivered"], "client"
     ),
+    **dict.fromkeys(["Cancelled", "Incomplete"], "client.errors"),
     "Result": "model.job",
     "Shard": "model.shard",
     "ShardSet": "model.shardset",

@@ -12,7 +12,7 @@ import clippool
 from clippool.cli import audit, files, jobs, looking, operate, resend, simulation, work
 from clippool.cli.options import EXIT_ERROR, EXIT_INCOMPLETE
 from clippool.cli.render import say
-from clippool.model.errors import ClippoolError, Incomplete
+from clippool.model.errors import ClippoolError
 
 _SERVER_PACKAGES = ("clippool.node", "clippool.simulate")
 
@@ -53,7 +53,7 @@ def main() -> None:
         app(prog_name="clippool")
     except (ClippoolError, OSError) as error:
         say(f"error: {error}")
-        sys.exit(EXIT_INCOMPLETE if isinstance(error, Incomplete) else EXIT_ERROR)
+        sys.exit(EXIT_INCOMPLETE if isinstance(error, clippool.Incomplete) else EXIT_ERROR)
     except ModuleNotFoundError as error:
         if error.name not in _SERVER_PACKAGES:
             raise

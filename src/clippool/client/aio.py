@@ -25,7 +25,7 @@ from clippool.client.arguments import (
 )
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.channel import Channel, Outcome, Request
-from clippool.client.errors import StillRunning, body_of
+from clippool.client.errors import Cancelled, Incomplete, StillRunning, body_of
 from clippool.client.link import Transport
 from clippool.client.names import job_key
 from clippool.client.outbox import Outbox
@@ -37,7 +37,7 @@ from clippool.client.tables import ReportList
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Cancelled, ClippoolError, Expired, Incomplete, Invalid, TooLarge
+from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge
 from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal

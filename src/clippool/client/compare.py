@@ -10,8 +10,9 @@ from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from clippool.client.audit import pool_reports, values_of, worker_keys
+from clippool.client.errors import Incomplete
 from clippool.client.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
-from clippool.model.errors import Conflict, Incomplete
+from clippool.model.errors import Conflict
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result

@@ -1,10 +1,6 @@
 """Errors, split by whose fault they are. Each has the HTTP status and stable code of its problem document."""
 
 import math
-from typing import TYPE_CHECKING
-
-if TYPE_CHECKING:
-    from clippool.model.job import Job
 
 
 class ClippoolError(Exception):
@@ -70,20 +66,6 @@ class Unavailable(ClippoolError):
 class Overloaded(Unavailable):
     status = 429
     code = "overloaded"
-
-
-class Incomplete(ClippoolError):
-    """The job closed with no estimate. `job.result` lists what was counted and what is missing."""
-
-    code = "incomplete"
-
-    def __init__(self, detail: str, job: "Job | None" = None) -> None:
-        super().__init__(detail)
-        self.job = job
-
-
-class Cancelled(Incomplete):
-    code = "cancelled"
 
 
 class RetryLater(Exception):
