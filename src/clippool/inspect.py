@@ -4,6 +4,7 @@
 samples with the reader of logs, so a job gives the number that `clippool pool` gives for the run's log.
 """
 
+import copy
 import tempfile
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -13,13 +14,16 @@ from typing import Any
 
 import inspect_ai
 import numpy as np
+from inspect_ai._util.registry import registry_params
+from inspect_ai.dataset import MemoryDataset
 from inspect_ai.hooks import Hooks, SampleEnd, hooks
 
 from clippool.client import Client, JobHandle, Reporter
 from clippool.client.names import job_key
-from clippool.formats import Reports, Rules, inspect_log
+from clippool.formats import Rules, inspect_log
 from clippool.formats.checker import Checker
-from clippool.formats.inspect_log import Log
+from clippool.formats.inspect_metrics import Log
+from clippool.formats.inspect_scores import scores_of
 from clippool.formats.numbering import number_shards
 from clippool.formats.reports import build
 from clippool.model.errors import Invalid
@@ -39,19 +43,23 @@ class _Plan:
             preview: dict[str, Any] = options | {"run_samples": False, "display": "none", "log_dir": folder}
             [log] = inspect_ai.eval(task, **preview)
         self.header: Log = {"status": "success", "eval": log.eval.model_dump(mode="json", exclude_none=True)}
-        self.ids = {str(id): id for id in self.header["eval"]["dataset"].pop("sample_ids")}
+        planned = set(map(str, self.header["eval"]["dataset"].pop("sample_ids")))
+        self.samples = {str(sample.id): sample for sample in task.dataset if str(sample.id) in planned}
+        self.model = log.eval.model
         self.epochs = log.eval.config.epochs or 1
         self.is_mean = (log.eval.config.epochs_reducer or ["mean"])[0] == "mean"
+        if self.is_mean and _converts_epochs(task, options):
+            self.is_mean, self.header["converts_epochs"] = False, True
         # Any score but 0 or 1 will do here: those would show a range that the real scores may leave.
         scores = {name: {"value": 0.5} for name in rules.metrics or _declared_metrics(self.header)}
         samples = [
             {"id": sample.id, "epoch": 1, "metadata": sample.metadata, "scores": scores}
-            for sample in task.dataset
-            if str(sample.id) in self.ids
+            for sample in self.samples.values()
         ]
         table = inspect_log.read({"": self.header | {"samples": samples}}, replace(rules, filter_name="mean"))
         self.reports = build(table, rules)
-        self.rules = replace(rules, metrics=tuple(table.metrics), metrics_of_job=True, group_by=None)
+        self.rules = replace(rules, metrics=tuple(table.metrics), may_lack_first=True, group_by=None)
+        self.number_of = {name: shard for shard, name in enumerate(self.reports.names or ())}
         shards = number_shards(Checker(table), np.ones(len(table), bool), None).shard
         self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
@@ -60,7 +68,16 @@ class _Plan:
 
     def spec(self) -> dict[str, Any]:
         rollouts = max(map(len, self.members)) * (self.epochs if self.is_mean else 1)
-        return self.reports.spec_fields() | {"deadline_s": DEFAULT_DEADLINE_S, "rollouts_per_shard": rollouts}
+        fields = {"deadline_s": DEFAULT_DEADLINE_S, "rollouts_per_shard": rollouts}
+        # With the model in the spec, a run of another model under the same id is refused.
+        return self.reports.spec_fields() | fields | {"params": {"model": self.model}}
+
+
+def _converts_epochs(task: inspect_ai.Task, options: dict[str, Any]) -> bool:
+    """Whether its mean of epochs has its own `value_to_float`. A log calls that "mean" too."""
+    epochs = options.get("epochs")
+    reducers = epochs.reducer if isinstance(epochs, inspect_ai.Epochs) else task.epochs_reducer
+    return bool(reducers and registry_params(reducers[0]))
 
 
 def _declared_metrics(header: Log) -> list[str]:
@@ -77,9 +94,47 @@ def _declared_metrics(header: Log) -> list[str]:
     return names
 
 
-def _as_log(log: inspect_ai.log.EvalLog) -> Log:
-    samples = [sample.model_dump(include=_SAMPLE_FIELDS) for sample in log.samples or []]
-    return log.model_dump(include={"status", "eval", "reductions"}, exclude_none=True) | {"samples": samples}
+Entry = dict[str, Any]  # a sample's run, as a log has it
+
+# Inspect runs one evaluation at a time in a process.
+_listeners: list[Callable[[inspect_ai.log.EvalSample], None]] = []
+
+
+@hooks(name="clippool", description="Reports samples to a clippool job")
+class _Hooks(Hooks):
+    def enabled(self) -> bool:
+        return bool(_listeners)
+
+    async def on_sample_end(self, data: SampleEnd) -> None:
+        _listeners[-1](data.sample)
+
+
+def _entry(sample: inspect_ai.log.EvalSample) -> Entry:
+    return sample.model_dump(include=_SAMPLE_FIELDS) | {"error": sample.error and sample.error.message}
+
+
+def _evaluate(
+    task: inspect_ai.Task,
+    plan: _Plan,
+    options: dict[str, Any],
+    on_entry: Callable[[Entry], None] | None = None,
+) -> Log:
+    """The run's log. Its samples are taken as they end, since with `log_samples=False` it has none."""
+    entries: dict[tuple[str, int], Entry] = {}
+
+    def listen(sample: inspect_ai.log.EvalSample) -> None:
+        entries[str(sample.id), sample.epoch] = entry = _entry(sample)
+        if on_entry:
+            on_entry(entry)
+
+    _listeners.append(listen)
+    try:
+        [log] = inspect_ai.eval(task, **options)
+    finally:
+        _listeners.pop()
+    entries |= {(str(sample.id), sample.epoch): _entry(sample) for sample in log.samples or []}
+    fields = log.model_dump(include={"status", "eval", "reductions", "error"}, exclude_none=True)
+    return plan.header | fields | {"samples": list(entries.values())}
 
 
 class _Live:
@@ -87,48 +142,36 @@ class _Live:
 
     def __init__(self, plan: _Plan, job: str, reporter: Reporter) -> None:
         self._plan, self._job, self._reporter = plan, job, reporter
-        self._numbers = {name: shard for shard, name in enumerate(plan.reports.names or ())}
-        self._scored: dict[int, dict[tuple[str, int], Any]] = {}
+        self._scored: dict[int, dict[tuple[str, int], Entry]] = {}
         self.sent: set[int] = set()
 
-    def add(self, sample: inspect_ai.log.EvalSample) -> None:
-        plan, entry = self._plan, sample.model_dump(include=_SAMPLE_FIELDS)
-        if not plan.is_mean or sample.error or not inspect_log.scores_of(entry["scores"] or {}):
+    def add(self, entry: Entry) -> None:
+        plan = self._plan
+        if not plan.is_mean or entry["error"] or not scores_of(entry["scores"] or {}):
             return
-        shard = plan.shard_of[str(sample.id)]
+        shard = plan.shard_of[str(entry["id"])]
         scored = self._scored.setdefault(shard, {})
-        scored[str(sample.id), sample.epoch] = entry
+        scored[str(entry["id"]), entry["epoch"]] = entry
         if len(scored) == len(plan.members[shard]) * plan.epochs:
             with suppress(Invalid):  # the whole log will show whether it is at fault
                 self._send(plan.header | {"samples": list(self._scored.pop(shard).values())})
 
-    def finish(self, log: inspect_ai.log.EvalLog) -> None:
-        for sample in log.samples or []:
-            if sample.error:
-                self._reporter.fail(self._job, self._plan.shard_of[str(sample.id)], sample.error.message)
-        self._send(_as_log(log))
+    def finish(self, log: Log) -> None:
+        for entry in log["samples"]:
+            if entry["error"]:
+                self._reporter.fail(self._job, self._plan.shard_of[str(entry["id"])], entry["error"])
+        self._send(log)
 
     def _send(self, log: Log) -> None:
-        reports: Reports = build(inspect_log.read({"": log}, self._plan.rules), self._plan.rules)
-        metrics = sorted(reports.metrics) if len(self._plan.rules.metrics) > 1 else []
+        plan = self._plan
+        reports = build(inspect_log.read({"": log}, plan.rules), plan.rules)
+        metrics = sorted(reports.metrics)
         for _, rows in reports.by_worker([job_key(self._job)], 0, metrics):
-            rows["shard"] = [self._numbers[(reports.names or [])[own]] for own in rows["shard"].tolist()]
+            rows["shard"] = [plan.number_of[(reports.names or [])[own]] for own in rows["shard"].tolist()]
             self._reporter.report_records(
                 rows[[shard not in self.sent for shard in rows["shard"].tolist()]], metrics
             )
             self.sent.update(rows["shard"].tolist())
-
-
-_running: list[_Live] = []  # Inspect runs one evaluation at a time in a process
-
-
-@hooks(name="clippool", description="Reports samples to a clippool job")
-class _Hooks(Hooks):
-    def enabled(self) -> bool:
-        return bool(_running)
-
-    async def on_sample_end(self, data: SampleEnd) -> None:
-        _running[-1].add(data.sample)
 
 
 def run(
@@ -149,21 +192,21 @@ def run(
 
     If the job has closed already, nothing is run: this raises `Conflict`, or with `exist_ok` returns the job.
     """
+    if task.model and options.get("model") and str(task.model) != str(options["model"]):
+        raise Invalid(
+            f"the task has its own model, {task.model}, which Inspect runs in place of {options['model']}"
+        )
     plan = _Plan(task, Rules(metrics=tuple(metrics), group_by=group_by), options)
-    client = client or Client()
     fields = plan.spec() | (spec or {})
-    if isinstance(params := fields.get("params") or {}, dict):
-        fields["params"] = {"model": plan.header["eval"]["model"]} | params
+    if isinstance(params := fields["params"] or {}, dict):
+        fields["params"] = {"model": plan.model} | params
+    client = client or Client()
     handle = client.submit(job, exist_ok=exist_ok, **fields)
     if exist_ok and handle.status().status != "running":
         return handle
     with client.reporter() as reporter:
-        _running.append(live := _Live(plan, job, reporter))
-        try:
-            [log] = inspect_ai.eval(task, **options)
-        finally:
-            _running.pop()
-        live.finish(log)
+        live = _Live(plan, job, reporter)
+        live.finish(_evaluate(task, plan, options, live.add))
     handle.close(expect=live.sent)
     return handle
 
@@ -181,25 +224,42 @@ class ShardFunction:
     ) -> None:
         self._make_task, self._rules = cache(task), Rules(metrics=tuple(metrics), group_by=group_by)
         self._options: dict[str, Any] = {"display": "none", "fail_on_error": False} | options
+        if options.get("sample_shuffle") is True:  # each worker would draw its own order, ids and subset
+            if options.get("limit"):
+                raise Invalid(
+                    "with a limit, sample_shuffle needs a seed, so that every worker takes the same samples"
+                )
+            del self._options["sample_shuffle"]
         self._plans: dict[str, _Plan] = {}
+
+    def _task(self) -> inspect_ai.Task:
+        """A copy with no model of its own, which Inspect would run in place of the job's."""
+        task = copy.copy(self._make_task())
+        task.model = None
+        return task
 
     def _plan(self, model: str) -> _Plan:
         if model not in self._plans:
-            self._plans[model] = _Plan(self._make_task(), self._rules, self._options | {"model": model})
+            self._plans[model] = _Plan(self._task(), self._rules, self._options | {"model": model})
         return self._plans[model]
 
     def spec(self, model: str) -> dict[str, Any]:
         """The fields of a job for this model, all but `task`."""
-        return self._plan(model).spec() | {"params": {"model": model}}
+        fields = self._plan(model).spec() | {"params": {"model": model}}
+        del fields["own_scores"]  # workers report them, and may be faulty
+        return fields
 
     def __call__(self, shard: Shard) -> Iterable[Score]:
         plan = self._plan(model := shard.params["model"])
-        ids = [plan.ids[id] for id in plan.members[shard.index]]
-        options: dict[str, Any] = self._options | {"model": model, "limit": None, "sample_id": ids}
-        [log] = inspect_ai.eval(self._make_task(), **options)
-        errors = [error.message for error in (log.error, *(one.error for one in log.samples or [])) if error]
+        # Inspect reads `sample_id` as a pattern, so the shard gets a dataset of just its own samples.
+        task, options = self._task(), self._options | dict.fromkeys(("limit", "sample_id", "sample_shuffle"))
+        samples = [plan.samples[id] for id in plan.members[shard.index]]
+        task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
+        log = _evaluate(task, plan, options | {"model": model})
+        errors = [log["error"]["message"]] if "error" in log else []
+        errors += [entry["error"] for entry in log["samples"] if entry["error"]]
         try:
-            table = inspect_log.read({"": _as_log(log)}, plan.rules)
+            table = inspect_log.read({"": log}, plan.rules)
         except Invalid as error:
             raise RuntimeError(errors[0] if errors else str(error)) from None
         columns = [table.columns[table.column("score", at)] for at in range(len(table.metrics))]

@@ -17,3 +17,10 @@ def read():
         return formats.read(sources, formats.Rules(metrics=metrics, filter_name=filter_name, **rules))
 
     return read
+
+
+@pytest.fixture
+def options(tmp_path, monkeypatch):
+    """For `inspect_ai.eval`."""
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))
+    return {"model": "mockllm/model", "display": "none", "log_dir": str(tmp_path / "logs")}

@@ -146,7 +146,7 @@ def test_an_aggregate_that_is_no_mean_is_refused_and_a_score_of_minus_one_is_kep
 
 def test_a_folder_of_tasks_has_a_group_for_each_and_one_without_the_metric_is_missing(tmp_path):
     reports = formats.read(lm_eval_folder(tmp_path, "choice", "filtered"), formats.Rules())
-    assert (reports.groups.names, reports.shards, len(reports.rows)) == (["choice", "filtered"], 24, 12)
+    assert (reports.groups.names, reports.shards, rollouts(reports)) == (["choice", "filtered"], 24, 12)
 
 
 def test_logs_of_two_models_are_not_mixed(read):

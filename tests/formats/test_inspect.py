@@ -19,12 +19,6 @@ from tests.commands import as_json, run
 from tests.formats.inspect_tasks import MODEL, quiz, run_shard, suites
 
 
-@pytest.fixture
-def options(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))
-    return {"model": MODEL, "display": "none", "log_dir": str(tmp_path / "logs")}
-
-
 def own(log, name):
     return log.results.scores[0].metrics[name].value
 
@@ -46,8 +40,8 @@ def test_a_grouped_headline_gives_its_groups_and_a_note(options):
     [log] = inspect_ai.eval(quiz(metadata, metrics=[grouped(accuracy(), "kind", all="groups")]), **options)
     result, notes = as_json("pool", log.location)
     assert {name: group["estimate"] for name, group in result["by_group"].items()} == {"big": 1, "small": 0}
-    assert result["estimate"] == pytest.approx(0.9)
-    assert "Inspect's headline, 0.5, weighs the groups alike" in notes
+    assert result["estimate"] == pytest.approx(own(log, "all"))
+    assert "the groups weigh alike" in notes
 
 
 @pytest.mark.parametrize("log_format", ["eval", "json"])

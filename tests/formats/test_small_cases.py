@@ -84,9 +84,11 @@ def test_the_interval_allows_for_rollouts_with_no_score():
     assert "25 of 100 have a score" in out and "may be anything from 0 to 1: run them again" in out
 
 
-def test_rows_that_share_a_key_but_differ_are_flagged():
+def test_rows_that_share_a_key_but_differ_are_refused_or_if_workers_sent_them_flagged():
     rows = [("bank", 7, 1, 1), ("bank", 8, 1, 1), ("mail", 7, 1, 0), ("mail", 8, 1, 1)]
-    result, notes = pool("domain,task_id,epoch,score", rows)
+    code, _, error = run("pool", stdin=as_csv("domain,task_id,epoch,score", rows))
+    assert code and "line 4 is of the same rollout as line 2" in error
+    result, notes = pool("worker,task_id,epoch,score", rows)
     assert result["flags"]["conflicting"] == [[0, 0]]
     assert "differ from another row of the same rollout, as line 4 does from line 2" in notes
     assert pool("domain,task_id,epoch,score", rows, "--group-by", "domain")[0]["estimate"] == 0.75

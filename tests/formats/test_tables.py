@@ -261,7 +261,7 @@ def test_scores_read_exactly_as_the_reporter_summarizes_them(read, scores, comma
     scores = [*scores, (9, 0.5)]
     shards = sorted({shard for shard, _ in scores})
     expected = [(one, *summarize(score for shard, score in scores if shard == one)) for one in shards]
-    assert values(read(text.replace(".", ",") if commas else text)) == expected
+    assert values(read(text.replace(".", ",") if commas else text, repeats="rollouts")) == expected
 
 
 @settings(derandomize=True, deadline=None, max_examples=400)

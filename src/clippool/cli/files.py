@@ -1,6 +1,7 @@
 """The verbs that read a team's files: `pool` and `report`."""
 
 import sys
+from dataclasses import replace
 from enum import StrEnum
 from itertools import islice
 from typing import TYPE_CHECKING, Annotated, Any
@@ -14,7 +15,7 @@ from clippool.model import limits
 from clippool.model.errors import ClippoolError, Invalid
 from clippool.model.result import Result
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import check_value_range, key_of
+from clippool.model.spec import Spec, check_value_range, key_of
 
 if TYPE_CHECKING:
     from clippool.formats import Reports, Rules
@@ -45,6 +46,9 @@ GroupBy = Annotated[
 ShardBy = Annotated[
     str | None, typer.Option(help="The column, or key of a sample's metadata, that names tasks.")
 ]
+Where = Annotated[
+    list[str] | None, typer.Option(metavar="COLUMN=VALUE", help="Read only such rows. Repeat it for more.")
+]
 SkipInvalid = Annotated[bool, typer.Option("--skip-invalid", help="Leave invalid rows out, and go on.")]
 
 
@@ -57,6 +61,28 @@ class Weighting(StrEnum):
 class Assignment(StrEnum):
     unknown = "unknown"
     random = "random"
+
+
+class Repeats(StrEnum):
+    last = "last"
+    rollouts = "rollouts"
+    apart = "apart"
+
+
+RepeatsOption = Annotated[
+    Repeats | None,
+    typer.Option(
+        help="A task's later rows replace the earlier, are more rollouts, or in other files are other tasks."
+    ),
+]
+
+
+def _choosing(rules: "Rules", where: list[str] | None, repeats: Repeats | None) -> "Rules":
+    conditions = [text.partition("=") for text in where or ()]
+    if not all(column and sign for column, sign, _ in conditions):
+        raise typer.BadParameter("write it as COLUMN=VALUE", param_hint="--where")
+    pairs = tuple((column, value.strip()) for column, _, value in conditions)
+    return replace(rules, where=pairs, repeats=repeats.value if repeats else None)
 
 
 def register(app: typer.Typer) -> None:
@@ -88,6 +114,8 @@ def pool(
     filter_name: Filter = None,
     group_by: GroupBy = None,
     shard_by: ShardBy = None,
+    where: Where = None,
+    repeats: RepeatsOption = None,
     shards: Annotated[
         int | None, typer.Option(min=1, max=limits.MAX_SHARDS, help="How many shards were planned.")
     ] = None,
@@ -118,11 +146,13 @@ def pool(
         check_value_range(value_range)
     names = tuple(dict.fromkeys(metrics or ()))
     rules = Rules(job, shards, value_range, skip_invalid, names, filter_name, group_by, shard_by)
-    reports = _read(files, rules)
+    reports = _read(files, _choosing(rules, where, repeats))
     if len(reports.jobs) > 1:
         raise Invalid(f"the file has several jobs: {render.some(reports.jobs)}. Choose one with --job")
     given = {"rollouts_per_shard": rollouts_per_shard, "weighting": weighting and weighting.value}
-    spec = reports.spec_fields() | {name: value for name, value in given.items() if value}
+    spec = reports.spec_fields(with_names=print_spec) | {
+        name: value for name, value in given.items() if value
+    }
     spec["assignment"] = assignment.value
     if print_spec:
         render.print_json(spec)
@@ -132,7 +162,8 @@ def pool(
     if spec["weighting"] == "shards":
         _note_uneven(reports, result)
     if reports.names:
-        _name_samples(reports.names, {"missing": result.missing, "outlying": result.flags["outlying"]})
+        named = {"missing": result.missing, "short": result.short, "outlying": result.flags["outlying"]}
+        _name_samples(reports.names, named)
     elif result.missing == {0} and 0 not in reports.invalid:
         _note("shards count from 0, so shard 0 is missing")
 
@@ -140,7 +171,7 @@ def pool(
 def _pool(reports: "Reports", spec: dict[str, Any]) -> Result:
     import numpy as np
 
-    from clippool.pooling import pool_counted
+    from clippool.pooling import arguments_of, pool_counted
 
     rows, keys = reports.rows, [key_of(name) if name else 0 for name in reports.workers]
     result = pool_counted(
@@ -148,24 +179,19 @@ def _pool(reports: "Reports", spec: dict[str, Any]) -> Result:
         rows["values"],
         np.array(keys, np.uint64)[reports.worker],
         dict(zip(keys, reports.workers, strict=True)).__getitem__,
-        total_shards=reports.shards,
         unscored=rows["unscored"],
-        group=reports.groups.place if reports.groups else None,
-        group_names=tuple(spec.get("groups", ())),
-        metrics={name: metric.get("value_range") for name, metric in spec.get("metrics", {}).items()} or None,
-        rollouts_per_shard=spec.get("rollouts_per_shard"),
-        value_range=spec.get("value_range"),
-        weighting=spec["weighting"],
-        assignment=spec["assignment"],
         conflicting=reports.conflicting,
+        **arguments_of(msgspec.convert(spec | {"deadline_s": 1}, Spec)),
     )
     return msgspec.structs.replace(result, flags=result.flags | {"invalid": reports.invalid})
 
 
 def _note_uneven(reports: "Reports", result: Result) -> None:
     """Tasks that ran more often than others pull the mean of all rollouts away from the mean of tasks."""
-    estimates, _, ns = reports.rows["values"][:, 0].T
-    sizes = ns + reports.rows["unscored"]
+    rows = reports.rows[reports.rows["values"][:, 0, 2] > 0]
+    if not len(rows):
+        return
+    estimates, sizes = rows["values"][:, 0, 0], rows["values"][:, 0, 2] + rows["unscored"]
     by_task, by_rollout = (
         render.figure(mean, result.stderr) for mean in (estimates.mean(), estimates @ sizes / sizes.sum())
     )
@@ -191,6 +217,8 @@ def report(
     filter_name: Filter = None,
     group_by: GroupBy = None,
     shard_by: ShardBy = None,
+    where: Where = None,
+    repeats: RepeatsOption = None,
     first_shard: Annotated[
         int | None, typer.Option(min=0, help="For a file with part of a job: the shard that its shard 0 is.")
     ] = None,
@@ -215,7 +243,11 @@ def report(
     rules = Rules(
         job, None, None, skip_invalid, names, filter_name, group_by, shard_by, not metrics and bool(declared)
     )
-    reports = _read(files, rules)
+    names_of_job = spec.shard_names if spec and first_shard is None else None
+    rules = replace(rules, job_shards=spec.shards if spec and not names_of_job else None)
+    reports = _read(files, _choosing(rules, where, repeats))
+    if names_of_job and reports.names:
+        reports = reports.renumbered(names_of_job)
     if reports.jobs == [""]:
         raise Invalid("the file has no job column: name the job with --job")
     if (first_shard or 0) + reports.shards > limits.MAX_SHARDS:

@@ -37,6 +37,8 @@ def check_fit(reports: Reports, spec: Spec, first_shard: int) -> Iterator[str]:
     sizes = rows["values"][:, 0, 2] + rows["unscored"]
     if reports.weighting == "shards" != spec.weighting and sizes.min() < sizes.max():
         yield f"the job weighs shards by their rollouts, which differ here; {advice}"
+    if reports.own_scores and not spec.own_scores:
+        yield f"the job lacks own_scores, so it may cut far scores as lies; {advice}"
     if reports.groups and not spec.groups:
         yield f"the job has no groups, so those of the file are not used; {advice}"
     elif reports.groups and spec.groups:

@@ -8,7 +8,8 @@ from contextlib import contextmanager
 from io import BytesIO
 from typing import Any, BinaryIO
 
-from clippool.formats import delimited, inspect_log, lm_eval, records
+from clippool.formats import delimited, inspect_log, lm_eval, records, unlike
+from clippool.formats.inspect_metrics import Log
 from clippool.formats.reports import Reports, build
 from clippool.formats.rules import Rules
 from clippool.formats.sources import Source, find
@@ -35,7 +36,13 @@ def read(sources: Sequence[Source], rules: Rules) -> Reports:
         )
     with _naming(sources[0].name if len(sources) == 1 else f"{len(sources):,} files"):
         if _TABLE in kinds:
-            return build(join(contents), rules)
+            chosen = {name: table for name, table in contents.items() if len(table)}
+            if rules.where and not chosen:
+                found = next((note for table in contents.values() for note in table.notes[-1:]), "")
+                raise Invalid(f"no row has {' and '.join(map('='.join, rules.where))}; {found}")
+            return build(join(chosen if rules.where else contents, rules.repeats == "apart"), rules)
+        if rules.where or rules.repeats == "apart":
+            raise Invalid("--where and --repeats apart apply only to tables, not to a harness's logs")
         return build((inspect_log if _INSPECT in kinds else lm_eval).read(contents, rules), rules)
 
 
@@ -47,10 +54,10 @@ def _naming(name: str) -> Iterator[None]:
         raise Invalid(f"{name}: {error}") from None
 
 
-def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | inspect_log.Log | lm_eval.Task]:
+def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | Log | lm_eval.Task]:
     start = file.read(len(_ZIP_MAGIC))
     if start == _ZIP_MAGIC:
-        return _INSPECT, inspect_log.unpack(file if file.seekable() else BytesIO(start + file.read()))
+        return _INSPECT, inspect_log.unpack(file if file.seekable() else BytesIO(start + file.read()), rules)
     text = _decode(start + file.read())
     found = records.flatten(records.parse(text), rules) if records.is_json(text) else None
     if found and found.values:
@@ -61,11 +68,13 @@ def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | in
             return _INSPECT, first
         if lm_eval.is_sample(first):
             return _LM_EVAL, lm_eval.load(found, source.path)
-        if type(first.get("results")) is dict:
+        if lm_eval.is_totals(first):
             raise Invalid("it has only totals; run lm-eval with --log_samples, and read its samples file")
     if rules.filter_name is not None:
         raise Invalid("--filter and --reducer apply only to lm-eval samples and Inspect AI logs")
-    return _TABLE, records.read(found, rules) if found else delimited.read(text, rules)
+    return _TABLE, unlike.select(
+        records.read(found, rules) if found else delimited.read(text, rules), rules.where
+    )
 
 
 def _decode(data: bytes) -> str:

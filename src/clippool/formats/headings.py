@@ -27,7 +27,7 @@ _STANDARD = {spelling: name for name, others in _SPELLINGS.items() for spelling 
 _TASK_WORDS = ("instance", "problem", "question", "example", "item", "prompt", "case", "task")
 # A file may have several of these. The first that it has counts, unless it has a column from above.
 _FALLBACKS = {
-    "sample": [*(f"{word}id" for word in _TASK_WORDS), "taskname", "id", *_TASK_WORDS],
+    "sample": [*(f"{word}id" for word in _TASK_WORDS), "taskname", "testidx", "id", *_TASK_WORDS],
     "rollout": ["trial", "trialid", "trialindex", "repeat", "repetition"],
     "group": ["suite", "suites", "group", "groups"],
 }
@@ -44,25 +44,25 @@ class Named(NamedTuple):
         return "estimate" in self.names or "score" in self.names
 
 
-def _plain(heading: str) -> str:
+def plain(heading: str) -> str:
     return _PUNCTUATION.sub("", heading).casefold()
 
 
 def name_columns(headings: Sequence[str], rules: Rules) -> Named:
-    plain = [_plain(heading) for heading in headings]
-    names = [_STANDARD.get(word) for word in plain]
+    words = [plain(heading) for heading in headings]
+    names = [_STANDARD.get(word) for word in words]
     metrics = _name_metrics(headings, names, rules)
     for name, asked in (("sample", rules.shard_by), ("group", rules.group_by)):
         if asked is not None:
             replaced = ("shard", "sample") if name == "sample" else (name,)
             names = [None if old in replaced else old for old in names]
-            names = [name if word == _plain(asked) else old for word, old in zip(plain, names, strict=True)]
+            names = [name if word == plain(asked) else old for word, old in zip(words, names, strict=True)]
     notes = []
     for name, spellings in _FALLBACKS.items():
         asked = {"sample": rules.shard_by, "group": rules.group_by}.get(name)
         if asked is not None or name in names or (name == "sample" and "shard" in names):
             continue
-        free = [at for word in spellings for at, old in enumerate(names) if old is None and plain[at] == word]
+        free = [at for word in spellings for at, old in enumerate(names) if old is None and words[at] == word]
         if free:
             names[free[0]] = name
             if name == "sample":
@@ -75,20 +75,20 @@ def name_columns(headings: Sequence[str], rules: Rules) -> Named:
 def _name_metrics(headings: Sequence[str], names: list[str | None], rules: Rules) -> list[str]:
     """Rename the columns of named metrics: scores under "cost", reports under "cost.estimate" and so on."""
     dotted = [
-        (owner, _STANDARD.get(_plain(value))) for owner, _, value in (h.rpartition(".") for h in headings)
+        (owner, _STANDARD.get(plain(value))) for owner, _, value in (h.rpartition(".") for h in headings)
     ]
     has_plain = "estimate" in names or "score" in names
     offered = [owner for owner, value in dotted if owner and value in ("estimate", "score")]
     found: dict[str, dict[int, str]] = {}
     for metric in rules.metrics or ([] if has_plain else dict.fromkeys(offered)):
-        word = _plain(metric)
-        if word in map(_plain, offered):
+        word = plain(metric)
+        if word in map(plain, offered):
             found[metric] = {
                 at: value
                 for at, (owner, value) in enumerate(dotted)
-                if value in VALUES and _plain(owner) == word
+                if value in VALUES and plain(owner) == word
             }
-        elif scores := {at: "score" for at, heading in enumerate(headings) if _plain(heading) == word}:
+        elif scores := {at: "score" for at, heading in enumerate(headings) if plain(heading) == word}:
             found[metric] = scores
     if rules.metrics_of_job and has_plain and rules.metrics[0] not in found:  # the headline needs no name
         found = {rules.metrics[0]: {at: name for at, name in enumerate(names) if name in VALUES}} | found

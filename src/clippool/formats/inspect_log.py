@@ -6,8 +6,23 @@ import sys
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
+from datetime import datetime
+from statistics import fmean
 from typing import Any, BinaryIO
 
+from clippool.formats.inspect_metrics import (
+    Figure,
+    Log,
+    all_declared,
+    converts_scores,
+    figures_of,
+    metric_of,
+    option,
+    options_in,
+    own_mean,
+    weighs_groups_alike,
+)
+from clippool.formats.inspect_scores import Reduction, Scores, run_of, scores_of
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
@@ -19,12 +34,9 @@ if sys.version_info >= (3, 14):
 else:
     from backports.zstd import ZstdError, zipfile
 
-Log = dict[str, Any]
-Scores = dict[str, Any]  # by metric: a scorer's name, or "scorer/key" where the scorer gives several values
-
-_GRADES = {"C": 1.0, "P": 0.5, "I": 0.0, "N": 0.0}
-_ANSWERS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
 _JOURNAL = "_journal/summaries/"
+_CUT_IN_SUMMARIES = ("invalidation", "metadata", "scores")
+_CUT_MARKS = ("...", "Key removed from summary (> 1k)")
 _MAX_MEMBER_BYTES = 2**31
 _MAX_PLANNED_ROLLOUTS = 10**7
 
@@ -33,8 +45,8 @@ def is_log(document: Any) -> bool:
     return type(document) is dict and type(document.get("eval")) is dict and "version" in document
 
 
-def unpack(file: BinaryIO) -> Log:
-    """The `.json` form of an `.eval` archive. Its summaries have every score, so transcripts stay packed."""
+def unpack(file: BinaryIO, rules: Rules) -> Log:
+    """The `.json` form of an `.eval` archive. Transcripts stay packed where the summaries will do."""
     try:
         with zipfile.ZipFile(file) as archive:
             names = set(archive.namelist())
@@ -53,14 +65,15 @@ def unpack(file: BinaryIO) -> Log:
                 samples = [sample for part in parts for sample in load(part)]
                 reductions = load("reductions.json") if "reductions.json" in names else None
                 log: Log = {**load(header), "samples": samples, "reductions": reductions}
-                if log.get("invalidated"):  # only a sample's full record says so
-                    full = (
-                        load(name) for name in names if name.startswith("samples/") and name.endswith(".json")
+                if _summaries_fall_short(log, rules):
+                    records = (
+                        name for name in names if name.startswith("samples/") and name.endswith(".json")
                     )
-                    invalid = {_run_of(sample) for sample in full if sample.get("invalidation")}
-                    log["samples"] = [
-                        sample | {"invalidation": _run_of(sample) in invalid} for sample in samples
-                    ]
+                    full = {
+                        run_of(record): {key: record.get(key) for key in _CUT_IN_SUMMARIES}
+                        for record in map(load, records)
+                    }
+                    log["samples"] = [sample | full.get(run_of(sample), {}) for sample in samples]
                 return log
     except (
         zipfile.BadZipFile,
@@ -77,6 +90,18 @@ def unpack(file: BinaryIO) -> Log:
     raise Invalid("it is a zip archive, but not an Inspect AI log; save a spreadsheet as CSV")
 
 
+def _summaries_fall_short(log: Log, rules: Rules) -> bool:
+    """A summary cuts long metadata, and does not say that its sample was invalidated or its score edited."""
+    keys = {rules.shard_by, rules.group_by}
+    keys.update(str(key) for name in ("cluster", "group_key") for key in options_in(all_declared(log), name))
+    values = ((sample.get("metadata") or {}).get(key) for sample in log["samples"] for key in keys if key)
+    return (
+        bool(log.get("invalidated"))
+        or any(type(value) is str and value.endswith(_CUT_MARKS) for value in values)
+        or any(Reduction(log, reducer).differing for reducer in _reducers(log))
+    )
+
+
 @dataclass
 class _Sample:
     """One sample of one log."""
@@ -84,6 +109,7 @@ class _Sample:
     log: str
     task: str
     id: str
+    is_rerun: bool = False  # of a finished run that is no retry, so it replaces all that came before
     metadata: dict[str, Any] | None = None  # None if it never ran
     runs: dict[Any, Scores] = field(default_factory=dict)  # by epoch; empty scores for one that gave none
 
@@ -101,30 +127,63 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
         raise Invalid(f"the logs are of several models: {listed(models)}. Give one model's logs at a time")
     notes: list[str] = []
     samples: list[_Sample] = []
-    for name, log in logs.items():
+    tasks: dict[str, Log] = {}  # each one's latest log
+    for name, log in sorted(logs.items(), key=lambda item: _time_of(item[1])):
         own_notes: list[str] = []
-        reducer = _choose_reducer(log, rules.filter_name, own_notes)
-        samples += _samples(name, _task_of(log, logs), log, reducer, own_notes)
+        task, reducer = _task_of(log, logs), _choose_reducer(log, rules.filter_name, own_notes)
+        is_retry = task in tasks and tasks[task]["eval"].get("task_id") == log["eval"].get("task_id")
+        is_rerun = log.get("status") == "success" and not is_retry
+        samples += (
+            replace(one, is_rerun=is_rerun) for one in _samples(name, task, log, reducer, rules, own_notes)
+        )
         notes += [f"{name}: {note}" for note in own_notes] if len(logs) > 1 else own_notes
-    first, *others = logs.values()
+        tasks[task] = log
+    if rules.repeats != "rollouts":
+        samples = _latest(samples, notes)
+    first = tasks[_task_of(next(iter(logs.values())), logs)]
     metrics = _choose_metrics(first, samples, rules, notes)
+    metrics = _without_converted(metrics, tasks, samples, rules, notes)
     runs = [(sample, epoch) for sample in samples for epoch in sample.runs]
 
     def place(row: int) -> str:
         sample, epoch = runs[row]
-        return f"{f'{sample.log}, ' if others else ''}sample {shown(sample.id)}, epoch {epoch}"
+        return f"{f'{sample.log}, ' if len(logs) > 1 else ''}sample {shown(sample.id)}, epoch {epoch}"
 
     table = Table({}, place, metrics=[asked for asked, _ in metrics], notes=notes)
     for at, (_, metric) in enumerate(metrics):
         table.columns[table.column("score", at)] = [sample.runs[epoch].get(metric) for sample, epoch in runs]
-    summary = _summary(first, metrics[0][1], _choose_reducer(first, rules.filter_name, []))
-    _add_ids(table, runs, rules, summary)
-    table.harness_mean = None if others else _own_mean(summary)
+    _add_ids(table, runs, rules, tasks, metrics[0][1])
+    if len(logs) == 1:
+        table.harness_mean = own_mean(_figures(first, metrics[0][1], rules))
     return table
 
 
-def _run_of(sample: dict[str, Any]) -> tuple[str, Any]:
-    return str(sample["id"]), sample["epoch"]
+def _time_of(log: Log) -> tuple[float, str]:
+    """`created` is only to the second."""
+    try:
+        created = datetime.fromisoformat(log["eval"].get("created", "")).timestamp()
+    except ValueError:
+        created = 0
+    return created, max((sample.get("started_at") or "" for sample in log.get("samples") or []), default="")
+
+
+def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
+    """Each sample once, by its latest scores. Earlier logs fill only what a retry or a broken run lacks."""
+    latest: dict[tuple[str, str], _Sample] = {}
+    replaced: dict[str, int] = {}
+    for sample in samples:
+        if earlier := latest.get((sample.task, sample.id)):
+            kept = {} if sample.is_rerun else earlier.runs
+            sample.runs = {epoch: scores or kept.get(epoch, {}) for epoch, scores in sample.runs.items()}
+            sample.metadata = earlier.metadata if sample.metadata is None else sample.metadata
+            if any(scores and scores is not sample.runs.get(epoch) for epoch, scores in earlier.runs.items()):
+                replaced[earlier.log] = replaced.get(earlier.log, 0) + 1
+        latest[sample.task, sample.id] = sample
+    notes += [
+        f"{log}: left out {count:,} of its samples, which a later log has; --repeats rollouts counts both"
+        for log, count in replaced.items()
+    ]
+    return list(latest.values())
 
 
 def _task_of(log: Log, logs: dict[str, Log]) -> str:
@@ -139,17 +198,24 @@ def _task_of(log: Log, logs: dict[str, Log]) -> str:
     return " ".join([name, *telling])
 
 
+def _reducers(log: Log) -> list[str]:
+    """Those that the task names."""
+    return list(log["eval"].get("config", {}).get("epochs_reducer") or [])
+
+
 def _choose_reducer(log: Log, asked: str | None, notes: list[str]) -> str:
-    reducers = log["eval"].get("config", {}).get("epochs_reducer") or ["mean"]
+    reducers = _reducers(log) or ["mean"]
     return choose("reducer", asked, reducers if asked is None else {*reducers, "mean"}, notes)
 
 
-def _samples(name: str, task: str, log: Log, reducer: str, notes: list[str]) -> Iterator[_Sample]:
+def _samples(
+    name: str, task: str, log: Log, reducer: str, rules: Rules, notes: list[str]
+) -> Iterator[_Sample]:
     """Every sample that the run planned, with every planned epoch."""
     if (status := log.get("status", "started")) != "success":
         notes.append(f"the run's status is {shown(status)}, not 'success'")
     entries = log.get("samples") or []
-    latest = {_run_of(entry): entry for entry in entries}  # as in Inspect, a requeued run replaces the last
+    latest = {run_of(entry): entry for entry in entries}  # as in Inspect, a requeued run replaces the last
     if requeued := len(entries) - len(latest):
         notes.append(f"left out {requeued:,} of the entries, because their samples ran again")
     invalid = {run for run, entry in latest.items() if entry.get("invalidation")}
@@ -159,50 +225,17 @@ def _samples(name: str, task: str, log: Log, reducer: str, notes: list[str]) -> 
     epochs = range(1, (log["eval"].get("config", {}).get("epochs") or 1) + 1)
     if len(set(ids)) * len(epochs) > _MAX_PLANNED_ROLLOUTS:
         raise Invalid(f"it plans more than {_MAX_PLANNED_ROLLOUTS:,} rollouts")
-    samples = {
-        id: _Sample(name, task, id, None, {epoch: {} for epoch in epochs}) for id in dict.fromkeys(ids)
-    }
+    samples = {id: _Sample(name, task, id, runs={epoch: {} for epoch in epochs}) for id in dict.fromkeys(ids)}
     for (id, epoch), entry in latest.items():
         samples[id].metadata = entry.get("metadata") or {}
         samples[id].runs[epoch] = {} if (id, epoch) in invalid else scores_of(entry.get("scores") or {})
-    if reducer != "mean":
-        reduced, spoiled = _reduced(log, reducer), {id for id, _ in invalid}
+    # A maximum, a pass@k or a mean with its own conversion is no mean of the epochs' scores.
+    reduction = Reduction(log, reducer) if reducer in _reducers(log) and rules.filter_name != "mean" else None
+    if reduction and (reducer != "mean" or not reduction.is_default or log.get("converts_epochs")):
+        reduced, spoiled = reduction.by_sample(), {id for id, _ in invalid}
         for id, sample in samples.items():
             sample.runs = {reducer: {} if id in spoiled else reduced.get(id, {})}
     return iter(samples.values())
-
-
-def scores_of(by_scorer: dict[str, Any]) -> Scores:
-    scores: Scores = {}
-    for scorer, score in by_scorer.items():
-        if type(value := score["value"]) is dict:
-            scores |= {f"{scorer}/{key}": _number(part) for key, part in value.items()}
-        else:
-            scores[scorer] = _number(value)
-    return {
-        name: value for name, value in scores.items() if value is not None and value == value
-    }  # NaN: unscored
-
-
-def _number(value: Any) -> Any:
-    """As Inspect's `value_to_float`, except that what it cannot read stays as it is, to be refused."""
-    if type(value) is not str:
-        return float(value) if type(value) is bool else value
-    try:
-        return float(_GRADES.get(value, _ANSWERS.get(value.lower(), value)))
-    except ValueError:
-        return value
-
-
-def _reduced(log: Log, reducer: str) -> dict[str, Scores]:
-    """A maximum or pass@k of epochs is no mean of them, so each sample gets Inspect's one reduced score."""
-    reduced: dict[str, Scores] = {}
-    for reduction in log.get("reductions") or []:
-        for sample in reduction["samples"] if reduction.get("reducer") == reducer else []:
-            reduced.setdefault(str(sample["sample_id"]), {}).update(scores_of({reduction["scorer"]: sample}))
-    if not reduced:
-        raise Invalid(f"the log has no scores reduced by {shown(reducer)}; --reducer mean pools its epochs")
-    return reduced
 
 
 def _choose_metrics(
@@ -214,7 +247,7 @@ def _choose_metrics(
         is_numeric[name] = is_numeric.get(name, True) and type(value) in (int, float) and math.isfinite(value)
     results = log.get("results") or {}
     headline = results.get("headline") or log["eval"].get("headline_metric") or {}
-    summarized = [_metric_of(score) for score in results.get("scores") or []]
+    summarized = [metric_of(score) for score in results.get("scores") or []]
     preferred = [f"{headline.get('scorer')}/{headline.get('score')}", headline.get("scorer"), *summarized]
     names = list(dict.fromkeys(name for name in [*preferred, *is_numeric] if name in is_numeric))
     if not rules.metrics and (others := [name for name in names[1:] if not is_numeric[name]]):
@@ -230,62 +263,80 @@ def _choose_metrics(
     return [(asked_as.get(name, name), name) for name in chosen]
 
 
-def _metric_of(summary: dict[str, Any]) -> str:
-    scorer, name = summary.get("scorer"), summary["name"]
-    return str(name) if scorer in (name, None) else f"{scorer}/{name}"
+def _figures(log: Log, metric: str, rules: Rules) -> list[Figure]:
+    return figures_of(log, metric, _choose_reducer(log, rules.filter_name, []))
 
 
-def _summary(log: Log, metric: str, reducer: str) -> dict[str, dict[str, Any]]:
-    """Inspect's own figures for a metric, by name, each with its `value` and `params`."""
-    for summary in (log.get("results") or {}).get("scores") or []:
-        if _metric_of(summary) == metric and (summary.get("reducer") or "mean") == reducer:
-            return dict(summary["metrics"])
-    # An unfinished run has no figures, but its header says which it would have had.
-    for scorer in log["eval"].get("scorers") or []:
-        if metric.partition("/")[0] == scorer["name"].rpartition("/")[2]:
-            planned = log["eval"].get("metrics") or scorer.get("metrics") or []
-            planned = planned.get(metric.partition("/")[2], []) if type(planned) is dict else planned
-            return {str(at): {"params": one.get("options") or {}} for at, one in enumerate(planned)}
-    return {}
+def _without_converted(
+    metrics: list[tuple[str, str]],
+    tasks: dict[str, Log],
+    samples: list[_Sample],
+    rules: Rules,
+    notes: list[str],
+) -> list[tuple[str, str]]:
+    """Scores that the team's own function converts count only if Inspect's figure shows that it kept them."""
+
+    def is_changed(metric: str, task: str) -> bool:
+        if not converts_scores(figures := _figures(tasks[task], metric, rules)):
+            return False
+        scores = [
+            [run[metric] for run in one.runs.values() if type(run.get(metric)) in (int, float)]
+            for one in samples
+            if one.task == task
+        ]
+        means, figure = [fmean(own) for own in scores if own], own_mean(figures)
+        return figure is None or not means or not math.isclose(fmean(means), figure, abs_tol=1e-9)
+
+    changed = [asked for asked, metric in metrics if any(is_changed(metric, task) for task in tasks)]
+    if changed and (rules.metrics or changed[0] == metrics[0][0]):
+        raise Invalid(
+            f"the task converts the scores of {shown(changed[0])} with its own to_float, which no log "
+            "records. Have the scorer return the numbers themselves, or choose another metric"
+        )
+    if changed:
+        notes.append(f"left out the metrics whose scores the task converts itself: {listed(changed)}")
+    return [one for one in metrics if one[0] not in changed]
 
 
-def _option(summary: dict[str, dict[str, Any]], name: str) -> Any:
-    return next(filter(None, ((figure.get("params") or {}).get(name) for figure in summary.values())), None)
+def _add_ids(
+    table: Table, runs: list[tuple[_Sample, Any]], rules: Rules, tasks: dict[str, Log], metric: str
+) -> None:
+    """Shards and groups, by the keys that the caller names, else those of each task's own metrics."""
+    figures = {task: _figures(log, metric, rules) for task, log in tasks.items()}
 
-
-def _own_mean(summary: dict[str, dict[str, Any]]) -> float | None:
-    values = (summary.get(name, {}).get("value") for name in ("accuracy", "mean"))
-    return next((float(value) for value in values if isinstance(value, int | float)), None)
-
-
-def _add_ids(table: Table, runs: list[tuple[_Sample, Any]], rules: Rules, summary: dict[str, Any]) -> None:
-    """Shards and groups, by the keys that the caller names, else those of the log's own metrics."""
-    metadata = {(one.task, one.id): one.metadata for one, _ in runs if one.metadata is not None}
-
-    def values_of(key: str) -> list[Any]:
-        keys = dict.fromkeys(name for one in metadata.values() for name in one)
-        if key not in keys:
-            raise Invalid(f"no sample has the metadata key {shown(key)}; found {listed(keys)}")
-        return [metadata.get((one.task, one.id), {}).get(key) for one, _ in runs]
+    def values_of(keys: dict[str, Any]) -> list[Any]:
+        found = dict.fromkeys(name for one, _ in runs for name in one.metadata or ())
+        for key in keys.values():
+            if key and key not in found:
+                raise Invalid(f"no sample has the metadata key {shown(key)}; found {listed(found)}")
+        return [(one.metadata or {}).get(keys[one.task]) for one, _ in runs]
 
     columns, notes = table.columns, table.notes
     columns["task"] = [one.task for one, _ in runs]
     columns["id"] = columns["sample"] = [one.id for one, _ in runs]
     columns["rollout"] = [f"{one.id} {epoch}" for one, epoch in runs]
-    if cluster := rules.shard_by or _option(summary, "cluster"):
-        pairs = zip(values_of(cluster), columns["id"], strict=True)
-        columns["sample"] = [f"sample {id}" if value is None else str(value) for value, id in pairs]
+    # Samples that are not independent for one metric are not for any.
+    clusters = {
+        task: rules.shard_by or option([figures[task], all_declared(log)], "cluster")
+        for task, log in tasks.items()
+    }
+    if keys := dict.fromkeys(filter(None, clusters.values())):
+        columns["sample"] = [
+            " ".join(str(value).split())
+            if value is not None
+            else f"sample {one.id}"
+            if clusters[one.task]
+            else one.id
+            for value, (one, _) in zip(values_of(clusters), runs, strict=True)
+        ]
         table.by_rollout = True
-        notes.append(f"samples with the same {shown(cluster)} are not independent, so they are one shard")
-    several = len(set(columns["task"])) > 1
-    if key := rules.group_by or _option(summary, "group_key"):
-        pairs = zip(values_of(key), columns["task"], strict=True)
+        notes.append(f"samples with the same {listed(keys)} are not independent, so they are one shard")
+    several = len(tasks) > 1
+    group_keys = {task: rules.group_by or option(own, "group_key") for task, own in figures.items()}
+    if several or any(group_keys.values()):
+        pairs = zip(values_of(group_keys), columns["task"], strict=True)
         columns["group"] = [task if value is None and several else value for value, task in pairs]
-    elif several:
-        columns["group"] = columns["task"]
-    if _option(summary, "all") == "groups":
-        value = summary.get(_option(summary, "all_label") or "all", {}).get("value")
-        figure = f", {value:g}," if isinstance(value, int | float) else ""
-        notes.append(
-            f"Inspect's headline{figure} weighs the groups alike; this estimate weighs samples alike"
-        )
+    [own, *others] = figures.values()
+    if not others and weighs_groups_alike(own) and rules.group_by in (None, option(own, "group_key")):
+        table.equal_groups = True
+        notes.append("the groups weigh alike, as in Inspect's headline")

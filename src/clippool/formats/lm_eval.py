@@ -6,7 +6,7 @@ import re
 from dataclasses import replace
 from pathlib import Path
 from statistics import fmean
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from clippool.formats.records import Documents
 from clippool.formats.rules import Rules, choose, choose_metrics
@@ -16,6 +16,7 @@ from clippool.model.errors import Invalid
 _NOT_METRICS = {"doc_id", "doc", "target", "arguments", "resps", "filtered_resps", "filter"}
 _FILE_NAME = re.compile(r"samples_(?P<task>.+)_(?P<time>\d{4}-\d\d-\d\dT[^_]+)\.jsonl")
 _NOT_APPLICABLE = -1  # what RULER scores a document in the metrics of the other lengths
+_MAX_GROUP_DEPTH = 8
 
 
 class Task(NamedTuple):
@@ -23,6 +24,8 @@ class Task(NamedTuple):
     records: Documents
     figures: dict[str, Any]  # the harness's own, by "metric,filter", if its results file is beside this one
     model: str | None
+    time: str = ""
+    totals: dict[str, Any] | None = None  # the whole results file
 
 
 class _Document(NamedTuple):
@@ -37,17 +40,21 @@ def is_sample(record: dict[str, Any]) -> bool:
     return "doc_id" in record and ("resps" in record or "filtered_resps" in record or "metrics" in record)
 
 
+def is_totals(record: dict[str, Any]) -> bool:
+    tasks = record.get("results")
+    return type(tasks) is dict and all(type(figures) is dict for figures in tasks.values())
+
+
 def load(records: Documents, path: Path | None) -> Task:
     named = _FILE_NAME.fullmatch(path.name) if path else None
     if not path or not named:
         return Task("", records, {}, None)
     try:
         results = json.loads(path.with_name(f"results_{named['time']}.json").read_bytes())
-        return Task(
-            named["task"], records, dict(results["results"][named["task"]]), results.get("model_name")
-        )
+        figures = dict(results["results"][named["task"]])
+        return Task(named["task"], records, figures, results.get("model_name"), named["time"], results)
     except (OSError, ValueError, KeyError, TypeError):
-        return Task(named["task"], records, {}, None)
+        return Task(named["task"], records, {}, None, named["time"])
 
 
 def read(tasks: dict[str, Task], rules: Rules) -> Table:
@@ -61,6 +68,8 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
         rules = replace(rules, metrics=names, filter_name=rules.metrics[0].partition(",")[2])
     notes: list[str] = []
     refused: dict[str, str] = {}
+    if rules.repeats != "rollouts":
+        tasks = _latest_runs(tasks, rules, notes)
     documents = [one for file, task in tasks.items() for one in _documents(file, task, rules, refused, notes)]
     metrics = _choose_metrics(documents, refused, rules, notes)
     # A task with no such metric at all is kept, so that its documents show as missing.
@@ -70,17 +79,85 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
             f"left out {others:,} of the documents, whose {shown(metrics[0])} is -1, as the harness does"
         )
 
+    elsewhere = [
+        name for name in metrics if any(name in one.sample and name not in one.scores for one in kept)
+    ]
+    if rules.metrics and elsewhere:
+        raise Invalid(
+            f"{shown(metrics[0])} and {shown(elsewhere[0])} are of different documents: pool each alone"
+        )
+    if elsewhere:
+        notes.append(f"left out the metrics that are of other documents: {listed(elsewhere)}")
+        metrics = [name for name in metrics if name not in elsewhere]
+
     def place(row: int) -> str:
         one = kept[row]
         return f"{f'{one.file}, ' if len(tasks) > 1 else ''}{one.task.records.place(one.index_in_file)}"
 
-    table = Table(
-        _ids(kept, rules, whole=not others), place, metrics=metrics, notes=list(dict.fromkeys(notes))
-    )
+    ids = _ids(kept, rules, has_own_ids=not others and not _is_subset(kept, rules))
+    table = Table(ids, place, metrics=metrics, notes=list(dict.fromkeys(notes)))
     table.by_rollout = rules.shard_by is not None
     for at, metric in enumerate(metrics):
         table.columns[table.column("score", at)] = [one.scores.get(metric) for one in kept]
+    if not rules.group_by:
+        _follow_group(table, kept)
     return table
+
+
+def _latest_runs(tasks: dict[str, Task], rules: Rules, notes: list[str]) -> dict[str, Task]:
+    """Without the files whose documents all ran again later."""
+    later: dict[str, dict[str, str]] = {}  # by task, then by document: its latest file
+    kept = dict(tasks)
+    for file, task in sorted(tasks.items(), key=lambda item: item[1].time, reverse=True):
+        known = later.setdefault(task.name, {})
+        ids = {str(record.get("doc_id")) for record in task.records.values}
+        rerun = [known[id] for id in sorted(ids & known.keys()) if tasks[known[id]].time > task.time]
+        if len(rerun) == len(ids):
+            notes.append(f"left out {file}, because {rerun[0]} is a later run of it")
+            del kept[file]
+        elif rerun and rules.repeats != "last":
+            raise Invalid(
+                f"{rerun[0]} is a later run of only {len(rerun):,} of the {len(ids):,} documents of {file}. "
+                "Give one of them, or pass --repeats last for each document's latest score"
+            )
+        later[task.name] = dict.fromkeys(ids, file) | known
+    return dict(sorted(kept.items(), key=lambda item: item[1].time))
+
+
+def _is_subset(documents: list[_Document], rules: Rules) -> bool:
+    """Whether the harness ran only these documents, so that the gaps in their numbers are not missing."""
+    ids = {str(one.sample.get("doc_id")) for one in documents}
+    is_whole = all(one.task.figures for one in documents)
+    is_all_planned = (rules.shards or rules.job_shards or len(ids)) == len(ids)
+    return is_whole and is_all_planned and ids != set(map(str, range(len(ids))))
+
+
+def _follow_group(table: Table, documents: list[_Document]) -> None:
+    """Weigh the tasks as the harness's group of just these tasks does, if it has one."""
+    by_task: dict[str, list[float]] = {}
+    for one in documents:
+        if isinstance(score := one.scores.get(table.metrics[0]), int | float) and abs(score) < 1e50:
+            by_task.setdefault(one.task.name, []).append(score)
+    totals = documents[0].task.totals or {}
+    key = f"{table.metrics[0]},{documents[0].sample.get('filter', 'none')}"
+    members = totals.get("group_subtasks") or {}
+
+    def tasks_in(name: str, depth: int = 0) -> set[str]:
+        parts = members.get(name) if depth < _MAX_GROUP_DEPTH else None
+        return {task for part in parts for task in tasks_in(part, depth + 1)} if parts else {name}
+
+    for name in members if len(by_task) > 1 else ():
+        figure = totals["results"].get(name, {}).get(key)
+        if tasks_in(name) == by_task.keys() and isinstance(figure, int | float):
+            table.harness_mean = figure
+            by_document = fmean(score for scores in by_task.values() for score in scores)
+            if _is_close(fmean(map(fmean, by_task.values())), figure) and not _is_close(by_document, figure):
+                table.equal_groups = True
+                table.notes.append(f"the tasks weigh alike, as in the harness's group {shown(name)}")
+
+
+def _is_close(mean: float, figure: float) -> bool:
+    return math.isclose(mean, figure, rel_tol=1e-6, abs_tol=1e-12)
 
 
 def _documents(
@@ -92,11 +169,17 @@ def _documents(
         by_filter.setdefault(str(record.get("filter", "none")), []).append(index)
     filter_name = choose("filter", rules.filter_name, by_filter, notes)
     documents = [_Document(file, at, task, task.records.values[at], {}) for at in by_filter[filter_name]]
+    partial = _why_partial(task, documents, filter_name)
+    if partial and not (rules.shards or rules.job_shards):
+        raise Invalid(
+            f"it is partial: {partial}. To pool what is there, give the planned number with --shards"
+        )
+    figures = {} if partial else task.figures
     for metric in dict.fromkeys(name for one in documents for name in _metrics(one.sample)):
         having = [one for one in documents if metric in one.sample]
         try:
             skipped = _skipped_value(
-                metric, [one.sample[metric] for one in having], task.figures.get(f"{metric},{filter_name}")
+                metric, [one.sample[metric] for one in having], figures.get(f"{metric},{filter_name}")
             )
         except Invalid as why:
             refused[metric] = str(why)
@@ -105,6 +188,30 @@ def _documents(
             if skipped is None or one.sample[metric] != skipped:
                 one.scores[metric] = one.sample[metric]
     return documents
+
+
+def _why_partial(task: Task, documents: list[_Document], filter_name: str) -> str | None:
+    """What in the results file shows that the harness scored more documents than the samples file has."""
+    count = len({str(one.sample.get("doc_id")) for one in documents})
+    if type(scored := task.figures.get("sample_len")) is int:
+        return f"{shown(task.name)} has {count:,} of its {scored:,} documents" if count < scored else None
+    planned = ((task.totals or {}).get("n-samples") or {}).get(task.name, {}).get("effective")
+    for metric in _metrics(documents[0].sample):
+        scores, figure = (
+            [one.sample.get(metric) for one in documents],
+            task.figures.get(f"{metric},{filter_name}"),
+        )
+        if not all(isinstance(score, int | float) and abs(score) < 1e50 for score in (*scores, figure)):
+            continue
+        if _is_close(mean := fmean(map(float, cast(list[float], scores))), cast(float, figure)):
+            return None
+        # `planned` alone shows nothing, since it ignores --samples.
+        if planned > count if type(planned) is int else set(scores) <= {0, 1}:
+            return (
+                f"the harness's results give {figure:g} for {shown(task.name)}, "
+                f"and the {count:,} documents here give {mean:g}"
+            )
+    return None
 
 
 def _skipped_value(metric: str, entries: list[Any], figure: Any) -> int | None:
@@ -118,7 +225,7 @@ def _skipped_value(metric: str, entries: list[Any], figure: Any) -> int | None:
     applicable = [score for score in scores if score != _NOT_APPLICABLE]
     if scores and isinstance(figure, int | float):
         for skipped, counted in ((_NOT_APPLICABLE, applicable), (None, scores)):
-            if math.isclose(fmean(counted or scores), figure, rel_tol=1e-6, abs_tol=1e-12):
+            if _is_close(fmean(counted or scores), figure):
                 return skipped if counted or metric.isdecimal() else None
         raise Invalid(f"the harness's results give {figure:g}, and the mean is {fmean(scores):g}")
     if len(applicable) == len(scores) or min(applicable, default=0) < 0:
@@ -155,14 +262,18 @@ def _metrics(sample: dict[str, Any]) -> list[str]:
     return [name for name in sample if name not in _NOT_METRICS and not name.endswith("_hash")]
 
 
-def _ids(documents: list[_Document], rules: Rules, whole: bool) -> dict[str, list[Any]]:
+def _ids(documents: list[_Document], rules: Rules, has_own_ids: bool) -> dict[str, list[Any]]:
     """Each task counts its documents from 0, so where files were joined, only hashes tell them apart."""
     ids = [one.sample.get("doc_id") for one in documents]
     tasks = [one.task.name for one in documents]
     hashed = [f"{id}:{one.sample.get('doc_hash')}" for id, one in zip(ids, documents, strict=True)]
     columns: dict[str, list[Any]] = {"task": tasks, "rollout": hashed}
     columns["sample"] = _field(documents, rules.shard_by) if rules.shard_by else hashed
-    if whole and not rules.shard_by and len(set(zip(tasks, hashed, strict=True))) == len(set(map(str, ids))):
+    if (
+        has_own_ids
+        and not rules.shard_by
+        and len(set(zip(tasks, hashed, strict=True))) == len(set(map(str, ids)))
+    ):
         columns["shard"] = ids
     if rules.group_by or len(set(tasks)) > 1:
         columns["group"] = _field(documents, rules.group_by) if rules.group_by else tasks

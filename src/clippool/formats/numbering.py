@@ -1,6 +1,7 @@
 """Each row's shard, and each shard's group."""
 
 import math
+import re
 import unicodedata
 from collections import Counter
 from typing import Any, NamedTuple
@@ -14,8 +15,11 @@ from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ranges_of
 from clippool.model.samples import sample_key
+from clippool.model.spec import key_of
 
 NO_GROUP = "(none)"
+_MAX_NAME_CHARS = 100
+_LONG_HASH = re.compile(r"(?<=:)([0-9a-f]{8})[0-9a-f]{56}$")
 
 
 class Numbering(NamedTuple):
@@ -23,6 +27,7 @@ class Numbering(NamedTuple):
     shards: int  # the highest shard that the file mentions, plus 1
     names: list[str] | None  # shard i is names[i]; None if shards have no names
     has_own_ids: bool  # False if shards were numbered here, by name or by row
+    scopes: list[str] | None = None  # by shard: its task or suite, in which its name is its own
 
 
 class Groups(NamedTuple):
@@ -87,14 +92,15 @@ def _by_name(check: Checker, column: str, wanted: Mask, scope: Ints, scopes: lis
     keys, shard[wanted & named] = np.unique((code * len(scopes) + scope)[wanted & named], return_inverse=True)
     names = [texts[at] for at in (keys // len(scopes)).tolist()]
     _note_lookalikes(names, check.table.notes)
+    within = (keys % len(scopes)).tolist()
     if len(scopes) > 1:
-        uses, within = Counter(names), (keys % len(scopes)).tolist()
+        uses = Counter(names)
         if "task" not in check.table.columns and (shared := [name for name in uses if uses[name] > 1]):
             check.table.notes.append(f"a name that is in several groups is a shard in each: {listed(shared)}")
         names = [
             f"{scopes[at]}/{name}" if uses[name] > 1 else name for name, at in zip(names, within, strict=True)
         ]
-    return Numbering(shard, len(names), names, has_own_ids=False)
+    return Numbering(shard, len(names), names, False, [scopes[at] for at in within])
 
 
 def read_groups(check: Checker, shard: Ints, wanted: Mask, total: int) -> Groups | None:
@@ -135,6 +141,26 @@ def sample_keys(check: Checker, numbering: Numbering, rows: Ints) -> list[int]:
     scope, scopes = check.labels("task" if "task" in columns else "group")
     pairs = zip(code[rows].tolist(), scope[rows].tolist(), strict=True)
     return [sample_key(texts[name], scopes[within]) if texts[name] else 0 for name, within in pairs]
+
+
+def names_for_job(check: Checker, numbering: Numbering) -> list[str] | None:
+    """Each shard's name as a spec's `shard_names` takes it; None unless every shard has one of its own."""
+    names = numbering.names
+    if names is None and "sample" in check.table.columns:  # beside the shards' own numbers
+        code, texts = check.labels("sample")
+        known = numbering.shard >= 0
+        pairs = set(zip(numbering.shard[known].tolist(), code[known].tolist(), strict=True))
+        by_shard = {shard: texts[at] for shard, at in pairs}
+        if len(by_shard) == len(pairs):
+            names = [by_shard.get(shard) or f"shard {shard}" for shard in range(numbering.shards)]
+    short = list(map(short_name, names or ()))
+    return short if short and len(set(short)) == len(short) else None
+
+
+def short_name(name: str) -> str:
+    """A task may be named by its whole text, or by a long hash."""
+    name = _LONG_HASH.sub(r"\1", name.encode(errors="backslashreplace").decode())
+    return name if len(name) <= _MAX_NAME_CHARS else f"{name[: _MAX_NAME_CHARS - 20]}... {key_of(name):016x}"
 
 
 def _distinct(values: Ints) -> int:

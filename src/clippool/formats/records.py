@@ -10,13 +10,15 @@ from typing import Any, NamedTuple
 
 from clippool.formats.headings import check_found, name_columns
 from clippool.formats.rules import Rules
-from clippool.formats.table import Table, shown
+from clippool.formats.table import Table, raw_column, shown
 from clippool.model.errors import Invalid
 
 # What may stand between documents: space, commas, comment lines and code fences.
 _GAP = re.compile(r"(?:[\s,\ufeff]+|(?://|#|```)[^\r\n]*)*+")
 # A title such as "[draft] results" starts a table.
 _OPENING = re.compile(r"\{|\[\s*(?:[\[\]{\"\d-]|$)")
+_SHARED_FIELDS = ("model", "model_name", "agent", "agent_name", "task_id", "suite", "worker", "job")
+_MAX_UNREAD_COLUMNS = 200  # records may each have keys of their own
 
 
 class Documents(NamedTuple):
@@ -65,7 +67,7 @@ def flatten(documents: Documents, rules: Rules) -> Documents:
     alone = len(documents.values) == 1
     for value in documents.values:
         firsts.append(len(records))
-        records += (alone and _from_columns(value, rules)) or _records_in(value)
+        records += (alone and _from_columns(value, rules)) or _records_in(value, alone)
 
     def place(index: int) -> str:
         at = bisect_right(firsts, index) - 1
@@ -92,13 +94,26 @@ def _from_columns(value: Any, rules: Rules) -> list[dict[str, Any]]:
     return []
 
 
-def _records_in(value: Any) -> list[Any]:
+def _records_in(value: Any, is_whole_file: bool) -> list[Any]:
     if type(value) is list:
         return value
+    if is_whole_file and (nested := _nested_results(value)):
+        return nested
     if type(value) is not dict or type(value.get("reports")) is not list:
         return [value]
     shared = {name: value[name] for name in ("worker", "job") if name in value}
     return [shared | report if type(report) is dict else report for report in value["reports"]]
+
+
+def _nested_results(value: Any) -> list[Any]:
+    """The rows under `results`, as in Terminal-Bench, or under `results.results`, as in promptfoo."""
+    rows = value
+    while type(rows) is dict and not {"score", "scores", "estimate"} & rows.keys():
+        rows = rows.get("results")
+    if type(rows) is not list or not all(type(row) is dict for row in rows):
+        return []
+    shared = {name: cell for name, cell in value.items() if name in _SHARED_FIELDS}
+    return [shared | row for row in rows]
 
 
 def read(records: Documents, rules: Rules) -> Table:
@@ -113,8 +128,9 @@ def read(records: Documents, rules: Rules) -> Table:
     check_found(named, keys, rules)
     columns: dict[str, list[Any]] = {}
     for key, name in zip(keys, named.names, strict=True):
+        if name or len(columns) < _MAX_UNREAD_COLUMNS:
+            columns[raw_column(key, bool(name))] = cells = [record.get(key) for record in values]
         if name:
-            cells = [record.get(key) for record in values]
             if name in columns:
                 cells = [new if old is None else old for old, new in zip(columns[name], cells, strict=True)]
             columns[name] = cells

@@ -2,18 +2,28 @@
 
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
 import numpy as np
 
+from clippool.formats import unlike
 from clippool.formats.checker import Checker, Floats, Ints, Mask
-from clippool.formats.numbering import Groups, number_shards, read_groups, sample_keys
+from clippool.formats.numbering import (
+    Groups,
+    names_for_job,
+    number_shards,
+    read_groups,
+    sample_keys,
+    short_name,
+)
 from clippool.formats.rules import Rules
 from clippool.formats.scores import fill_from_scores, group, note_repeats
 from clippool.formats.table import SPREADS, Table, listed, shown
 from clippool.model import limits
+from clippool.model.codec import to_json
+from clippool.model.coverage import rollouts_run
 from clippool.model.errors import Invalid
 from clippool.model.report import why_invalid
 from clippool.model.rows import Rows, are_valid, report_dtype
@@ -34,14 +44,18 @@ class Reports:
     workers: list[str]
     shards: int  # as planned, else the highest shard that the file mentions, plus 1
     names: list[str] | None  # shard i is names[i]; None if shards have no names
+    scopes: list[str] | None  # each named shard's task or suite
     has_own_ids: bool  # False if shards were numbered here, by name or by row
     groups: Groups | None
     weighting: Weighting  # the default for a file of this kind
+    own_scores: bool  # they are the team's own facts, and no worker's claims
+    equal_groups: bool
     most_rollouts: int | None  # of any shard, where they were counted here; a report's own n is a claim
     conflicting: ShardSet
     invalid: ShardSet
     notes: list[str]
     sample_keys: Callable[[], list[int]]  # by row; hashing is slow, and only a job needs them
+    names_for_job: Callable[[], list[str] | None]
     place_of_row: Callable[[int], str]
 
     def place(self, job: str, shard: int) -> str:
@@ -49,16 +63,41 @@ class Reports:
         found = (self.rows["shard"] == shard) & (self.rows["job"] == self.jobs.index(job))
         return self.place_of_row(int(found.argmax()))
 
-    def spec_fields(self) -> dict[str, Any]:
+    def spec_fields(self, with_names: bool = True) -> dict[str, Any]:
         """Those of a job that pools these reports as `clippool pool` does."""
         fields: dict[str, Any] = {"shards": self.shards, "weighting": self.weighting}
+        if self.own_scores:
+            fields["own_scores"] = True
         if self.most_rollouts:
             fields["rollouts_per_shard"] = self.most_rollouts
         ranges = [{"value_range": ends} if ends else {} for ends in self.value_ranges]
-        fields |= {"metrics": dict(zip(self.metrics, ranges, strict=True))} if len(ranges) > 1 else ranges[0]
+        # Even one metric keeps its name, so that `compare` never holds it against another.
+        fields |= {"metrics": dict(zip(self.metrics, ranges, strict=True))} if self.metrics else ranges[0]
         if self.groups:
             fields["groups"] = self.groups.ranges()
+            if self.equal_groups:
+                fields["equal_groups"] = True
+        names = self.names_for_job() if with_names else None
+        if names and len(to_json(names)) <= limits.MAX_SHARD_NAMES_BYTES:
+            fields["shard_names"] = names
         return fields
+
+    def renumbered(self, shard_names: list[str]) -> "Reports":
+        """With each named shard under the number that a job with these names has for it."""
+        number = {name: shard for shard, name in enumerate(shard_names)}
+        new = []
+        for name, scope in zip(self.names or (), self.scopes or (), strict=True):
+            # The job's name has the scope in front if another of its suites has the same name.
+            shard = number.get(short_name(f"{scope}/{name}"), number.get(short_name(name)))
+            if shard is None:
+                raise Invalid(f"the job has no shard named {shown(name)}; it has {listed(shard_names)}")
+            new.append(shard)
+        rows, groups = self.rows.copy(), self.groups
+        rows["shard"] = np.array(new)[rows["shard"]]
+        if groups:
+            groups = Groups(np.zeros(len(shard_names), np.int64), groups.names)
+            groups.place[new] = self.groups.place[: len(new)] if self.groups else 0
+        return replace(self, rows=rows, groups=groups, shards=len(shard_names), names=None, has_own_ids=True)
 
     def by_worker(
         self, job_keys: list[int], first_shard: int, metrics: list[str]
@@ -88,7 +127,10 @@ def build(table: Table, rules: Rules) -> Reports:
     check = Checker(table)
     job, jobs = _read_jobs(check, rules.job)
     wanted = job >= 0
+    unlike.check_one_subject(table, wanted)
     numbering = number_shards(check, wanted, rules.shards)
+    if not rules.repeats:
+        unlike.check_ids_do_not_restart(table, numbering.shard)
     shard, shards = numbering.shard, rules.shards or numbering.shards
     worker, workers = _read_workers(check)
     rows = np.zeros(len(table), report_dtype(len(table.metrics) or 1))
@@ -96,7 +138,7 @@ def build(table: Table, rules: Rules) -> Reports:
     if "attempt" in table.columns:
         rows["attempt"] = check.whole("attempt", limits.MAX_ATTEMPT, default=0)
     if table.has_scores:
-        candidates, differing, is_pass_fail = fill_from_scores(check, rows, worker, rules.value_range)
+        candidates, differing, is_pass_fail = fill_from_scores(check, rows, worker, rules)
     else:
         candidates, differing = _fill_from_reports(check, rows, rules.value_range), shard[:0]
         is_pass_fail = [False] * (len(table.metrics) or 1)
@@ -107,9 +149,11 @@ def build(table: Table, rules: Rules) -> Reports:
         table.notes.append(f"left out {complaint}")
     if not len(candidates):
         raise Invalid(f"no row has a valid estimate or score{f': {complaint}' if complaint else ''}")
-    chosen, rivals = _one_per_shard(check, rows, candidates)
+    chosen, rivals = _one_per_shard(check, rows, candidates[:: -1 if rules.repeats == "last" else 1])
     rows = rows[chosen]
-    _check_against_harness(table, rows)
+    groups = read_groups(check, shard, wanted, shards)
+    sizes = rollouts_run(rows["values"][:, :, 2], rows["unscored"])
+    _check_against_harness(table, rows, sizes)
     return Reports(
         rows=rows,
         metrics=table.metrics,
@@ -120,13 +164,17 @@ def build(table: Table, rules: Rules) -> Reports:
         shards=shards,
         names=numbering.names,
         has_own_ids=numbering.has_own_ids,
-        groups=read_groups(check, shard, wanted, shards),
+        scopes=numbering.scopes,
+        groups=groups,
+        own_scores=table.has_scores and not any(workers),
+        equal_groups=table.equal_groups,
         weighting="shards" if table.has_scores and not table.by_rollout else "auto",
-        most_rollouts=int((rows["values"][:, 0, 2] + rows["unscored"]).max()) if table.has_scores else None,
+        most_rollouts=int(sizes.max()) if table.has_scores else None,
         conflicting=ShardSet.of_sorted(np.union1d(shard[differing], shard[rivals])),
         invalid=ShardSet.of_sorted(np.unique(shard[wanted & ~check.valid & (shard >= 0)])),
         notes=table.notes,
         sample_keys=partial(sample_keys, check, numbering, chosen),
+        names_for_job=partial(names_for_job, check, numbering),
         place_of_row=lambda index: table.place(int(chosen[index])),
     )
 
@@ -164,22 +212,24 @@ def _fill_from_reports(check: Checker, rows: Rows, value_range: tuple[float, flo
     """Set each row's values. Return the rows that are reports."""
     for metric in range(rows["values"].shape[1]):
         rows["values"][:, metric] = _read_values(check, metric, None if metric else value_range)
+    check.refuse(rows["values"][:, :, 2].max(axis=1) == 0, lambda _: "no metric has an estimate")
     if "unscored" in check.table.columns:
         rows["unscored"] = check.whole("unscored", limits.MAX_UNSCORED, default=0)
     return np.flatnonzero(check.valid)
 
 
 def _read_values(check: Checker, metric: int, value_range: tuple[float, float] | None) -> Floats:
-    """One metric's (estimate, precision, n) in each row. Only the headline must be there."""
+    """One metric's (estimate, precision, n) in each row. Of several metrics, any may be blank."""
     estimate_name, n_name = check.table.column("estimate", metric), check.table.column("n", metric)
     if estimate_name not in check.table.columns:
         raise Invalid(f"metric {shown(check.table.metrics[metric])} has scores, but the first has reports")
     if n_name not in check.table.columns:
         raise Invalid(f"no column is named {n_name}, the number of rollouts behind each estimate")
-    estimate = check.numbers(estimate_name, required=not metric).values
-    n = check.numbers(n_name, required=not metric).values
+    is_alone = len(check.table.metrics) < 2
+    estimate = check.numbers(estimate_name, required=is_alone).values
+    n = check.numbers(n_name, required=is_alone).values
     precision = _read_precision(check, metric, n)
-    blank = (np.isnan(estimate) | (n == 0)) & (metric > 0)
+    blank = (np.isnan(estimate) | (n == 0)) & (not is_alone)
     whose = f"metric {shown(check.table.metrics[metric])}: " if metric else ""
     check.refuse(
         ~blank & ~are_valid(estimate, precision, n, *(value_range or (-math.inf, math.inf))),
@@ -224,13 +274,13 @@ def _one_per_shard(check: Checker, rows: Rows, candidates: Ints) -> tuple[Ints, 
     return order[starts], order[differs]
 
 
-def _check_against_harness(table: Table, rows: Rows) -> None:
+def _check_against_harness(table: Table, rows: Rows, sizes: Floats) -> None:
     """A team can define any metric, so the log's own figure may be no mean at all."""
     estimates, _, ns = rows["values"][:, 0].T
-    mean = np.average(estimates, weights=ns + rows["unscored"] if table.by_rollout else None)
-    if table.harness_mean is not None and not math.isclose(
-        table.harness_mean, mean, rel_tol=1e-6, abs_tol=1e-12
-    ):
+    if table.harness_mean is None or table.equal_groups or not ns.any():
+        return
+    mean = np.average(estimates, weights=(ns > 0) * (sizes if table.by_rollout else 1))
+    if not math.isclose(table.harness_mean, mean, rel_tol=1e-6, abs_tol=1e-12):
         table.notes.append(
             f"the harness's own figure, {table.harness_mean:g}, is not the mean of these scores"
         )

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection
 from dataclasses import dataclass
+from typing import Literal
 
 from clippool.formats.table import listed, shown
 from clippool.model import limits
@@ -19,6 +20,10 @@ class Rules:
     group_by: str | None = None  # a column, or a key of a sample's metadata
     shard_by: str | None = None
     metrics_of_job: bool = False  # a job declared `metrics`, so a file may have only the first
+    may_lack_first: bool = False  # it is part of a run, whose other parts have the first metric
+    where: tuple[tuple[str, str], ...] = ()  # read only the rows in which each column has this value
+    repeats: Literal["last", "rollouts", "apart"] | None = None  # what a task's further rows are
+    job_shards: int | None = None  # of the job that it is sent to, if that has no names for them
 
 
 def choose(what: str, asked: str | None, found: Collection[str], notes: list[str]) -> str:
@@ -42,6 +47,8 @@ def choose_metrics(rules: Rules, found: list[str], notes: list[str]) -> list[str
         if extra := found[limits.MAX_METRICS :]:
             notes.append(f"left out the metrics after the first {limits.MAX_METRICS}: {listed(extra)}")
         return found[: limits.MAX_METRICS]
+    if rules.may_lack_first:
+        return list(rules.metrics)
     for name in rules.metrics[:1] if rules.metrics_of_job else rules.metrics:
         choose("metric", name, found, notes)
     return [name for name in rules.metrics if name in found]

@@ -6,43 +6,59 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.formats import unlike
 from clippool.formats.checker import Checker, Floats, Ints
+from clippool.formats.rules import Rules
+from clippool.formats.table import shown
 from clippool.model.report import summarize, why_invalid
 from clippool.model.rows import Rows, are_valid
 from clippool.model.scores import NO_SCORE
 
+_MAX_NAMED_ROWS = 3
 
-def fill_from_scores(
-    check: Checker, rows: Rows, worker: Ints, value_range: tuple[float, float] | None
-) -> tuple[Ints, Ints, list[bool]]:
+
+def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> tuple[Ints, Ints, list[bool]]:
     """Put the summary of each attempt's scores in the first of its rows.
 
-    Returns those rows, the rows that differ from an earlier row of the same rollout, and for each metric
+    Returns those rows, the rows that differ from another worker's of the same rollout, and for each metric
     whether its scores are all 0 or 1.
     """
     table = check.table
     placed = np.flatnonzero(check.valid)  # these have a shard, so one that has no valid score is unscored
     names = [table.column("score", metric) for metric in range(rows["values"].shape[1])]
-    scores = np.array([_read_scores(check, name, value_range if name == "score" else None) for name in names])
+    ranges = [rules.value_range if name == "score" else None for name in names]
+    scores = np.array([_read_scores(check, name, ends) for name, ends in zip(names, ranges, strict=True)])
     scores[:, ~check.valid] = math.nan
     attempt = [rows["job"], rows["shard"], rows["attempt"]]
-    differing = placed[:0]
-    if "rollout" in table.columns:
-        placed, differing = _one_per_rollout(check, placed, attempt, scores)
-    else:
+    differing, has_rollouts = placed[:0], "rollout" in table.columns
+    if rules.repeats == "last":
+        placed = _last_of_each(check, placed, attempt)
+    elif has_rollouts and rules.repeats != "rollouts":
+        placed, differing = _one_per_rollout(check, placed, attempt, scores, worker)
+    if not has_rollouts and rules.repeats != "rollouts":
         attempt.append(np.array(table.origins) if table.origins else worker)
     order, starts = group(placed, attempt)
+    if not (has_rollouts or table.origins or rules.repeats):
+        unlike.check_further_rollouts(check, order, starts, scores)
     firsts, sizes = order[starts], np.diff(starts, append=len(order))
     for metric, column in enumerate(scores):
         rows["values"][firsts, metric] = _summaries(column[order], sizes)
-    scored = rows["values"][firsts, 0, 2]
-    rows["unscored"][firsts] = sizes - scored
-    if unscored := int((check.valid & np.isnan(scores[0]))[placed].sum()):
-        table.notes.append(
-            f"{unscored:,} of the {len(placed):,} rollouts have no score: they are missing, not zero"
-        )
+        _note_unscored(check, metric, placed[(check.valid & np.isnan(column))[placed]], len(placed))
+    n = rows["values"][firsts, :, 2]
+    rows["unscored"][firsts] = sizes - n[:, 0]
     is_pass_fail = ((scores == 0) | (scores == 1) | np.isnan(scores)).all(axis=1)
-    return np.sort(firsts[scored > 0]), differing, is_pass_fail.tolist()
+    return np.sort(firsts[n.any(axis=1)]), differing, is_pass_fail.tolist()
+
+
+def _note_unscored(check: Checker, metric: int, unscored: Ints, rollouts: int) -> None:
+    table = check.table
+    if len(unscored):
+        whose = f" for {shown(table.metrics[metric])}" if len(table.metrics) > 1 else ""
+        places = "; ".join(map(table.place, unscored[:_MAX_NAMED_ROWS].tolist()))
+        table.notes.append(
+            f"{len(unscored):,} of the {rollouts:,} rollouts have no score{whose}: they are missing, "
+            f"not zero ({places}{'; ...' if len(unscored) > _MAX_NAMED_ROWS else ''})"
+        )
 
 
 def _read_scores(check: Checker, name: str, value_range: tuple[float, float] | None) -> Floats:
@@ -56,18 +72,39 @@ def _read_scores(check: Checker, name: str, value_range: tuple[float, float] | N
     return score
 
 
-def _one_per_rollout(
-    check: Checker, among: Ints, attempt: list[NDArray[Any]], scores: Floats
-) -> tuple[Ints, Ints]:
-    """The first row with a score of each rollout, and the later rows whose scores differ from it."""
-    table, unscored = check.table, np.isnan(scores[0])
+def _rollout_ids(check: Checker) -> Ints:
+    """A row with a blank id is a rollout of its own."""
     rollout, texts = check.labels("rollout")
     unnamed = np.array([not text for text in texts])[rollout]
-    scored_first = among[np.argsort(unscored[among], kind="stable")]
-    order, starts = group(scored_first, [*attempt, np.where(unnamed, -1 - np.arange(len(table)), rollout)])
+    return np.where(unnamed, -1 - np.arange(len(rollout)), rollout)
+
+
+def _last_of_each(check: Checker, among: Ints, attempt: list[NDArray[Any]]) -> Ints:
+    """The last row of each rollout, or with no such column, of each shard. A list of scores is one row."""
+    table = check.table
+    order, starts = group(
+        among[::-1], [*attempt, _rollout_ids(check)] if "rollout" in table.columns else attempt
+    )
+    last = np.sort(order[starts])
+    if table.origins:
+        origins = np.array(table.origins)
+        last = among[np.isin(origins[among], origins[last])]
+    if replaced := len(among) - len(last):
+        table.notes.append(f"left out {replaced:,} of the rows, which later rows replace")
+    return last
+
+
+def _one_per_rollout(
+    check: Checker, among: Ints, attempt: list[NDArray[Any]], scores: Floats, worker: Ints
+) -> tuple[Ints, Ints]:
+    """The first of each rollout's rows with the most scores, and other workers' rows that differ from it."""
+    lacking = np.isnan(scores).sum(axis=0)
+    order, starts = group(among[np.argsort(lacking[among], kind="stable")], [*attempt, _rollout_ids(check)])
     rival = np.repeat(order[starts], np.diff(starts, append=len(order)))
     differs = (np.abs(scores[:, order] - scores[:, rival]) > 0).any(axis=0)
-    repeats = int(((order != rival) & ~unscored[order]).sum())
+    if len(unclear := np.flatnonzero(differs & (worker[order] == worker[rival]))):
+        raise unlike.rerun_or_not(check.table, int(order[unclear[0]]), int(rival[unclear[0]]))
+    repeats = int(((order != rival) & (lacking[order] < len(scores))).sum())
     note_repeats(check, "rollout", repeats, order[differs], rival[differs])
     return np.sort(order[starts]), order[differs]
 

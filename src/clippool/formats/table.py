@@ -1,5 +1,6 @@
 """The cells of a file under their standard column names. Every reader gives one of these."""
 
+import os
 from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
@@ -23,6 +24,7 @@ class Table:
     metrics: list[str] = field(default_factory=list)  # the headline first; empty for one with no name
     starts: list[int] = field(default_factory=lambda: [0])  # the first row of each file
     by_rollout: bool = False  # the harness weighs rollouts alike, not shards
+    equal_groups: bool = False  # the harness weighs groups alike
     harness_mean: float | None = None
     notes: list[str] = field(default_factory=list)
 
@@ -37,15 +39,35 @@ class Table:
     def column(self, value: str, metric: int) -> str:
         return column_of(value, self.metrics[metric]) if metric else value
 
+    def by_heading(self, unread_only: bool = False) -> dict[str, list[Any]]:
+        """The file's own columns. See `raw_column`."""
+        marks = "[" if unread_only else "[("
+        return {name[1:-1]: cells for name, cells in self.columns.items() if _is_raw(name, marks)}
+
+
+def raw_column(heading: str, is_read: bool) -> str:
+    """The name under which a table also keeps a column as the file has it, to tell unlike rows apart."""
+    return f"({heading})" if is_read else f"[{heading}]"
+
+
+def _is_raw(name: str, marks: str) -> bool:
+    return name[0] in marks and name[-1] in ")]"
+
 
 def column_of(value: str, metric: str) -> str:
     """The name of a column of a metric after the first, such as "cost score"."""
     return f"{metric} {value}"
 
 
-def join(tables: dict[str, Table]) -> Table:
-    """The files' rows one after another. The keys name the files."""
+def join(tables: dict[str, Table], apart: bool = False) -> Table:
+    """The files' rows one after another. The keys name the files. If `apart`, no two share a task."""
     (first_name, first), *others = tables.items()
+    if apart:
+        folder = os.path.commonpath([os.path.dirname(os.path.abspath(name)) for name in tables])
+        for name, table in tables.items():
+            groups = table.columns.get("group") or [None] * len(table)
+            stem = os.path.relpath(name, folder)
+            table.columns["task"] = [f"{stem}/{group}" if group else stem for group in groups]
     if not others:
         return first
     for name, table in others:

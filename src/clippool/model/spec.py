@@ -103,6 +103,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     task_version: Annotated[str, Meta(min_length=1, max_length=256)] | None = None
     # Format 3. A node of format 2 would ignore them, and pool the job as if they were not there.
     own_scores: bool = False
+    equal_groups: bool = False  # each group has the same share of the job, whatever its size
     shard_names: list[ShardName] | None = None  # of the task that each shard runs, from shard 0 on
 
 

@@ -260,12 +260,16 @@ class Ending:
 
 
 def waiting_for(
-    spec: Spec, counted: int, rollout_coverage: float, map_ended: bool, workers: int | None
+    spec: Spec, counted: int, coverages: list[float], map_ended: bool, workers: int | None
 ) -> str | None:
-    """What a running job needs other than the reports that are on their way, as `Progress` says it."""
-    if counted >= spec.min_shards and rollout_coverage < spec.min_coverage:
+    """What a running job needs other than the reports that are on their way, as `Progress` says it.
+
+    `coverages` has each metric's share of scored rollouts, in the order of their names.
+    """
+    if counted >= spec.min_shards and (least := min(coverages)) < spec.min_coverage:
+        metric = f" for {spec.metric_names[coverages.index(least)]!r}" if spec.metrics else ""
         return (
-            f"Only {rollout_coverage:.1%} of the rollouts have a score, and min_coverage is "
+            f"Only {least:.1%} of the rollouts have a score{metric}, and min_coverage is "
             f"{spec.min_coverage:g}: run the shards in `short` again with redo, or cancel the job "
             "and submit it with from_job and without_shards."
         )

@@ -10,12 +10,12 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.model.coverage import metric_coverages
 from clippool.model.errors import Conflict, Expired, NotFound, Unavailable
 from clippool.model.job import Job, JobPage, JobSummary, Progress
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import Explanation, Peek
-from clippool.pooling import rollout_coverage
 from clippool.protocol import stories, values
 from clippool.protocol.closing import waiting_for
 from clippool.protocol.comparing import from_bitmap
@@ -167,15 +167,17 @@ def _summary(listed: Listed) -> JobSummary:
 def with_progress(entry: Entry, standings: list[Standing], fleet: Fleet = (None, [])) -> Job:
     """By a quorum, which between them hold every saved report. A new job needs none."""
     spec, counted, short = entry.spec, ShardSet(), ShardSet()
-    note, unscored_share = add_up([one.note for one in standings]), 0.0
+    note, first = add_up([one.note for one in standings]), headline_column(spec)
+    lost = [0.0] * (len(spec.metric_names) or 1)  # by metric: the share of the job that `short` lacks
     if standings:
         seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in standings])
         counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(standings).array
         if len(rows):
-            short, n = ShardSet.of_sorted(rows["shard"]), rows["values"][:, headline_column(spec), 2]
-            unscored_share = len(rows) / spec.shards - rollout_coverage(n, rows["unscored"], spec.shards)
+            short = ShardSet.of_sorted(rows["shard"])
+            scored = metric_coverages(rows["values"][:, :, 2], rows["unscored"], spec.shards, first)
+            lost = [len(rows) / spec.shards - share for share in scored]
     count = len(counted)
-    scored_share = count / spec.shards - unscored_share
+    shares = [count / spec.shards - share for share in lost]
     progress = Progress(
         coverage=count / spec.shards,
         counted=counted,
@@ -184,9 +186,9 @@ def with_progress(entry: Entry, standings: list[Standing], fleet: Fleet = (None,
         failures=[failure for failure in note.failures if failure.shard not in counted],
         slow_workers=fleet[1],
         workers=fleet[0],
-        rollout_coverage=scored_share,
+        rollout_coverage=shares[first],
         short=short,
         generation=len(redone(standings[0].redos)) if standings else 0,
-        waiting_for=waiting_for(spec, count, scored_share, note.map_ended, fleet[0]),
+        waiting_for=waiting_for(spec, count, shares, note.map_ended, fleet[0]),
     )
     return replace(running(entry), progress=progress)

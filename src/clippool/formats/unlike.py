@@ -1,0 +1,144 @@
+"""Rows that must not be merged: those of several models, and repeats that may or may not be reruns.
+
+A repeated task can be a further rollout, a rerun that replaces the first, or another task under the same id.
+Where the rows' pattern does not show which, the file is refused and `--repeats` says.
+"""
+
+import re
+from collections import Counter
+from dataclasses import replace
+from itertools import pairwise
+from typing import Any
+
+import numpy as np
+
+from clippool.formats.checker import Checker, Floats, Ints, Mask
+from clippool.formats.headings import plain
+from clippool.formats.table import Table, listed, shown
+from clippool.model.errors import Invalid
+
+# Headings of columns that say what was evaluated.
+_SUBJECT = re.compile(
+    r"(model|agent|llm|provider|checkpoint|policy|scaffold)(name|id|version|alias)?|promptidx"
+)
+# Headings of columns that tell one rollout from another.
+_RUN = re.compile(r"run|seed|trial|repeat|attempt|sample|rollout|epoch|time|date")
+_MAX_ARMS = 100
+_MIN_CROSSED_SHARDS = 3
+
+_OPTIONS = (
+    "Pass --repeats last if the later rows are reruns, --repeats rollouts if they are further rollouts, "
+    "or --repeats apart if each file has other tasks"
+)
+
+
+def _text(cell: Any) -> str:
+    if type(cell) is dict:  # as promptfoo writes a provider
+        cell = cell.get("label") or cell.get("name") or cell.get("id") or cell
+    return "" if cell is None else str(cell).lower() if type(cell) is bool else str(cell).strip()
+
+
+def select(table: Table, conditions: tuple[tuple[str, str], ...]) -> Table:
+    """The rows of one file in which each of these columns has this value."""
+    if not conditions:
+        return table
+    by_heading = {plain(heading): cells for heading, cells in table.by_heading().items()}
+    rows = list(range(len(table)))
+    for heading, value in conditions:
+        if (cells := by_heading.get(plain(heading))) is None:
+            raise Invalid(f"no column is named {shown(heading)}; found {listed(table.by_heading())}")
+        texts = [_text(cells[row]) for row in rows]
+        if others := [text for text in texts if text != value]:
+            table.notes.append(
+                f"left out {len(others):,} rows whose {shown(heading)} is {listed(dict.fromkeys(others))}"
+            )
+        rows = [row for row, text in zip(rows, texts, strict=True) if text == value]
+    return replace(
+        table,
+        columns={name: [cells[row] for row in rows] for name, cells in table.columns.items()},
+        place=lambda row: table.place(rows[row]),
+        origins=table.origins and [table.origins[row] for row in rows],
+    )
+
+
+def check_one_subject(table: Table, wanted: Mask) -> None:
+    for heading, cells in table.by_heading(unread_only=True).items():
+        if _SUBJECT.fullmatch(plain(heading)):
+            values = dict.fromkeys(_text(cells[row]) for row in np.flatnonzero(wanted).tolist())
+            if len(found := [value for value in values if value]) > 1:
+                raise Invalid(f"column {shown(heading)} has {listed(found)}. {_how_to_part(heading, found)}")
+
+
+def _how_to_part(heading: str, values: list[str]) -> str:
+    return (
+        f"Choose one with --where {shown(f'{heading}={values[0]}')}, "
+        f"or get a figure for each with --group-by {shown(heading)}"
+    )
+
+
+def check_ids_do_not_restart(table: Table, shard: Ints) -> None:
+    """Files that each count from 0 or 1, up to different ends, may be parts of one benchmark."""
+    if len(table.starts) < 2 or "sample" not in table.columns or "shard" in table.columns:
+        return
+    spans = list(pairwise([*table.starts, len(table)]))
+    ids = [set(map(_text, table.columns["sample"][start:end])) for start, end in spans]
+    shards = [set(shard[start:end].tolist()) for start, end in spans]
+    count_up = all(own in ({str(at + first) for at in range(len(own))} for first in (0, 1)) for own in ids)
+    if count_up and len(set(map(len, shards))) > 1 and shards[0] & shards[1]:
+        raise Invalid(
+            f"each file counts its tasks from the start, as at {table.place(0)} and "
+            f"{table.place(table.starts[1])}, and they have different numbers of them. {_OPTIONS}"
+        )
+
+
+def check_further_rollouts(check: Checker, order: Ints, starts: Ints, scores: Floats) -> None:
+    """Raise unless the rows of each shard, which `order` lists from each of `starts`, are its rollouts."""
+    sizes = np.diff(starts, append=len(order))
+    if not len(sizes) or sizes.max() == 1:
+        return
+    shard = np.repeat(np.arange(len(starts)), sizes)
+    _check_no_arms(check.table, order, shard)
+    least, first = sizes.min(), order[starts][shard]
+    place = np.arange(len(order)) - starts[shard]
+    same = (scores[:, order] == scores[:, first]) | np.isnan(scores[:, order]) & np.isnan(scores[:, first])
+    extra = np.flatnonzero((place >= least) & ~same.all(axis=0))
+    if not len(extra):
+        return
+    # A `shard` column numbers batches of rollouts, so there a few larger ones are no sign of reruns.
+    is_mostly_single = "shard" not in check.table.columns and 2 * (sizes == 1).sum() > len(sizes)
+    is_scattered = (np.diff(order) > 1)[np.diff(shard) == 0].any()
+    is_appended = is_scattered and order[place >= least].min() > order[place < least].max()
+    if is_mostly_single or is_appended:
+        raise Invalid(
+            f"{check.table.place(int(order[extra[0]]))} is of the same task as "
+            f"{check.table.place(int(first[extra[0]]))}, and {int((sizes > least).sum()):,} of the "
+            f"{len(sizes):,} tasks have more rows than the rest. {_OPTIONS}"
+        )
+
+
+def _check_no_arms(table: Table, order: Ints, shard: Ints) -> None:
+    """A column of names that every task has equally often is an experiment's arms, whatever it is called."""
+    shards = int(shard[-1]) + 1
+    if shards < _MIN_CROSSED_SHARDS or len(order) % shards:
+        return
+    size = len(order) // shards
+    for heading, cells in table.by_heading(unread_only=True).items():
+        arms = Counter(_text(cells[row]) for row in order[:size].tolist())
+        are_names = all(any(map(str.isalpha, arm)) for arm in arms)
+        if not (1 < len(arms) <= _MAX_ARMS and are_names) or _RUN.search(plain(heading)):
+            continue
+        others = (order[start : start + size].tolist() for start in range(size, len(order), size))
+        if len(set(arms.values())) == 1 and all(
+            Counter(_text(cells[row]) for row in rows) == arms for rows in others
+        ):
+            raise Invalid(
+                f"every task has rows for each {shown(heading)}: {listed(arms)}. "
+                f"{_how_to_part(heading, list(arms))}; --repeats rollouts pools them as one"
+            )
+
+
+def rerun_or_not(table: Table, row: int, earlier: int) -> Invalid:
+    return Invalid(
+        f"{table.place(row)} is of the same rollout as {table.place(earlier)}, with another score. "
+        f"If a column tells such rows apart, name it with --group-by. {_OPTIONS}"
+    )
