@@ -1,22 +1,49 @@
 import asyncio
 import errno
+import fcntl
 import os
+import random
 
 import pytest
 
-from clippool.storage import blocks
+from clippool.storage import blocks, log_writer
 from clippool.storage import log as log_module
 from clippool.storage.folder import LaterFormat
 from clippool.storage.log import FileLog
 
-BLOCKS = [[b"one", b"two"], [b"three" * 100], [b"four"]]
+BLOCKS = [[b"one", b"two"], [b"three" + random.Random(3).randbytes(600)], [b"four"]]
 RECORDS = [record for block in BLOCKS for record in block]
 
 
 @pytest.fixture(autouse=True)
 def small_segments(monkeypatch):
-    monkeypatch.setattr(log_module, "SEGMENT_BYTES", 4096)
+    monkeypatch.setattr(log_writer, "SEGMENT_BYTES", 4096)
     monkeypatch.setattr(log_module, "IDLE_AFTER_S", 3600)  # an earlier run's thread lives on here
+
+
+@pytest.fixture(autouse=True, params=[2, 3], ids="format {}".format)
+def format(request, monkeypatch):
+    monkeypatch.setitem(globals(), "WRITES_LATEST", request.param == 3)
+    return request.param
+
+
+WRITES_LATEST = True
+
+
+def opened(folder):
+    log = FileLog(folder, pytest.fail)
+    if WRITES_LATEST:
+        log.use_latest_format()
+    return log
+
+
+def noise(size, seed=0):
+    """It does not compress."""
+    return random.Random(seed).randbytes(size)
+
+
+def records_of(contents):
+    return [record for payload in contents.payloads for record in blocks.records_in(payload)]
 
 
 async def durable(log):
@@ -27,7 +54,7 @@ async def durable(log):
 
 def write(folder, groups):
     async def run():
-        log = FileLog(folder, pytest.fail)
+        log = opened(folder)
         for block in groups:
             for record in block:
                 log.append(record)
@@ -51,7 +78,7 @@ def spoil(folder, text):
 
 
 def test_records_come_back_across_runs_and_segments(tmp_path):
-    large = [[bytes([n]) * 3000] for n in range(5)] + [[b"x" * 10_000]]
+    large = [[noise(3000, n)] for n in range(5)] + [[noise(10_000)], [b"x" * 10_000], [noise(2**21)]]
     write(tmp_path, BLOCKS)
     write(tmp_path, large)
     assert replay(tmp_path) == (RECORDS + [block[0] for block in large], True)
@@ -59,12 +86,12 @@ def test_records_come_back_across_runs_and_segments(tmp_path):
 
 @pytest.mark.parametrize("start", [20, 495, 510])
 @pytest.mark.parametrize("lost", range(1, 8))
-def test_a_torn_tail_loses_only_its_block_and_later_runs_go_on(tmp_path, start, lost):
-    first = b"a" * (start + 512 - 4 - blocks.OVERHEAD_BYTES)
-    write(tmp_path, [[first], [b"b" * (1300 - start)]])
+def test_a_torn_tail_loses_only_its_block_and_later_runs_go_on(tmp_path, start, lost, format):
+    first = b"a" * (start + 512 - 4 - blocks.block_bytes(0, 2))
+    write(tmp_path, [[first], [noise(1300 - start if format == 2 else 1300)]])
     [path] = tmp_path.glob("*.log")
     data = bytearray(path.read_bytes())
-    for bit, (begin, end) in enumerate([(512 + start, 1024), (1024, 1536), (1536, 2048)]):
+    for bit, (begin, end) in enumerate([(512 + start * (format == 2), 1024), (1024, 1536), (1536, 2048)]):
         if lost >> bit & 1:
             data[begin:end] = bytes(end - begin)
     path.write_bytes(data)
@@ -81,12 +108,13 @@ def test_no_flipped_bit_loses_a_record_unnoticed(tmp_path):
         flipped = bytearray(data)
         flipped[bit // 8] ^= 1 << bit % 8
         found = blocks.read_segment(1, bytes(flipped))
-        assert found.is_damaged == (found.records != RECORDS) and set(found.records) <= set(RECORDS)
+        records = records_of(found)
+        assert found.is_damaged == (records != RECORDS) and set(records) <= set(RECORDS)
 
 
 def test_damage_is_remembered_until_its_segments_are_dropped(tmp_path):
     async def drop():
-        log = FileLog(tmp_path, pytest.fail)
+        log = opened(tmp_path)
         log.append(b"six")
         log.drop_before(log.segment)
         await durable(log)
@@ -101,9 +129,10 @@ def test_damage_is_remembered_until_its_segments_are_dropped(tmp_path):
 
 def test_a_block_of_a_later_format_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(blocks, "FORMAT", 3)
+        patch.setattr(log_module, "FORMAT", 4)
+        patch.setitem(globals(), "WRITES_LATEST", True)
         write(tmp_path, BLOCKS)
-    with pytest.raises(LaterFormat, match="format 3, which needs a later release"):
+    with pytest.raises(LaterFormat, match="format 4, which needs a later release"):
         replay(tmp_path)
 
 
@@ -114,10 +143,10 @@ def test_damage_before_the_tail_is_noticed_and_the_rest_is_kept(tmp_path):
 
 
 def test_damage_at_the_end_of_a_full_segment_is_no_torn_tail(tmp_path):
-    write(tmp_path, [[b"a" * 3000], [b"b" * 3000]])
+    write(tmp_path, [[b"aaa" + noise(3000)], [noise(3000)]])
     first = min(tmp_path.glob("*.log"))
     first.write_bytes(first.read_bytes().replace(b"aaa", b"???", 1))
-    assert replay(tmp_path) == ([b"b" * 3000], False)
+    assert replay(tmp_path) == ([noise(3000)], False)
 
 
 @pytest.mark.parametrize("missing", range(3))
@@ -136,7 +165,7 @@ def test_a_full_disk_confirms_nothing_until_there_is_room(tmp_path, monkeypatch)
         raise OSError(errno.ENOSPC, "No space left on device")
 
     async def run():
-        log, confirmed = FileLog(tmp_path, pytest.fail), []
+        log, confirmed = opened(tmp_path), []
         with monkeypatch.context() as patch:
             patch.setattr(os, "posix_fallocate", full)
             log.append(b"waits")
@@ -151,3 +180,77 @@ def test_a_full_disk_confirms_nothing_until_there_is_room(tmp_path, monkeypatch)
 
     asyncio.run(run())
     assert replay(tmp_path) == ([b"waits"], True)
+
+
+def reuse_files(folder):
+    """The last segment, in a file that held an earlier one: its path, and its bytes before its last block."""
+
+    async def run():
+        log = FileLog(folder, pytest.fail)
+        log.use_latest_format()
+        for number in range(3):
+            log.append(noise(2900, number))
+            await durable(log)
+        log.drop_before(log.segment)
+        while len(list(folder.glob("*.spare"))) < 2:
+            await asyncio.sleep(0.01)
+        inodes = {path.stat().st_ino for path in folder.glob("*.spare")}
+        log.append(noise(600))
+        await durable(log)
+        before = (path := max(folder.glob("*.log"))).read_bytes()
+        log.append(noise(1300))
+        await durable(log)
+        assert path.stat().st_ino in inodes and before[1024:3072].count(0) < 1000
+        return path, before
+
+    return asyncio.run(run())
+
+
+@pytest.mark.parametrize("lost", range(8))
+def test_a_torn_block_in_a_reused_file_is_no_damage_and_old_blocks_stay_dead(tmp_path, lost):
+    path, before = reuse_files(tmp_path)
+    data = bytearray(path.read_bytes())
+    for bit, at in enumerate(range(1024, 2560, 512)):
+        if lost >> bit & 1:
+            data[at : at + 512] = before[at : at + 512]
+    path.write_bytes(data)
+    write(tmp_path, [[b"later"]])
+    assert replay(tmp_path) == ([noise(2900, 2), noise(600), *[noise(1300)] * (not lost), b"later"], True)
+
+
+def test_rot_in_a_reused_file_is_not_taken_for_a_torn_block(tmp_path):
+    path, _ = reuse_files(tmp_path)
+    data, segment, records = path.read_bytes(), int(path.stem), [noise(600), noise(1300)]
+    for bit in range(8 * 3100):
+        flipped = bytearray(data)
+        flipped[bit // 8] ^= 1 << bit % 8
+        found = blocks.read_segment(segment, bytes(flipped))
+        assert found.is_damaged == (records_of(found) != records)
+    for at in range(0, 2560, 512):
+        assert blocks.read_segment(segment, data[:at] + noise(512, at + 9) + data[at + 512 :]).is_damaged
+
+
+def test_a_log_changes_format_as_it_runs_and_never_changes_back(tmp_path):
+    async def run(*steps):
+        log = FileLog(tmp_path, pytest.fail)
+        for step in steps:
+            log.append(step) if step else log.use_latest_format()
+            await durable(log)
+
+    asyncio.run(run(b"a", None, b"b"))
+    asyncio.run(run(b"c"))
+    paths = sorted(tmp_path.glob("*.log"))
+    assert [blocks.read_segment(int(path.stem), path.read_bytes()).format for path in paths] == [2, 3, 3]
+    assert replay(tmp_path) == ([b"a", b"b", b"c"], True)
+
+
+def test_a_disk_with_larger_sectors_is_written_through_the_page_cache(tmp_path, monkeypatch):
+    def pwrite(descriptor, data, at):
+        if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DIRECT and (at | len(data)) % 4096:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return real(descriptor, data, at)
+
+    real = os.pwrite
+    monkeypatch.setattr(os, "pwrite", pwrite)
+    write(tmp_path, BLOCKS)
+    assert replay(tmp_path) == (RECORDS, True)

@@ -17,7 +17,8 @@ FIXTURES = Path(__file__).parent.parent / "fixtures" / "reducer-v2"
 def test_a_log_and_an_archive_of_format_2_open(tmp_path):
     async def run():
         folder = shutil.copytree(FIXTURES, tmp_path / "reducer")
-        assert FileLog(folder / "wal", pytest.fail).replay() == ([b"one", b"two", b"three"], True)
+        records, intact = FileLog(folder / "wal", pytest.fail).replay()
+        assert (list(records), intact) == ([b"one", b"two", b"three"], True)
         archive = DiskArchive(folder / "archive", pytest.fail)
         assert archive.intact and len(archive) == 7
         assert b'"Job-6"' in archive.lookup(key_of(6)).body

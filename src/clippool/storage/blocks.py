@@ -1,84 +1,162 @@
-"""The format of the log's segments: one block for each group commit, written onto zeros.
+"""The format of the log's segments: one block for each group commit.
 
-A block is a header, its payload, and a byte of ones. The payload is records, each after its length. A block
-is written only once the one before it is durable, so only the last can be torn. A disk tears between sectors,
-and leaves the missing ones zero. So a bad last block with no such sector is damage, like any other bad block.
+A block is a header and its payload, in whole sectors. The payload is records, each after its length, and is
+mostly compressed. Every sector ends with a stamp that names its segment, since a file is used again for later
+segments and is not cleared in between.
+
+A block is written only once the one before it is durable, so only the last can be torn. A disk tears between
+sectors, and leaves the missing ones as they were: zero, or with an earlier segment's stamp. So a bad last
+block with no such sector is damage, like any other bad block.
+
+In format 2, blocks have no stamps and no compression, end with a byte of ones, and are packed onto zeros.
 """
 
 import struct
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
+import numpy as np
 from google_crc32c import value as crc32c
 
+from clippool.storage.encoding import compress_quickly, decompress
 from clippool.storage.folder import LaterFormat
 from clippool.wire.frames import LENGTH
 
-FORMAT = 2
+FORMAT = 3
 MAGIC = b"\xc1\x1bPL"
-END = b"\xff"
-SECTOR_BYTES = 512
+SECTOR_BYTES, STAMP_BYTES = 512, 8
+_ROOM_BYTES = SECTOR_BYTES - STAMP_BYTES
+_END_OF_2 = b"\xff"
 
 # Every format keeps this header, so that an earlier release can tell a later one's block from damage.
-# The magic, the format, whether it ends the segment, the oldest segment needed, the payload's size and CRC.
 _FIELDS = struct.Struct("<4sB?III")
 _PLACE = struct.Struct("<IQ")  # under the header's checksum, so a block's image inside a record is no block
 HEADER_BYTES = _FIELDS.size + 4
-OVERHEAD_BYTES = HEADER_BYTES + len(END)
+
+
+class _Header(NamedTuple):
+    magic: bytes
+    format: int
+    is_last: bool  # it ends the segment
+    oldest: int  # the oldest segment needed
+    size: int  # of the payload
+    checksum: int
 
 
 def _check(fields: bytes, segment: int, at: int) -> bytes:
     return LENGTH.pack(crc32c(fields + _PLACE.pack(segment, at)))
 
 
-def header(segment: int, at: int, oldest: int, payload: bytes, *, is_last: bool = False) -> bytes:
-    fields = _FIELDS.pack(MAGIC, FORMAT, is_last, oldest, len(payload), crc32c(payload))
-    return fields + _check(fields, segment, at)
+def _stamp(segment: int) -> bytes:
+    number = LENGTH.pack(segment)
+    return number + LENGTH.pack(crc32c(number))
+
+
+def payload_of(records: bytes, format: int) -> bytes:
+    """No record is long enough for its length to look like zstd's magic."""
+    return compress_quickly(records) if format > 2 and HEADER_BYTES + len(records) > _ROOM_BYTES else records
+
+
+def block_bytes(payload_bytes: int, format: int) -> int:
+    size = HEADER_BYTES + payload_bytes
+    return size + len(_END_OF_2) if format == 2 else -(-size // _ROOM_BYTES) * SECTOR_BYTES
+
+
+def block(segment: int, at: int, oldest: int, payload: bytes, format: int, *, is_last: bool = False) -> bytes:
+    fields = _FIELDS.pack(MAGIC, format, is_last, oldest, len(payload), crc32c(payload))
+    end = _END_OF_2 if format == 2 else bytes(-(HEADER_BYTES + len(payload)) % _ROOM_BYTES)
+    content = b"".join((fields, _check(fields, segment, at), payload, end))
+    if format == 2:
+        return content
+    sectors = [content[start : start + _ROOM_BYTES] for start in range(0, len(content), _ROOM_BYTES)]
+    return _stamp(segment).join([*sectors, b""])
 
 
 @dataclass
 class Contents:
-    records: list[bytes] = field(default_factory=list)
+    payloads: list[bytes] = field(default_factory=list)
+    format: int = 0  # unknown, if it has no sound header
     end: int = 0  # of the last good block
     oldest: int = 0  # the oldest segment that the log needed then
     is_ended: bool = False  # so a later segment exists
     is_damaged: bool = False
 
 
+def records_in(payload: bytes) -> list[bytes]:
+    packed, records, at = decompress(payload), [], 0
+    while at < len(packed):
+        end = at + LENGTH.size + LENGTH.unpack_from(packed, at)[0]
+        records.append(packed[at + LENGTH.size : end])
+        at = end
+    return records
+
+
 def read_segment(segment: int, data: bytes) -> Contents:
     found, at = Contents(), data.find(MAGIC)
     while at >= 0 and not found.is_ended:
-        fields = _fields(segment, data, at)
-        payload = data[at + HEADER_BYTES : at + HEADER_BYTES + fields[2]] if fields else b""
-        if not fields or len(payload) < fields[2] or crc32c(payload) != fields[3]:
+        if header := _header(segment, data, at):
+            found.format = header.format
+        if not header or (payload := _payload(data, at, header)) is None:
             at = data.find(MAGIC, at + 1)
             continue
         found.is_damaged |= at != found.end
-        found.is_ended, found.oldest = bool(fields[0]), max(found.oldest, fields[1])
-        found.end = at + OVERHEAD_BYTES + len(payload)
-        start = 0
-        while start < len(payload):
-            (length,) = LENGTH.unpack_from(payload, start)
-            found.records.append(payload[start + 4 : start + 4 + length])
-            start += 4 + length
+        found.is_ended, found.oldest = header.is_last, max(found.oldest, header.oldest)
+        found.end = at + block_bytes(header.size, header.format)
+        found.payloads.append(payload)
         at = data.find(MAGIC, found.end)
-    found.is_damaged |= bool(data) and not found.is_ended and not _is_torn_or_unused(segment, data, found.end)
+    if data and not found.is_ended:
+        is_torn_or_unused = _is_torn_or_unused_in_2 if found.format == 2 else _is_torn_or_unused
+        found.is_damaged |= not is_torn_or_unused(segment, data, found.end)
     return found
 
 
-def _fields(segment: int, data: bytes, at: int) -> list[int] | None:
+def _header(segment: int, data: bytes, at: int) -> _Header | None:
     fields, check = data[at : at + _FIELDS.size], data[at + _FIELDS.size : at + HEADER_BYTES]
     if check != _check(fields, segment, at):
         return None
-    _, version, *rest = _FIELDS.unpack(fields)
-    if version != FORMAT:
-        raise LaterFormat(f"segment {segment} of the log", version)
-    return rest
+    if (header := _Header(*_FIELDS.unpack(fields))).format not in (2, FORMAT):
+        raise LaterFormat(f"segment {segment} of the log", header.format)
+    return header
+
+
+def _payload(data: bytes, at: int, header: _Header) -> bytes | None:
+    content = data[at : at + (length := block_bytes(header.size, header.format))]
+    if len(content) < length:
+        return None
+    if header.format > 2:
+        content = np.frombuffer(content, np.uint8).reshape(-1, SECTOR_BYTES)[:, :_ROOM_BYTES].tobytes()
+    payload = content[HEADER_BYTES : HEADER_BYTES + header.size]
+    return payload if crc32c(payload) == header.checksum else None
 
 
 def _is_torn_or_unused(segment: int, data: bytes, at: int) -> bool:
-    fields = _fields(segment, data, at)
-    end = at + (OVERHEAD_BYTES + fields[2] if fields else HEADER_BYTES)
-    if end > len(data):  # a segment's space is reserved before it is used
+    header = _header(segment, data, at)
+    end = at + block_bytes(header.size if header else 0, FORMAT)
+    return (
+        end <= len(data)
+        and any(  # a segment's space is reserved before it is used
+            _is_unwritten(segment, data[start : start + SECTOR_BYTES])
+            for start in range(at, end, SECTOR_BYTES)
+        )
+    )
+
+
+def _is_unwritten(segment: int, sector: bytes) -> bool:
+    """By this segment, and but for a stray bit at most. Any two stamps differ in more bits than two."""
+    if sector.endswith(_stamp(segment)):
+        return False
+    found = int.from_bytes(sector[-STAMP_BYTES:], "little")
+    near = (found ^ 1 << bit >> 1 for bit in range(8 * STAMP_BYTES + 1))
+    stamps = (stamp.to_bytes(STAMP_BYTES, "little") for stamp in near)
+    return int.from_bytes(sector, "little").bit_count() <= 1 or any(
+        (number := LENGTH.unpack_from(stamp)[0]) < segment and stamp == _stamp(number) for stamp in stamps
+    )
+
+
+def _is_torn_or_unused_in_2(segment: int, data: bytes, at: int) -> bool:
+    header = _header(segment, data, at)
+    end = at + (block_bytes(header.size, 2) if header else HEADER_BYTES)
+    if end > len(data):
         return False
     if data.count(0, at, at + HEADER_BYTES) >= HEADER_BYTES - 1:  # unused, but for a stray bit at most
         return True

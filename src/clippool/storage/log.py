@@ -12,22 +12,21 @@ import shutil
 import threading
 import time
 from collections.abc import Callable, Iterable
+from itertools import chain
 from pathlib import Path
 
 from clippool.model.files import sync_folder
-from clippool.storage.blocks import END, OVERHEAD_BYTES, Contents, header, read_segment
+from clippool.storage.blocks import FORMAT, Contents, read_segment, records_in
+from clippool.storage.log_writer import LogWriter, path_of
 from clippool.wire.frames import LENGTH
 
-SEGMENT_BYTES = 16 * 2**20
 IDLE_AFTER_S = 0.01
-ZEROS = bytes(2**18)
-RETRY_FULL_DISK_S = 0.5
 STUCK_AFTER_S = 5.0
 
 logger = logging.getLogger(__name__)
 
 
-def _remove(paths: list[Path]) -> None:
+def _remove(paths: Iterable[Path]) -> None:
     for path in paths:
         path.unlink(missing_ok=True)
 
@@ -55,30 +54,33 @@ class FileLog:
         self.oldest_segment = max(found.oldest for found in [Contents(), *earlier.values()]) or min(
             earlier, default=1
         )
-        _remove([self._path(number) for number in earlier if number < self.oldest_segment])
+        _remove([path_of(folder, number) for number in earlier if number < self.oldest_segment])
+        _remove(folder.glob("*.spare"))
         earlier = {number: found for number, found in earlier.items() if number >= self.oldest_segment}
         self._intact = _is_intact(earlier, self.oldest_segment)
-        self._records = [record for found in earlier.values() for record in found.records]
+        self._payloads = [payload for found in earlier.values() for payload in found.payloads]
+        self._format = max([2, *(found.format for found in earlier.values())])
         # After damage, a gap in the numbers keeps the log from looking whole until its old part is dropped.
         self.segment = max(earlier, default=0) + (1 if self._intact else 2)
-        self._unended = {n: found.end for n, found in earlier.items() if self._intact and not found.is_ended}
+        unended = {n: found for n, found in earlier.items() if self._intact and not found.is_ended}
+        self._writer = LogWriter(folder, self.segment, unended)
         self.backlog_bytes = 0
-        self._full: str | None = None
         self._loop = asyncio.get_running_loop()
         self._parts: list[bytes] = []
         self._callbacks: list[Callable[[], None]] = []
         self._in_flight: list[Callable[[], None]] | None = None  # the callbacks of the block being written
         self._in_flight_since = 0.0
-        self._blocks: queue.SimpleQueue[tuple[int, bytes]] = queue.SimpleQueue()
+        self._blocks: queue.SimpleQueue[tuple[bytes, int, int]] = queue.SimpleQueue()
         threading.Thread(target=self._write_blocks, name="log", daemon=True).start()
 
     @property
     def problem(self) -> str | None:
         stuck = self._in_flight is not None and time.monotonic() - self._in_flight_since > STUCK_AFTER_S
-        return self._full or ("its disk, which has not finished a write for 5 s" if stuck else None)
+        return self._writer.full or ("its disk, which has not finished a write for 5 s" if stuck else None)
 
-    def _path(self, segment: int) -> Path:
-        return self._folder / f"{segment:010}.log"
+    def use_latest_format(self) -> None:
+        """Until this is called, a log that release 0.4 can read stays so."""
+        self._format = FORMAT
 
     @staticmethod
     def _read(path: Path) -> Contents:
@@ -87,12 +89,12 @@ class FileLog:
             return read_segment(int(path.stem), file.read())
 
     def replay(self) -> tuple[Iterable[bytes], bool]:
-        records, self._records = self._records, []
+        payloads, self._payloads = self._payloads, []
         if not self._intact:
             logger.error(
                 "the log in %s is damaged; its jobs will be copied from the other replicas", self._folder
             )
-        return records, self._intact
+        return chain.from_iterable(map(records_in, payloads)), self._intact
 
     def append(self, record: bytes) -> None:
         self._add(LENGTH.pack(len(record)), record)
@@ -113,10 +115,10 @@ class FileLog:
 
     def _commit(self) -> None:
         if self._parts and self._in_flight is None:
-            payload = b"".join(self._parts)
+            records = b"".join(self._parts)
             self._in_flight, self._in_flight_since = self._callbacks, time.monotonic()
             self._parts, self._callbacks = [], []
-            self._blocks.put((self.oldest_segment, payload))
+            self._blocks.put((records, self.oldest_segment, self._format))
 
     def _committed(self, size: int) -> None:
         callbacks, self._in_flight = self._in_flight or [], None
@@ -126,69 +128,29 @@ class FileLog:
             callback()
 
     def _write_blocks(self) -> None:
-        descriptor, at, zeroed, size = -1, 0, 0, 0
+        writer = self._writer
         try:
             while True:
                 try:
-                    oldest, payload = self._blocks.get(timeout=IDLE_AFTER_S if zeroed < size else None)
+                    records, oldest, format = self._blocks.get(
+                        timeout=IDLE_AFTER_S if writer.lacks_zeros else None
+                    )
                 except queue.Empty:
-                    # Overwriting written space needs no commit of the file system's journal, which is shared.
-                    zeroed += os.pwrite(descriptor, ZEROS[: size - zeroed], zeroed)
-                    continue
-                length = len(payload) + OVERHEAD_BYTES
-                if at + length + OVERHEAD_BYTES > size:
-                    if descriptor >= 0:
-                        os.close(descriptor)
-                        self._unended = {self.segment: at}
-                        self.segment += 1
-                    at, zeroed, size = 0, 0, max(SEGMENT_BYTES, length + OVERHEAD_BYTES)
-                    descriptor = self._new_segment(size)
-                    for segment, end in self._unended.items():
-                        self._end_segment(segment, end)
-                if (
-                    os.pwritev(descriptor, (header(self.segment, at, oldest, payload), payload, END), at)
-                    < length
-                ):
-                    raise OSError("a write to the log was cut short")
-                at += length
-                zeroed = max(zeroed, at)
-                self._loop.call_soon_threadsafe(self._committed, len(payload))
+                    writer.write_zeros()
+                else:
+                    writer.write(records, oldest, format)
+                    self.segment = writer.segment
+                    self._loop.call_soon_threadsafe(self._committed, len(records))
         except OSError as error:
             self._on_failure(error)
 
-    def _new_segment(self, size: int) -> int:
-        """Space is reserved here, so that a full disk stops the log between blocks, where it can wait."""
-        while True:
-            descriptor = -1
-            try:
-                descriptor = os.open(self._path(self.segment), os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
-                os.posix_fallocate(descriptor, 0, size)
-                os.fsync(descriptor)
-                sync_folder(self._folder)
-            except OSError as error:
-                self._full = f"room on its disk: {error.strerror}"
-                if descriptor >= 0:
-                    os.close(descriptor)
-                time.sleep(RETRY_FULL_DISK_S)
-            else:
-                self._full = None
-                return descriptor
-
-    def _end_segment(self, segment: int, at: int) -> None:
-        """This overwrites the start of a torn block, if there is one."""
-        descriptor = os.open(self._path(segment), os.O_WRONLY | os.O_DSYNC)
-        try:
-            os.pwrite(descriptor, header(segment, at, 0, b"", is_last=True) + END, at)
-        finally:
-            os.close(descriptor)
-
     def drop_before(self, segment: int) -> None:
         """They go once a block says so."""
-        paths = [self._path(old) for old in range(self.oldest_segment, segment)]
+        dropped = range(self.oldest_segment, segment)
         self.oldest_segment = max(segment, self.oldest_segment)
 
         def remove() -> None:
-            self._loop.run_in_executor(None, _remove, paths)
+            self._loop.run_in_executor(None, self._writer.discard, dropped)
 
         self._add(b"", b"")
         self.when_durable(remove)

@@ -1,0 +1,146 @@
+"""Writes the log's blocks, in a thread of its own, and turns the files of dropped segments into new ones.
+
+A write to space that was never written commits the file system's journal, which all reducers share. So files
+are used again, and a new one is filled with zeros a little ahead of its blocks, while there is nothing to do.
+"""
+
+import errno
+import mmap
+import os
+import time
+from collections import deque
+from contextlib import suppress
+from pathlib import Path
+
+from clippool.model.files import sync_folder
+from clippool.storage import blocks
+from clippool.storage.blocks import Contents
+
+SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are compressed
+MAX_SPARE_FILES = 8
+ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
+BUFFER_BYTES = 2**20
+RETRY_FULL_DISK_S = 0.5
+
+
+def path_of(folder: Path, segment: int) -> Path:
+    return folder / f"{segment:010}.log"
+
+
+class LogWriter:
+    """`unended` is the segments of earlier runs that lack their last block."""
+
+    def __init__(self, folder: Path, segment: int, unended: dict[int, Contents]) -> None:
+        self.segment = segment
+        self.full: str | None = None  # why it waits for room
+        self._folder, self._unended = folder, unended
+        self._descriptor, self._format = -1, 0
+        self._at = self._size = self._record_bytes = 0
+        self._written: dict[int, int] = {}  # how much of each file that may be used again was ever written
+        self._spares: deque[tuple[Path, int]] = deque()
+        self._is_direct = True
+        self._buffer = memoryview(
+            mmap.mmap(-1, BUFFER_BYTES, flags=mmap.MAP_PRIVATE)
+        )  # aligned, for O_DIRECT
+        self._filled = 0  # the active file is written up to here, with blocks or zeros or an earlier segment
+
+    def write(self, records: bytes, oldest: int, format: int) -> None:
+        payload = blocks.payload_of(records, format)
+        room = blocks.block_bytes(len(payload), format) + blocks.block_bytes(0, format)
+        if self._at + room > self._size or self._record_bytes >= SEGMENT_BYTES or format != self._format:
+            self._next_segment(max(SEGMENT_BYTES, room), format)
+        self._write_at(self._at, block := blocks.block(self.segment, self._at, oldest, payload, format))
+        self._at, self._record_bytes = self._at + len(block), self._record_bytes + len(records)
+        self._filled = max(self._filled, self._at)
+
+    @property
+    def lacks_zeros(self) -> bool:
+        return self._filled < min(self._at + ZEROS_AHEAD_BYTES, self._size)
+
+    def write_zeros(self) -> None:
+        size = min(ZEROS_BYTES - self._filled % ZEROS_BYTES, self._size - self._filled)
+        self._write_at(self._filled, bytes(size))
+        self._filled += size
+
+    def _write_at(self, at: int, data: bytes) -> None:
+        buffer = (
+            self._buffer
+            if len(data) <= BUFFER_BYTES
+            else memoryview(mmap.mmap(-1, len(data), flags=mmap.MAP_PRIVATE))
+        )
+        buffer[: len(data)] = data
+        try:
+            written = os.pwrite(self._descriptor, buffer[: len(data)], at)
+        except OSError as error:
+            if error.errno != errno.EINVAL or not self._is_direct:
+                raise
+            self._is_direct = False  # the disk's sectors are larger than ours
+            self._open(self._format)
+            written = os.pwrite(self._descriptor, data, at)
+        if written < len(data):
+            raise OSError("a write to the log was cut short")
+
+    def _open(self, format: int) -> None:
+        """The page cache would write a whole page for each sync, and may have to read it first."""
+        self._close()
+        path, flags = path_of(self._folder, self.segment), os.O_WRONLY | os.O_CREAT | os.O_DSYNC
+        try:
+            self._descriptor = os.open(
+                path, flags | (os.O_DIRECT if self._is_direct and format > 2 else 0), 0o600
+            )
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            self._is_direct, self._descriptor = False, os.open(path, flags, 0o600)
+
+    def _close(self) -> None:
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+            self._descriptor = -1
+
+    def _next_segment(self, size: int, format: int) -> None:
+        if self._format:
+            self._unended = {self.segment: Contents(format=self._format, end=self._at)}
+            if self._format > 2 and self._size == SEGMENT_BYTES:
+                self._written[self.segment] = self._filled
+            self.segment += 1
+        self._at = self._filled = self._record_bytes = 0
+        self._size, self._format = size, format
+        while not self._has_new_file():
+            time.sleep(RETRY_FULL_DISK_S)
+        for segment, contents in self._unended.items():
+            self._end_segment(segment, contents.end, contents.format or format)
+
+    def _has_new_file(self) -> bool:
+        """Space is reserved here, so that a full disk stops the log between blocks, where it can wait."""
+        try:
+            if self._spares and not self._filled:
+                spare, written = self._spares.popleft()
+                spare.rename(path_of(self._folder, self.segment))
+                self._filled = written
+            self._open(self._format)
+            os.posix_fallocate(self._descriptor, 0, self._size)
+            os.fsync(self._descriptor)
+            sync_folder(self._folder)
+        except OSError as error:
+            self.full = f"room on its disk: {error.strerror}"
+            return False
+        self.full = None
+        return True
+
+    def _end_segment(self, segment: int, at: int, format: int) -> None:
+        """This overwrites the start of a torn block, if there is one."""
+        descriptor = os.open(path_of(self._folder, segment), os.O_WRONLY | os.O_DSYNC)
+        try:
+            os.pwrite(descriptor, blocks.block(segment, at, 0, b"", format, is_last=True), at)
+        finally:
+            os.close(descriptor)
+
+    def discard(self, segments: range) -> None:
+        """From any thread. Only this run's files are used again, since their stamps are known to be lower."""
+        for segment in segments:
+            path, written = path_of(self._folder, segment), self._written.pop(segment, 0)
+            if written and len(self._spares) < MAX_SPARE_FILES:
+                with suppress(OSError):
+                    self._spares.append((path.rename(path.with_suffix(".spare")), written))
+            path.unlink(missing_ok=True)
