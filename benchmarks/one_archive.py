@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from clippool.model.spec import Spec, StoredSpec, key_of
+from clippool.protocol.late import LateRows
 from clippool.protocol.notes import Note
 from clippool.protocol.outcome import Sealed, conclude
 from clippool.protocol.values import Closed, Entry, Reports, Search, row_dtype
@@ -101,7 +102,7 @@ async def time_puts(folder, smooth):
     )
     row_bytes, reports = row_dtype(1).itemsize, samples[0][1]
     ones = [Reports(reports.rows[n * row_bytes : (n + 1) * row_bytes], {1: "gpu-node-1"}) for n in range(20)]
-    late = [(key, 0, one) for one in ones for batch in batches for key, _, _ in batch]
+    late = [LateRows.of(key, 0, one) for one in ones for batch in batches for key, _, _ in batch]
     cpu_s = time.process_time()
     for at in range(0, len(late), 1000):
         await archive.put_late(late[at : at + 1000])

@@ -8,6 +8,7 @@ from clippool.model.report import packed, why_invalid
 from clippool.model.spec import Metric
 from clippool.protocol.batch import Batch, Routes
 from clippool.protocol.intake import take_frames
+from clippool.protocol.late import by_job
 from clippool.protocol.messages import Append, Decide, Vote, decode_record, encode
 from clippool.protocol.notes import Note, RedoRequest
 from clippool.protocol.replay import replay
@@ -56,7 +57,9 @@ def test_a_process_stops_voting_once_another_has_claimed_its_name():
 def test_a_closed_job_confirms_a_counted_shard_and_keeps_a_late_one():
     cluster = closed_with_shard_0()
     assert cluster.report([B], 0) + cluster.report([B], 1) == [Vote.COUNTED, Vote.LATE]
-    assert [reports.array["shard"].tolist() for *_, reports in cluster.replicas[B].state.late] == [[1]]
+    assert [reports.array["shard"].tolist() for *_, reports in by_job(cluster.replicas[B].state.late)] == [
+        [1]
+    ]
 
 
 def test_a_job_with_a_task_wants_a_ticket_open_or_closed():

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from clippool.protocol.late import LateRows
 from clippool.protocol.values import SLICE_BYTES, Reports, Search, Unreadable, row_dtype
 from clippool.storage.archive import DiskArchive
 from clippool.storage.encoding import pack_reports, unpack_reports
@@ -47,8 +48,8 @@ def test_the_first_late_report_of_a_shard_stays():
         archive, key = MemoryArchive(), key_of(0)
         await fill(archive, [0, 1])
         first, second = reports_of(1, [7, 900_000]), reports_of(2, [6, 7, 300])
-        await archive.put_late([(key, 2000, first)])
-        await archive.put_late([(key, 2000, second), (key, 2000, reports_of(3, [6]))])
+        await archive.put_late([LateRows.of(key, 2000, first)])
+        await archive.put_late([LateRows.of(key, 2000, second), LateRows.of(key, 2000, reports_of(3, [6]))])
         late = await MemoryArchive(archive.disk).late(key)
         assert (
             late.rows
@@ -108,7 +109,7 @@ def test_expiry_frees_the_disk_and_keeps_results(tmp_path):
     async def run():
         archive = on_disk(tmp_path)
         await fill(archive, range(100))
-        await archive.put_late([(key_of(3), 2000 + 3, reports_of(3, [9]))])
+        await archive.put_late([LateRows.of(key_of(3), 2000 + 3, reports_of(3, [9]))])
         full = size_of(tmp_path / "counted")
         await archive.expire(2050)
         assert size_of(tmp_path / "counted") < 0.7 * full
@@ -125,7 +126,7 @@ def test_a_dropped_partition_stays_dropped_and_can_return():
     async def run():
         archive = MemoryArchive()
         await fill(archive, range(60))
-        await archive.put_late([(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(60)])
+        await archive.put_late([LateRows.of(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(60)])
         await archive.drop(range(512))
         await fill(archive, [1])
         kept = [n for n in range(60) if key_of(n) >> 54 >= 512]
@@ -144,7 +145,7 @@ async def small_disk():
     archive = MemoryArchive(segment_records=2)
     for number in range(3):
         await archive.put([job(number)])
-        await archive.put_late([(key_of(number), 2000 + number, reports_of(number, [9]))])
+        await archive.put_late([LateRows.of(key_of(number), 2000 + number, reports_of(number, [9]))])
     return archive.disk
 
 
@@ -284,15 +285,23 @@ def test_a_later_format_is_refused():
         MemoryArchive(disk)
 
 
-def test_late_reports_that_trickle_in_are_kept_once_in_any_order_of_arrival():
+def test_late_reports_that_trickle_in_are_read_once_and_replicas_come_to_agree():
     async def run():
         one, other, key = MemoryArchive(), MemoryArchive(), key_of(0)
         for shard in [*range(150), 3, 4]:
-            await one.put_late([(key, 2000, reports_of(shard, [shard]))])
-        size, one = sum(one.disk.folders["late"].sizes().values()), MemoryArchive(one.disk)
-        await one.put_late([(key, 2000, reports_of(99, [5]))])
+            await one.put_late([LateRows.of(key, 2000, reports_of(shard, [shard]))])
+        one = MemoryArchive(one.disk)
+        await one.put_late([LateRows.of(key, 2000, reports_of(99, [5]))])
+        await other.put_late(
+            [LateRows.of(key, 2000, reports_of(shard, [shard])) for shard in reversed(range(150))]
+        )
+        assert await one.late(key) == await other.late(key)
+        offered, _ = await other.export("late", [key], SLICE_BYTES)
+        await one.absorb("late", offered)
+        size = sum(one.disk.folders["late"].sizes().values())
+        await one.absorb("late", offered)
         assert sum(one.disk.folders["late"].sizes().values()) == size
-        await other.put_late([(key, 2000, reports_of(shard, [shard])) for shard in reversed(range(150))])
+        one = MemoryArchive(one.disk)
         assert await one.late(key) == await other.late(key)
         assert one.index("late").digests(range(1024)) == other.index("late").digests(range(1024))
 

@@ -4,6 +4,7 @@ import random
 import pytest
 
 from clippool.model.errors import Unavailable
+from clippool.protocol.late import LateRows
 from clippool.storage import repair
 from clippool.storage.repair import Repair
 from tests.seeded.archive import MemoryArchive
@@ -99,8 +100,8 @@ def test_reports_are_awaited_from_a_silent_holder_and_not_when_lost(caplog):
         await fill(a, range(40), with_reports=False)
         await fill(b, range(20))
         await fill(c, range(10, 38))
-        await a.put_late([(key_of(7), 2000 + 7, reports_of(7, [8]))])
-        await b.put_late([(key_of(7), 2000 + 7, reports_of(7, [9, 500]))])
+        await a.put_late([LateRows.of(key_of(7), 2000 + 7, reports_of(7, [8]))])
+        await b.put_late([LateRows.of(key_of(7), 2000 + 7, reports_of(7, [9, 500]))])
         replicas.down = {"c"}
         assert await replicas.copy_reports("a", 2005) > 0 and "no replica" not in caplog.text
         replicas.down = set()
@@ -132,7 +133,7 @@ def test_the_scrub_finds_rot_that_nobody_reads_and_repair_mends_it(seed):
         replicas, rng = Replicas(), random.Random(seed)
         for archive in replicas.archives.values():
             await fill(archive, range(40))
-            await archive.put_late([(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(40)])
+            await archive.put_late([LateRows.of(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(40)])
         a = replicas.archives["a"]
         await replicas.copy_reports("a")
         for _ in range(8):
@@ -146,4 +147,23 @@ def test_the_scrub_finds_rot_that_nobody_reads_and_repair_mends_it(seed):
                 assert (opened.lookup(key), await opened.counted(key)) == (closed, reports)
                 assert await opened.late(key) == reports_of(number, [9])
 
+    asyncio.run(run())
+
+
+def test_routine_repairs_take_turns_over_late_reports_and_mend_only_what_lasts(monkeypatch):
+    async def run():
+        replicas = Replicas()
+        a, b, _ = replicas.archives.values()
+        mending = replicas.repair("a")
+        for archive in a, b:
+            await fill(archive, range(40))
+            await archive.put_late([LateRows.of(key_of(n), 2000 + n, reports_of(n, [8])) for n in range(40)])
+        await b.put_late([LateRows.of(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(40)])
+        mended = []
+        for _ in range(10):
+            await mending.copy_reports(lambda partition: ["b"], 0, is_routine=True)
+            mended.append(sum([len((await a.late(key_of(n))).array) == 2 for n in range(40)]))
+        assert mended[0] == 0 and 0 < mended[1] <= 10 and mended[-1] == 40
+
+    monkeypatch.setattr(repair, "MAX_ROUTINE_LATE_KEYS", 10)
     asyncio.run(run())

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from clippool.protocol import values
 from clippool.protocol.comparing import holds, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
-from clippool.protocol.messages import Decide, Donation, Late, Recover
+from clippool.protocol.late import LateRows, by_job
+from clippool.protocol.messages import Decide, Donation, Recover
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
@@ -25,7 +26,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
     """Fills in one page."""
     if after < 0:
         wanted = set(recover.partitions)
-        donation.late = [one for one in state.late if partition_of(one[0]) in wanted]
+        donation.late = [one for one in by_job(state.late) if partition_of(one[0]) in wanted]
     size, donation.next = 0, recover.last
     for key in _keys(state, recover.partitions, after):
         if recover.last is not None and key > recover.last:
@@ -83,9 +84,11 @@ class Receiver:
             replica.on_copy(copy, now)
         for decide in donation.closed:
             replica.on_decide(decide, now)
-        if new := state.new_late(donation.late):
-            state.keep_late(late := Late(new))
-            replica.out.records.append(late)
+        # Replicas that recover from each other are also offered their own.
+        held = {(key, reports.rows) for key, _, reports in by_job(state.late)} if donation.late else set()
+        for key, closed_ms, reports in donation.late:
+            if (key, reports.rows) not in held:
+                replica.keep_late(LateRows.of(key, closed_ms, reports))
         differing = {
             key
             for key, shared in donation.overlaps

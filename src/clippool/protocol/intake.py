@@ -10,7 +10,8 @@ from clippool.model.coverage import required_column
 from clippool.model.report import packed, why_invalid
 from clippool.model.spec import Spec
 from clippool.model.tokens import team_key, why_not_theirs
-from clippool.protocol.messages import Ack, Append, Late, Nothing, Vote
+from clippool.protocol.late import LateRows
+from clippool.protocol.messages import Ack, Append, Nothing, Vote
 from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of, ranges_of
@@ -168,9 +169,8 @@ class _Exceptions:
                 if left:
                     raise RuntimeError(f"rows judged fit for job key {key} were not taken")
                 self._replica.out.records.append(wide)
-        if late:
-            state.keep_late(record := Late(late))
-            self._replica.out.records.append(record)
+        for one in late:
+            self._replica.keep_late(LateRows.of(*one))
 
 
 def _void(job_id: str, row: Row, generation: int) -> Verdict:

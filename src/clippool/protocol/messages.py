@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from clippool.protocol.late import LateRows
 from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.recovery import Disk, DiskHistory
@@ -71,7 +72,7 @@ class Ack(Message, tag=2):
 
 
 class Late(Message, tag=3):
-    """Logged: reports that met their job closed, each after its key and when it closed."""
+    """Logged in place of `LateRows` while any node runs 0.4: each job's key, closing time and reports."""
 
     reports: list[tuple[int, int, Reports]]
 
@@ -347,7 +348,7 @@ class Checkpoint(Message, tag=34):
     history: DiskHistory
 
 
-Record = Append | Late | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
+Record = Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | Look | Standing | Watch | Fetch | Fetched | Find | Found | Copy | Holding | Doubt | Pull | Recover

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 
 from clippool.protocol.intake import merge_frame
 from clippool.protocol.job import JobReplica
+from clippool.protocol.late import LateRows
 from clippool.protocol.messages import (
     Accept,
     AddNote,
@@ -34,6 +35,9 @@ def replay(state: State, records: Iterable[Record], now: float) -> tuple[DiskHis
             case Append():
                 merge_frame(state, record, now, replaying=True)
             case Late():
+                for one in record.reports:
+                    state.keep_late(LateRows.of(*one))
+            case LateRows():
                 state.keep_late(record)
             case Ages():
                 for key, age_s in record.ages_s.items():

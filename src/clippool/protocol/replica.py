@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
+from clippool.protocol.late import LateRows, by_job
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -22,6 +23,7 @@ from clippool.protocol.messages import (
     Decide,
     Done,
     Forget,
+    Late,
     Look,
     Message,
     Nothing,
@@ -126,6 +128,10 @@ class Replica:
     def forget(self, partitions: set[int]) -> None:
         self.out.records.append(Forget(sorted(partitions)))
         self.state.forget(partitions)
+
+    def keep_late(self, late: LateRows) -> None:
+        self.state.keep_late(late)
+        self.out.records.append(late if self.map.known_format >= 3 else Late(by_job([late])))
 
     # Registers
 

@@ -9,7 +9,8 @@ from clippool.model import limits
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
 from clippool.protocol.job import Disturbance, JobReplica, headline_column
-from clippool.protocol.messages import Accept, Copy, Decide, Late, Prepare
+from clippool.protocol.late import LateRows
+from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.names import Names
 from clippool.protocol.outlines import Outlines
 from clippool.protocol.register import Proposal, Register
@@ -55,7 +56,7 @@ class State:
         self.tables: dict[int, Tables] = {}  # by their number of metrics
         self.names, self.disturbance = Names(), Disturbance()
         self.unarchived: dict[int, Unarchived] = {}
-        self.late: list[tuple[int, int, Reports]] = []  # also not archived yet
+        self.late: list[LateRows] = []  # also not archived yet
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
         self.open_shards = 0
@@ -197,14 +198,9 @@ class State:
             job.register_changed_at = now
         return job
 
-    def keep_late(self, late: Late) -> None:
-        self.late += late.reports
+    def keep_late(self, late: LateRows) -> None:
+        self.late.append(late)
         self.late_segment = min(self.late_segment, self.segment)
-
-    def new_late(self, offered: list[tuple[int, int, Reports]]) -> list[tuple[int, int, Reports]]:
-        """Those not held yet. Replicas that recover from each other are also offered their own."""
-        held = {(key, reports.rows) for key, _, reports in self.late} if offered else set()
-        return [one for one in offered if (one[0], one[2].rows) not in held]
 
     def forget_late(self, count: int, segment: float) -> None:
         """The first so many are archived. The rest were logged in that segment or later."""

@@ -8,6 +8,7 @@ from contextlib import suppress
 from clippool.model.codec import to_json
 from clippool.protocol import values
 from clippool.protocol.admission import Admission
+from clippool.protocol.late import by_job
 from clippool.protocol.messages import Busy, Decide, Fetch, Fetched, Find, Found, Nothing, Submit, Watch
 from clippool.protocol.outcome import running, summary_of
 from clippool.protocol.partitions import PARTITIONS, partition_of
@@ -126,7 +127,7 @@ class Answers:
                 )
                 return Fetched(part, len(reports.rows))
             if self._replica.votes_on(key, fetch.version):
-                late = [reports for late_key, _, reports in self._state.late if late_key == key]
+                late = [reports for _, _, reports in by_job(self._state.late, key)]
                 stored = await self._archive.late(key)
                 return Fetched(merged([stored, *late] if stored else late))
         return None

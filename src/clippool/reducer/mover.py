@@ -79,7 +79,10 @@ class Mover:
         for name, partitions in shared.items():
             await self._repair.copy_jobs(name, sorted(partitions))
         await self._archiver.archive()
-        if not await self._repair.copy_reports(self._holders_of, self.expired_before_ms()):
+        is_routine = not self.lacks_copies
+        if not await self._repair.copy_reports(
+            self._holders_of, self.expired_before_ms(), is_routine=is_routine
+        ):
             self._repairs_done, self._repair_at = wanted, self._clock.now() + REPAIR_EVERY_S
 
     # Moves

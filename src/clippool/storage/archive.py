@@ -14,12 +14,13 @@ from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
 from clippool.protocol import values
+from clippool.protocol.late import LateRows
 from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unreadable
 from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
-from clippool.storage.late import Late, LateReports
+from clippool.storage.late import LateReports
 from clippool.storage.results import Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, Store
@@ -143,7 +144,7 @@ class Archive:
         if any(c.digest != NO_REPORTS and self._lacks_reports(key, c.closed_ms) for key, c, _ in jobs):
             self._counted.unchecked.add(self._results.store.active)
 
-    async def put_late(self, late: Sequence[Late]) -> None:
+    async def put_late(self, late: Sequence[LateRows]) -> None:
         """Durably. For each shard the first one stays. They expire with the counted reports."""
         await self._write(lambda: self._late.add(late))
 
@@ -318,7 +319,7 @@ class Archive:
                 self._counted.store.append([Record(key, at_ms, 0, packed) for key, at_ms, packed in lacking])
             else:
                 kept = [item for item in items if item[1] >= self._expired_before_ms]
-                self._late.add([(key, at_ms, unpack_reports(packed)) for key, at_ms, packed in kept])
+                self._late.merge([(key, at_ms, unpack_reports(packed)) for key, at_ms, packed in kept])
 
         await self._write(absorb)
 

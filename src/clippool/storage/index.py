@@ -36,7 +36,7 @@ class Index:
 
     def __init__(self, *, shares_values: bool = False) -> None:
         self.shares_values = shares_values
-        self._digests = [0] * PARTITIONS  # sums of `hashes`
+        self._digests = np.zeros(PARTITIONS, np.uint64)  # sums of `hashes`
         self._parts: dict[int, tuple[array[int], array[int]]] = {}  # keys and values, by partition
         self._lock = threading.Lock()
 
@@ -45,7 +45,9 @@ class Index:
         return hashed
 
     def digests(self, partitions: Iterable[int]) -> list[int]:
-        return [self._digests[partition] & MASK for partition in partitions]
+        with self._lock:
+            digests: list[int] = self._digests[list(partitions)].tolist()
+        return digests
 
     def load(self, batches: Iterable[tuple[Keys, Keys]]) -> None:
         """Fill an empty index. Of two values for a key, the later one stays."""
@@ -89,6 +91,9 @@ class Index:
         with self._lock:
             return sum(len(keys) for keys, _ in self._parts.values())
 
+    def count(self, partition: int) -> int:
+        return len(part[0]) if (part := self._parts.get(partition)) else 0
+
     def partitions(self) -> list[int]:
         with self._lock:
             return sorted(partition for partition, (keys, _) in self._parts.items() if keys)
@@ -102,19 +107,35 @@ class Index:
                     return values[at]
         return None
 
-    def set(self, key: int, value: int) -> None:
+    def get_many(self, keys: Keys) -> Keys:
+        """With 0 for a key that is not there."""
+        found, parts = [], self._parts
         with self._lock:
-            keys, values = self._part(key >> PARTITION_SHIFT)
-            at = bisect_left(keys, key)
-            if at < len(keys) and keys[at] == key:
-                earlier, values[at] = values[at], value
-                if not self.shares_values:
-                    return
-                self._digests[key >> PARTITION_SHIFT] -= self.hashes(key, earlier)
-            else:
-                keys.insert(at, key)
-                values.insert(at, value)
-            self._digests[key >> PARTITION_SHIFT] += self.hashes(key, value)
+            for key in keys.tolist():
+                held, values = parts.get(key >> PARTITION_SHIFT) or ((), ())
+                at = bisect_left(held, key)
+                found.append(values[at] if at < len(held) and held[at] == key else 0)
+        return np.array(found, np.uint64)
+
+    def set_many(self, keys: Keys, values: Keys) -> None:
+        """Of two values for a key, the later one stays."""
+        replaced, earlier, parts = [], [], self._parts
+        with self._lock:
+            for key, value in zip(keys.tolist(), values.tolist(), strict=True):
+                held, held_values = parts.get(key >> PARTITION_SHIFT) or self._part(key >> PARTITION_SHIFT)
+                at = bisect_left(held, key)
+                if at < len(held) and held[at] == key:
+                    replaced.append(key)
+                    earlier.append(held_values[at])
+                    held_values[at] = value
+                else:
+                    held.insert(at, key)
+                    held_values.insert(at, value)
+            np.add.at(self._digests, partitions_of(keys), self.hashes(keys, values))
+            if replaced:
+                gone = np.array(replaced, np.uint64)
+                hashes = self.hashes(gone, np.array(earlier, np.uint64))
+                np.subtract.at(self._digests, partitions_of(gone), hashes)
 
     def discard(self, key: int, value: int) -> bool:
         """Only if the key still has this value."""
@@ -123,7 +144,8 @@ class Index:
             at = bisect_left(keys, key)
             if found := at < len(keys) and keys[at] == key and values[at] == value:
                 del keys[at], values[at]
-                self._digests[key >> PARTITION_SHIFT] -= self.hashes(key, value)
+                partition = key >> PARTITION_SHIFT
+                self._digests[partition] = self._digests.item(partition) - self.hashes(key, value) & MASK
             return found
 
     def drop(self, partition: int) -> None:

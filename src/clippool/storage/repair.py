@@ -10,8 +10,11 @@ import asyncio
 import io
 import logging
 import math
+from bisect import bisect_left, bisect_right
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import accumulate
+from typing import NamedTuple
 
 import google_crc32c
 import msgspec
@@ -28,6 +31,7 @@ RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
 MAX_FETCHED_KEYS = 1024
 MAX_FETCHED_BYTES = 2**20  # passed by one value at most. Counted reports of more than this come in slices
+MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair
 MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
 LAST_KEY = 2**64 - 1
 
@@ -108,6 +112,11 @@ def _unless_disk_fails() -> Iterator[None]:
         raise Unavailable(f"the archive's disk failed: {error}") from error
 
 
+class _LateTurn(NamedTuple):
+    start: int  # the partition at which the next comparison starts
+    differing: Keys  # each a job's key, XOR the holder's digest
+
+
 class Repair:
     """`ask` takes a message to the `answer` of the named reducer, or raises `Unavailable`.
 
@@ -121,6 +130,7 @@ class Repair:
         is_on_its_way: Callable[[int], bool] = lambda key: False,
     ) -> None:
         self._archive, self._ask, self._is_on_its_way = archive, ask, is_on_its_way
+        self._late_turns: dict[str, _LateTurn] = {}  # by holder
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
@@ -253,7 +263,26 @@ class Repair:
         async for chunks, _ in self._missing(donor, "late", partitions):
             await self._copy(donor, "late", chunks.tolist())
 
-    async def copy_reports(self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int) -> int:
+    async def _copy_lasting_late(self, donor: str, partitions: list[int]) -> None:
+        """Late rows never stop coming, so every partition differs at any moment, and mostly not for long.
+
+        So the partitions take turns, each twice in a row, and only a difference that both see is mended.
+        """
+        index, last = self._archive.index("late"), self._late_turns.get(donor, _LateTurn(0, _numbers(b"")))
+        at = bisect_left(partitions, last.start)
+        ring = partitions[at:] + partitions[:at]
+        fitting = bisect_right(list(accumulate(map(index.count, ring))), MAX_ROUTINE_LATE_KEYS)
+        turn, differing = ring[: max(fitting, 2)], [last.differing[:0]]
+        async for keys, digests in self._missing(donor, "late", turn):
+            differing.append(keys ^ digests)
+            lasting = set(last.differing.tolist()).intersection(differing[-1].tolist())
+            pairs = zip(keys.tolist(), differing[-1].tolist(), strict=True)
+            await self._copy(donor, "late", [key for key, mark in pairs if mark in lasting])
+        self._late_turns[donor] = _LateTurn(turn[len(turn) // 2], np.concatenate(differing))
+
+    async def copy_reports(
+        self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int, *, is_routine: bool = False
+    ) -> int:
         """Fetch rotten results, lacking reports and late ones, from a partition's other replicas.
 
         Returns how many are still lacking because a holder did not answer.
@@ -273,7 +302,7 @@ class Repair:
                 shared.setdefault(holder, []).append(partition)
         for holder in sorted(shared.keys() - silent):
             with suppress(Unavailable):  # recovery has brought those that a quorum kept
-                await self.copy_late(holder, shared[holder])
+                await (self._copy_lasting_late if is_routine else self.copy_late)(holder, shared[holder])
         return waiting
 
     async def _copy_from_any(

@@ -6,12 +6,14 @@ stored twice, under checksums of their own, so a record whose payload rots still
 """
 
 import struct
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from google_crc32c import value as crc32c
 
-from clippool.storage.folder import Folder, either_copy, twice, verified
+from clippool.model.rows import Rows
+from clippool.storage.folder import Folder, either_copy, twice, verified, with_checksum
 
 _MARK = struct.Struct("<Q")
 _HEADER = struct.Struct("<QQQII")  # key, closed_ms, tag, the payload's size and checksum
@@ -43,9 +45,19 @@ def mark(length: int) -> bytes:
     return twice(_MARK.pack(length))
 
 
-def header(record: Record) -> bytes:
-    key, closed_ms, tag, payload = record
-    return twice(_HEADER.pack(key, closed_ms, tag, len(payload), crc32c(payload)))
+def pack(records: Sequence[Record], at: int) -> tuple[Rows, bytes]:
+    """Their rows, and the bytes to write at that offset."""
+    keys, closed_ms, tags, payloads = zip(*records, strict=True)
+    sizes = list(map(len, payloads))
+    fields = map(_HEADER.pack, keys, closed_ms, tags, sizes, map(crc32c, payloads))
+    table = np.empty(len(records), TABLE)
+    table["key"], table["closed_ms"], table["tag"], table["size"] = keys, closed_ms, tags, sizes
+    lengths = table["size"] + HEADER_BYTES
+    table["offset"] = lengths.cumsum() - lengths + at
+    parts = [b""] * (3 * len(records))
+    parts[0::3] = parts[1::3] = list(map(with_checksum, fields))
+    parts[2::3] = payloads
+    return table, b"".join(parts)
 
 
 def parse(data: bytes, key: int, at: int = 0) -> Record | None:

@@ -208,29 +208,22 @@ class Store:
                 start, data = place, self.folder.read(file_name(place >> 32), place & 0xFFFFFFFF, size)
             yield segment.parse(data, key, place - start) or self.read(key, place)
 
-    def append(self, records: Sequence[Record]) -> list[int]:
-        """Durably, and all in one segment. A record replaces any earlier one of its key. Gives places."""
+    def append(self, records: Sequence[Record]) -> Rows:
+        """Durably, and all in one segment. A record replaces any earlier one of its key. Gives their rows."""
         if not records:
-            return []
+            return np.zeros(0, TABLE)
         self._catch_up()
         if self.active_records >= self._segment_records or self._end >= MAX_SEGMENT_BYTES:
             self.seal()
-        parts: list[bytes] = []
-        rows, end, name = [], self._end, file_name(self.active)
-        for record in records:
-            parts += segment.header(record), record.payload
-            rows.append((record.key, record.closed_ms, record.tag, end, len(record.payload)))
-            end += HEADER_BYTES + len(record.payload)
-        self.folder.write(name, self._end, b"".join(parts), sync=True)
+        table, data = segment.pack(records, self._end)
+        name, end = file_name(self.active), self._end + len(data)
+        self.folder.write(name, self._end, data, sync=True)
         self.folder.write(name, 0, segment.mark(end), sync=False)
         self._end = end
-        table = np.array(rows, TABLE)
         self._rows[self.active] += table.tobytes()
         self._widen(self.active, table)
-        written = places(self.active, table).tolist()
-        for record, place in zip(records, written, strict=True):
-            self.index.set(record.key, place)
-        return list(written)
+        self.index.set_many(table["key"], places(self.active, table))
+        return table
 
     def seal(self) -> None:
         self._catch_up()

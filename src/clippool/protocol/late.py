@@ -1,0 +1,84 @@
+"""Reports that met their job closed. They are kept as they came, and sorted out only when they are read."""
+
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.rows import Rows
+from clippool.protocol.values import Reports, row_dtype
+
+LateOfJob = tuple[int, int, Reports]  # a job's key, when it closed, and reports
+
+
+class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
+    """Of any jobs with this number of metrics, in any order, and perhaps with repeats. Logged as it is."""
+
+    jobs: bytes  # the key of each row's job, as uint64
+    closed_ms: bytes  # when that closed, as uint64
+    rows: bytes  # as `row_dtype(metrics)`
+    names: dict[int, str]  # of at least its workers
+    metrics: int
+
+    @classmethod
+    def of(cls, key: int, closed_ms: int, reports: Reports) -> "LateRows":
+        count = len(reports.array)
+        jobs, times = key.to_bytes(8, "little") * count, closed_ms.to_bytes(8, "little") * count
+        return cls(jobs, times, reports.rows, reports.names, reports.metrics)
+
+
+class Grouped:
+    """Late rows of one number of metrics, by job. A job's rows stay in the order in which they came."""
+
+    def __init__(self, batches: Sequence[LateRows], wanted: int | None = None) -> None:
+        jobs = np.frombuffer(b"".join([one.jobs for one in batches]), np.uint64)
+        order = jobs.argsort(kind="stable") if wanted is None else (jobs == np.uint64(wanted)).nonzero()[0]
+        jobs, self.metrics = jobs.take(order), batches[0].metrics
+        self.rows = _taken(b"".join([one.rows for one in batches]), order, self.metrics)
+        self.starts = np.append(True, jobs[1:] != jobs[:-1])[: len(jobs)].nonzero()[0]  # of each job's rows
+        self.keys = jobs.take(self.starts)
+        times = np.frombuffer(b"".join([one.closed_ms for one in batches]), np.uint64)
+        self.closed_ms = times.take(order.take(self.starts))
+        self.names: dict[int, str] = {}
+        for one in batches:
+            self.names |= one.names
+
+    def spans(self) -> Iterable[tuple[int, int]]:
+        return pairwise([*self.starts.tolist(), len(self.rows)])
+
+
+def grouped(batches: Iterable[LateRows], wanted: int | None = None) -> list[Grouped]:
+    """With `wanted`, only that job's rows."""
+    by_metrics: dict[int, list[LateRows]] = {}
+    for batch in batches:
+        by_metrics.setdefault(batch.metrics, []).append(batch)
+    return [Grouped(some, wanted) for some in by_metrics.values()]
+
+
+def by_job(batches: Iterable[LateRows], wanted: int | None = None) -> list[LateOfJob]:
+    return [
+        (key, closed_ms, sorted_out([Reports(group.rows[start:end].tobytes(), group.names, group.metrics)]))
+        for group in grouped(batches, wanted)
+        for key, closed_ms, (start, end) in zip(
+            group.keys.tolist(), group.closed_ms.tolist(), group.spans(), strict=True
+        )
+    ]
+
+
+def sorted_out(parts: Sequence[Reports]) -> Reports:
+    """Of one job's rows, which may be in any order, the first for each shard."""
+    packed, metrics = b"".join([part.rows for part in parts]), parts[0].metrics
+    rows = np.frombuffer(packed, row_dtype(metrics))
+    if len(rows) > 1:
+        rows = _taken(packed, np.unique(rows["shard"], return_index=True)[1], metrics)
+    workers = set(rows["worker"].tolist())
+    names = {worker: part.names[worker] for part in parts for worker in part.names.keys() & workers}
+    return Reports(rows.tobytes(), names, metrics)
+
+
+def _taken(packed: bytes, places: NDArray[np.intp], metrics: int) -> Rows:
+    """As items with no fields, which numpy copies far faster."""
+    dtype = row_dtype(metrics)
+    return np.frombuffer(packed, np.dtype((np.void, dtype.itemsize))).take(places).view(dtype)
