@@ -264,3 +264,22 @@ def test_a_reducer_that_starts_on_a_full_disk_says_so_and_is_well_once_there_is_
         await until(lambda: key_of("later") in world.processes["n0/0"].reducer.ports.archive)
 
     run(scenario)
+
+
+def test_a_donor_whose_archive_is_only_slow_gives_what_it_has_and_lives_on(monkeypatch):
+    async def slowly(archive, jobs):
+        await asyncio.sleep(3)
+        await put(archive, jobs)
+
+    async def scenario(world):
+        monkeypatch.setattr(Archive, "put", slowly)
+        await finish(world, "job")
+        donor = world.processes["n0/0"].reducer
+        await world.call(lambda reducer: reducer.archiver.archive_unless_stuck(), "n0/0")
+        assert donor.state.unarchived
+        await until(lambda: not donor.state.unarchived)
+        await asyncio.sleep(0.1)
+        assert world.processes["n0/0"].reducer is donor and not world.waiting()
+
+    put = Archive.put
+    run(scenario)

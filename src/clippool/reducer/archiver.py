@@ -15,7 +15,7 @@ from clippool.protocol.tables import WHOLE
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
 from clippool.reducer.driver import Driver
 from clippool.reducer.ports import Ports
-from clippool.reducer.tasks import Tasks, resolve, within
+from clippool.reducer.tasks import Tasks, resolve
 
 MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer is short of disk speed
@@ -111,8 +111,8 @@ class Archiver:
 
         if (self._state.unarchived or self._state.late) and patience_s() > 0:
             self._tasks.spawn(archive())
-            while patience_s() > 0 and not await within(patience_s() + RETRY_S, asyncio.shield(ended)):
-                pass
+            while patience_s() > 0 and not ended.done():
+                await asyncio.wait([ended], timeout=patience_s() + RETRY_S)
 
     async def checkpoint(self) -> None:
         replica = self._driver.replica
