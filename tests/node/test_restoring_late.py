@@ -6,9 +6,10 @@ import time
 import pytest
 
 import clippool
+from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, eventually
-from tests.plain_http import Api
+from tests.plain_http import Api, assert_problem
 
 
 @pytest.fixture
@@ -67,3 +68,28 @@ def test_named_tokens_are_restored_but_for_revoked_ones(own, new, tmp_path):
         cli("cluster", "restore", new.dir, path)
     assert names(new) == {"kept", "taken"}
     eventually(lambda: working(new) == {"kept", "newer"})
+
+
+def test_reports_that_had_expired_are_gone_until_an_earlier_backup_brings_them(new, tmp_path):
+    with LocalCluster(tmp_path / "old", reducers=1, tuning=Tuning(keep_reports_s=8)) as old:
+        api = Api(old)
+        api.save(job := api.submit(), range(10))
+        closed, path = api.closed(job), f"/v1/jobs/{job}/reports"
+        early = back_up(old, tmp_path / "early.db")
+        old.stop(*old.names)
+        time.sleep(9)
+        old.start(*old.names)
+        old.wait_healthy()
+        time.sleep(3)  # for each archive to drop them
+        late = back_up(old, tmp_path / "late.db")
+    assert "reports" in cli("cluster", "restore", new.dir, late, code=1).stderr
+    api = Api(new)
+    assert api.closed(job) == closed
+    for _ in api.urls:
+        assert_problem(api("GET", path), 410, "expired", job)
+    assert_problem(
+        api("PUT", "/v1/jobs/heir", {"shards": 10, "deadline_s": 9, "from_job": job}), 410, "expired"
+    )
+    new.wait_healthy()
+    cli("cluster", "restore", new.dir, early)
+    assert len(api("GET", path).json["reports"]) == 10

@@ -18,6 +18,7 @@ from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PARTITIONS, Placement, Slot
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.timing import TAKEOVER_S
+from clippool.protocol.values import Closed
 from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of
 
 
@@ -254,3 +255,11 @@ def test_a_lost_request_is_sent_again_in_the_same_round():
     for _ in range(12):
         cluster.run(after_s=TAKEOVER_S / 10)
     assert cluster.result(C) and len({one.ballot for one in cluster.sent if isinstance(one, Accept)}) == 1
+
+
+def test_a_restored_job_whose_reports_had_expired_is_accepted_at_once():
+    cluster, closed = Cluster(), Closed(b"{}", b"{}", b"the digest of expired reports", 1, 2, 3)
+    cluster.submit(A, closed)
+    cluster.run(lose=[Decide])
+    assert sum(isinstance(message, Accepted) for message in cluster.sent) >= 2
+    assert cluster.replicas[A].state.closed(KEY) == closed

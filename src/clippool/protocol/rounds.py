@@ -219,7 +219,8 @@ class Round:
 
     def _accept(self, *, with_reports: bool) -> Accept:
         value, reports = self._proposal.value, self._proposal.reports
-        sent = reports if with_reports and reports.rows else None
+        # A job from a backup may have no reports to go with its digest. Replicas must not wait for them.
+        sent = reports if with_reports and (reports.rows or isinstance(value, Closed)) else None
         return Accept(self._replica.map.version, self.job.key, self.step, self.ballot, value, sent)
 
     def on_accepted(self, sender: str, now: float) -> None:

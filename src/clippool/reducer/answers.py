@@ -119,6 +119,8 @@ class Answers:
         key = fetch.key
         with suppress(OSError, Unreadable):
             if not fetch.late:
+                if not self._state.closed(key):
+                    return None
                 if not (reports := await self._counted(key)):
                     return Fetched(None)
                 end = len(reports.rows) if sender == self._peers.name else fetch.start + values.SLICE_BYTES

@@ -297,16 +297,22 @@ class Jobs:
         holders.sort(key=lambda name: (not self._peers.is_live(name), name != self._peers.name))
         for pause_s in 0, FAILURE_TIMEOUT_S:  # a replica that accepted the result may be about to learn of it
             await asyncio.sleep(pause_s)
+            lacking = 0
             for holder in holders:
-                if not self._peers.is_lost(holder) and (reports := await self._counted_at(holder, closed)):
-                    return reports
+                if not self._peers.is_lost(holder):
+                    first = await self._fetch(holder, closed, Fetch(key, late=False))
+                    if first and (reports := await self._rest_of(first, holder, closed)):
+                        return reports
+                    lacking += bool(first and not first.reports)
+        # From format 3 on, a replica says that it lacks them only if it knows the job as closed.
+        if lacking == len(holders) and self._maps.current.known_format >= 3:
+            raise Expired(f"no replica has the counted reports of job {job_id} any more; a backup may")
         raise Unavailable(f"no reducer that answers has the reports of job {job_id}")
 
-    async def _counted_at(self, holder: str, closed: Closed) -> Reports | None:
+    async def _rest_of(self, first: Fetched, holder: str, closed: Closed) -> Reports | None:
         key = key_of(closed.summary.id)
-        first = await self._fetch(holder, closed, Fetch(key, late=False))
-        if not first or not first.reports or len(first.reports.rows) >= first.total_bytes:
-            return first.reports if first else None
+        if not first.reports or len(first.reports.rows) >= first.total_bytes:
+            return first.reports
         rows = io.BytesIO(bytes(first.total_bytes))  # `getvalue` will not copy it
         rows.write(first.reports.rows)
         while rows.tell() < first.total_bytes:
