@@ -158,7 +158,6 @@ def trials(
         list[str] | None, Option(metavar="NAME", help="A trial (repeatable).", show_default="all")
     ] = None,
     jobs: Annotated[int, Option(min=1, help="Closed jobs in each trial's cluster.")] = 1500,
-    older: shared.Older = None,
     keep: Keep = None,
     seed: shared.Seed = None,
 ) -> None:
@@ -167,13 +166,11 @@ def trials(
 
     if unknown := set(only or []) - trials.TRIALS.keys():
         raise Invalid(f"there is no trial {min(unknown)!r}, only {', '.join(trials.TRIALS)}")
-    if only and "nodes_roll_back" in only and not older:
-        raise Invalid("nodes_roll_back needs an --older release")
     seed, failed = shared.or_fresh(seed), False
     say(f"trials, seed {seed}")
     with stage.new_folder(keep) as folder:
-        for name in only or [name for name in trials.TRIALS if older or name != "nodes_roll_back"]:
-            broken = trials.run(name, folder / name, jobs, seed, older, say)
+        for name in only or trials.TRIALS:
+            broken = trials.run(name, folder / name, jobs, seed, say)
             print(f"{name}: {f'BROKEN: {broken}' if broken else 'holds'}", flush=True)
             failed |= bool(broken)
     raise typer.Exit(EXIT_ERROR if failed else 0)

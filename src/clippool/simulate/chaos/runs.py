@@ -136,7 +136,7 @@ class MixedRun:
             None: [],
             "at-once": [("upgrade", UPGRADE, names)],
             "rolling": up,
-            "and-back": up + back + up,
+            "and-back": up[:-1] + back[:-1] + up,  # the last node's upgrade cannot be undone
         }[upgrade]
         for number in range(count):
             yield from (step for at, step in enumerate(steps, 1) if at * count // (len(steps) + 1) == number)

@@ -56,16 +56,16 @@ class Site:
     def archive(self, name: str) -> Path:
         return damage.archives(self.cluster.data_dir(name))[0]
 
-    def operate(self, verb: str, *words: object, code: int | None = 0, release: Sequence[str] = ()) -> Any:
-        start, done = time.monotonic(), copies.operate(self.cluster.dir, verb, *words, release=release)
+    def operate(self, verb: str, *words: object, code: int | None = 0) -> Any:
+        start, done = time.monotonic(), copies.operate(self.cluster.dir, verb, *words)
         said = " ".join((done.stdout + done.stderr).split())[-300:]
         self._tell(f"    {verb}: exit {done.returncode} in {time.monotonic() - start:.1f} s: {said}")
         require(code in (None, done.returncode), f"{verb} ended with {done.returncode}, not {code}: {said}")
         return done
 
-    def back_up(self, release: Sequence[str] = ()) -> Path:
+    def back_up(self) -> Path:
         path = self.folder / f"backup-{len(self._backups)}.db"
-        told = json.loads(self.operate("backup", path, "--json", release=release).stdout)
+        told = json.loads(self.operate("backup", path, "--json").stdout)
         require(told["jobs"] >= len(self.held), f"a backup has {told['jobs']} jobs of {len(self.held)}")
         self._backups.append((path, dict(self.held)))
         return path

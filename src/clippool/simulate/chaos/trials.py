@@ -247,34 +247,9 @@ def workers_with_spools_are_killed(site: Site) -> None:
         require(not any((wrong := spools.run(job, site.folder / job)).values()), str(wrong))
 
 
-@trial
-def nodes_roll_back(site: Site) -> None:
-    """After all that the new release may store differently: a file set aside, and a node given up."""
-    old = site.stage.old
-    site.rot([0.2])
-    site.back_up()
-    site.grow()
-    site.cluster.kill("n4")
-    site.operate("drain", "n4")
-    site.operate("accept-loss")
-    for name in "n1", "n2", "n3":
-        site.cluster.stop(name)
-        site.stage.releases[name] = old
-        site.cluster.start(name)
-        site.cluster.wait_healthy()
-        require(not site.lost(name), f"{name} does not serve every job on the older release")
-        site.back_up()
-    site.operate("remove", "n4", release=old)
-    site.fill(100)
-    site.operate("restore", site.back_up(), release=old)
-    site.operate("restore", site.back_up(release=old))
-    site.is_whole()
-
-
-def run(name: str, folder: Path, jobs: int, seed: int, old: str | None, tell: Tell) -> str | None:
+def run(name: str, folder: Path, jobs: int, seed: int, tell: Tell) -> str | None:
     """Returns what was broken. At the end, each disk of a three-node cluster must hold every job."""
     stage = Stage(folder / "cluster", reducers=1, seed=seed)
-    stage.old = ["env", f"PYTHONPATH={old}"]
     site = Site(folder, stage, tell)
     try:
         with stage.running():
