@@ -129,7 +129,10 @@ def test_several_metrics_from_submit_to_a_table(run, client, name):
     passes, costs = rng.random((30, 9)) < 0.4, rng.gamma(9, 1, (30, 9))
     with client.reporter("w") as reporter:
         for shard in range(29):
-            rollouts = [{"pass": p, "cost": c} for p, c in zip(passes[shard], costs[shard], strict=True)]
+            rollouts = [
+                {"pass": p, "cost": c, "tokens": 900}
+                for p, c in zip(passes[shard], costs[shard], strict=True)
+            ]
             reporter.report_scores(name, shard, [*rollouts, None])
         reporter.report(name, 29, metrics={"pass": (0.5, 30, 9), "speed": (1, 1, 1)})
         with pytest.raises(clippool.Undelivered, match="speed"):

@@ -56,7 +56,7 @@ def test_several_metrics_share_a_report_and_the_first_is_the_headline(api):
         {"pass": passed, "cost": cost},
         {"cost": cost, "pass": passed},
         {"pass": passed},
-        {"cost": cost},
+        {"cost": cost | {"n": 0}},
         {"pass": passed, "colour": cost},
         {"pass": cost},
     ]

@@ -63,30 +63,29 @@ def compare(
         _print_comparison(comparison)
 
 
-def _finding(b: str, difference: "Difference") -> str:
-    low, high = difference.interval
-    return f"{b} is higher" if low > 0 else f"{b} is lower" if high < 0 else "no clear difference"
-
-
 def _print_comparison(comparison: "Comparison") -> None:
     a, b, stderr = comparison.a, comparison.b, comparison.stderr
     figure = partial(render.figure, stderr=stderr)
-    paired = f"paired on {render.count(comparison.pairs, str(comparison.paired_by))}"
     fields = [("metric", name) for name in list(comparison.metrics)[:1]]
     fields += [
         ("difference", f"{figure(comparison.difference)}  (standard error {figure(stderr)})"),
         ("95% interval", render.span(comparison.interval, stderr)),
         ("estimates", f"{figure(comparison.estimate_a)} for {a}, {figure(comparison.estimate_b)} for {b}"),
-        ("method", paired if comparison.paired else f"unpaired ({comparison.why_unpaired})"),
+        ("method", comparison.method),
     ]
     if comparison.other_reading is not None:
         fields.append(("other reading", figure(comparison.other_reading)))
     if comparison.left_out:
         fields.append(("left out", f"{render.shard_list(comparison.left_out)}  (a job distrusted them)"))
-    render.print_fields(f"{b} minus {a}: {_finding(b, comparison)}", fields)
+    render.print_fields(f"{b} minus {a}: {comparison.finding(b)}", fields)
     for heading, parts in (("GROUP", comparison.by_group), ("METRIC", comparison.metrics)):
         header = (heading, "DIFFERENCE", "95% INTERVAL", "FINDING")
-        render.print_section(header, [_row(name, b, part) for name, part in parts.items()])
+        if heading == "GROUP" or len(parts) > 1:
+            render.print_section(header, [_row(name, b, part) for name, part in parts.items()])
+    moved = [
+        [one.name, f"{one.a:.4g}", f"{one.b:.4g}"] for one in comparison.changed[: render.MAX_SHOWN_ITEMS]
+    ]
+    render.print_section(("MOVED MOST", "A", "B"), moved)
     wide = {cause for cause, width in comparison.widened.items() if width > NOTICEABLE_STDERRS * stderr}
     if "undecided" in wide:
         other = comparison.other_reading
@@ -106,4 +105,4 @@ def _print_comparison(comparison: "Comparison") -> None:
 
 def _row(name: str, b: str, part: "Difference") -> list[str]:
     figures = render.figure(part.difference, part.stderr), render.span(part.interval, part.stderr)
-    return [name, *figures, _finding(b, part)]
+    return [name, *figures, part.finding(b)]

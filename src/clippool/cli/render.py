@@ -181,12 +181,14 @@ def print_result(result: Result, title: str | None = None, *, as_json: bool = Fa
     fields = [("metric", name) for name in list(result.metrics)[:1]]
     fields += _estimate_fields(result) + _coverage_fields(result)
     fields += [(name.replace("_", " "), shard_list(ids)) for name, ids in result.flags.items() if ids]
+    if result.short:
+        fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
     fields += _worker_fields(result) + _failure_fields(result.failures)
     if result.closed_by:
         fields.append(("closed", f"{result.closed_at}  ({_CLOSED_BY[result.closed_by]})"))
     print_fields(title, fields)
     _print_parts("GROUP", result.by_group)
-    _print_parts("METRIC", result.metrics)
+    _print_parts("METRIC", result.metrics if len(result.metrics) > 1 else {})
     others = [(f"The interval of {name}", metric) for name, metric in list(result.metrics.items())[1:]]
     parts: list[tuple[str, Result | MetricResult]] = [("The interval", result), *others]
     for subject, part in parts:
@@ -223,8 +225,8 @@ def print_job(job: Job, *, as_json: bool = False) -> None:
         if job.status == "incomplete":
             print(f"A final result needs {percent(job.spec.min_coverage)} coverage.", end=" ")
             print(f"To run only the missing shards: clippool submit NEW --from {job.id}")
-            if job.result.unscored:
-                print("Shards that have unscored rollouts run again only if --without-shards names them.")
+            if job.result.short or job.result.unscored:
+                print("Shards that are short run again only if --without-shards names them.")
     elif job.progress:
         print_fields(title, _progress_fields(job, job.progress))
     else:

@@ -167,7 +167,7 @@ class AsyncClient(AsyncClosesOnExit):
         handles = self.job(a), self.job(b)
         first, second = await asyncio.gather(*(handle.status() for handle in handles))
         comparison = compare_jobs(first, None, second, None)
-        if paired and first.spec.shards == second.spec.shards:
+        if paired:
             with suppress(Expired):
                 reports = await asyncio.gather(*(handle.reports() for handle in handles))
                 return await asyncio.to_thread(compare_jobs, first, reports[0], second, reports[1])

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -11,16 +11,18 @@ from numpy.typing import NDArray
 
 from clippool.client.audit import pool_reports, values_of, worker_keys
 from clippool.client.errors import Incomplete
+from clippool.client.pairing import Match, Tasks, check_same_scale, headlines, match
 from clippool.client.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
+from clippool.model.coverage import rollouts_run
 from clippool.model.errors import Conflict
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
-from clippool.model.samples import SCOPE_BITS
 from clippool.model.shardset import ShardSet
 from clippool.pooling import ESTIMATOR_VERSION
 
 Z_975 = 1.96
+MAX_CHANGED, PRINTED_CHANGES = 20, 5
 
 Reports = Sequence[CountedReport]
 
@@ -39,6 +41,24 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
     widened: dict[str, float] = {}  # how much "undecided", "sizes" and "missing" each widen the interval
     by_group: dict[str, "Difference"] = {}
 
+    def finding(self, b: str) -> str:
+        low, high = self.interval
+        return f"{b} is higher" if low > 0 else f"{b} is lower" if high < 0 else "no clear difference"
+
+    def __str__(self) -> str:
+        return f"{self.difference:+.4g} (95% interval {self.interval[0]:.4g} to {self.interval[1]:.4g})"
+
+
+class Change(msgspec.Struct, frozen=True, kw_only=True):
+    """One task's score in both jobs."""
+
+    name: str  # from either job's `shard_names`, else its shard in the first job
+    shard_a: int
+    shard_b: int
+    a: float
+    b: float
+    difference: float
+
 
 class Comparison(Difference, frozen=True, kw_only=True):
     """The figures are those of the first metric."""
@@ -49,6 +69,29 @@ class Comparison(Difference, frozen=True, kw_only=True):
     why_unpaired: str | None = None
     left_out: ShardSet = msgspec.field(default_factory=ShardSet)  # of `a`: in both, but distrusted by one
     metrics: dict[str, Difference] = {}  # those that both jobs have
+    changed: list[Change] = []  # the paired tasks that moved most
+    only_in_a: int = 0  # tasks that the other job did not plan, which the difference leaves out
+    only_in_b: int = 0
+
+    @property
+    def method(self) -> str:
+        if not self.paired:
+            return f"unpaired ({self.why_unpaired})"
+        alone = [(self.only_in_a, self.a), (self.only_in_b, self.b)]
+        rest = "".join(f", without {count:,} that only {job} has" for count, job in alone if count)
+        return f"paired on {self.pairs:,} {self.paired_by}s{rest}"
+
+    def __str__(self) -> str:
+        lines = [
+            f"{self.b} minus {self.a}: {self.finding(self.b)}",
+            f"difference: {Difference.__str__(self)}",
+            f"estimates: {self.estimate_a:.4g} for {self.a}, {self.estimate_b:.4g} for {self.b}",
+            f"method: {self.method}",
+        ]
+        for kind, parts in (("group", self.by_group), ("metric", self.metrics)):
+            lines += [f"{kind} {name!r}: {part}, {part.finding(self.b)}" for name, part in parts.items()]
+        lines += [f"task {one.name!r}: {one.a:.4g} to {one.b:.4g}" for one in self.changed[:PRINTED_CHANGES]]
+        return "\n  ".join(lines)
 
 
 class _Counted(NamedTuple):
@@ -71,9 +114,16 @@ class _Counted(NamedTuple):
             np.array([one.shard for one in reports], np.int64),
             np.array([one.sample for one in reports], np.uint64).view(np.int64),
             values,
-            values[:, 0, 2] + [one.unscored for one in reports],
+            rollouts_run(values[:, :, 2], np.array([one.unscored for one in reports])),
             worker_keys(reports),
         )
+
+    def scores(self, metric: str | None) -> Floats:
+        """By shard; NaN where there is none."""
+        estimate, _, n = self.values[:, list(self.job.spec.metrics or ()).index(metric) if metric else 0].T
+        scores = np.full(self.job.spec.shards, math.nan)
+        scores[self.shards[n > 0]] = estimate[n > 0]
+        return scores
 
     def side(self, metric: str | None) -> Side:
         spec = self.job.spec
@@ -86,39 +136,77 @@ class _Counted(NamedTuple):
 def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports | None) -> Comparison:
     """B less A, paired where the jobs ran the same tasks. Without both jobs' reports it is unpaired."""
     first, second = _final(a), _final(b)
-    wanted = {None: _headlines(a, b)} | {
+    check_same_scale(a, b, headlines(a, b))
+    wanted = {None: headlines(a, b)} | {
         name: (name, name) for name in first.metrics if name in second.metrics
     }
     found = {
         name: _unpaired(_figures(first, own[0]), _figures(second, own[1])) for name, own in wanted.items()
     }
-    by, why, left_out = None, "as asked, or because the counted reports have expired", ShardSet()
-    if a.spec.shards != b.spec.shards:
-        why = "the jobs differ in size"
-    elif a_reports is not None and b_reports is not None:
-        why = "the jobs did not count the same tasks"
+    why = "as asked, or because the counted reports have expired"
+    pairing: dict[str, Any] = {}
+    if a_reports is not None and b_reports is not None:
         x, y = _Counted.of(a, a_reports), _Counted.of(b, b_reports)
-        by, at = _match(x, y)
-        strata, groups = _strata(x, y, at)
-        for name, own in wanted.items():
-            if (unpaired := found[name]) and len(at[0]) >= max(
-                MIN_PAIRS, min(len(x.shards), len(y.shards)) / 2
-            ):
-                by_shard = "shards" in (a.spec.weighting, b.spec.weighting)
-                pairs = Pairs(x.side(own[0]), y.side(own[1]), at, strata, by_shard)
-                found[name] = _paired(unpaired, pairs, groups)
-                left_out = left_out if name else ShardSet.of(pairs.left_out.tolist())
+        matched = match(Tasks(a.spec, x.shards, x.samples), Tasks(b.spec, y.shards, y.samples))
+        if not (why := _why_unpaired(x, y, matched)):
+            why = "too few tasks have a score in both jobs"
+            strata, groups = _strata(x, y, matched)
+            by_shard = "shards" in (a.spec.weighting, b.spec.weighting)
+            for name, own in wanted.items():
+                if unpaired := found[name]:
+                    pairs = Pairs(x.side(own[0]), y.side(own[1]), matched.at, strata, by_shard)
+                    found[name] = _paired(unpaired, pairs, groups)
+                    pairing = pairing if name else _pairing(x, y, own, matched, pairs.left_out)
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
     return Comparison(
         **asdict(headline),
+        **(pairing if headline.paired else {"why_unpaired": why}),
         a=a.id,
         b=b.id,
-        paired_by=by if headline.paired else None,
-        why_unpaired=None if headline.paired else why,
-        left_out=left_out,
         metrics={name: difference for name, difference in found.items() if name and difference},
     )
+
+
+def _why_unpaired(a: _Counted, b: _Counted, matched: Match) -> str:
+    """Empty if the jobs can be paired. Raises if their names show that they ran other tasks."""
+    pairs, smaller = len(matched.at[0]), min(len(a.shards), len(b.shards))
+    if matched.by == "shard" and a.job.spec.shards != b.job.spec.shards:
+        return "the jobs differ in size"
+    if all(2 * apart.sum() > len(apart) for apart in matched.apart):
+        raise Conflict(
+            f"jobs {a.job.id} and {b.job.id} ran different tasks: only {pairs:,} of {smaller:,} share a "
+            "name. To compare their estimates all the same, pass --unpaired, or paired=False"
+        )
+    return "the jobs did not count the same tasks" if pairs < max(MIN_PAIRS, smaller / 2) else ""
+
+
+def _pairing(
+    a: _Counted, b: _Counted, metrics: tuple[str | None, str | None], matched: Match, left_out: Ints
+) -> dict[str, Any]:
+    """The fields of a `Comparison` that only a paired one has."""
+    i, j = matched.at
+    before, after = a.scores(metrics[0])[i], b.scores(metrics[1])[j]
+    moved = np.where(np.isin(i, left_out), 0, np.nan_to_num(np.abs(after - before)))
+    changed = [
+        Change(
+            name=a.job.spec.name_of(i[at]) or b.job.spec.name_of(j[at]) or f"shard {i[at]}",
+            shard_a=int(i[at]),
+            shard_b=int(j[at]),
+            a=float(before[at]),
+            b=float(after[at]),
+            difference=float(after[at] - before[at]),
+        )
+        for at in np.lexsort((i, -moved))[:MAX_CHANGED]
+        if moved[at]
+    ]
+    return {
+        "paired_by": matched.by,
+        "left_out": ShardSet.of(left_out.tolist()),
+        "changed": changed,
+        "only_in_a": int(matched.apart[0].sum()),
+        "only_in_b": int(matched.apart[1].sum()),
+    }
 
 
 def _final(job: Job) -> Result:
@@ -131,16 +219,6 @@ def _final(job: Job) -> Result:
 
 def _figures(result: Result, metric: str | None) -> Result | MetricResult:
     return result.metrics[metric] if metric else result
-
-
-def _headlines(a: Job, b: Job) -> tuple[str | None, str | None]:
-    """Each job's name for the metric that leads. An unnamed metric goes with the other job's first."""
-    if not a.spec.metrics or not b.spec.metrics:
-        return None, None
-    for name in a.spec.metrics:
-        if name in b.spec.metrics:
-            return name, name
-    raise Conflict(f"jobs {a.id} and {b.id} have no metric in common")
 
 
 def _unpaired(
@@ -181,29 +259,20 @@ def _unpaired(
     )
 
 
-def _match(a: _Counted, b: _Counted) -> tuple[Literal["sample", "shard"], tuple[Ints, Ints]]:
-    """The shards of each job that ran the same task: by sample where all reports name theirs."""
-    by: Literal["sample", "shard"] = "shard"
-    keys = a.shards, b.shards
-    if a.samples.all() and b.samples.all():
-        for named in ((a.samples, b.samples), (a.samples >> SCOPE_BITS, b.samples >> SCOPE_BITS)):
-            is_unique = all(len(np.unique(one)) == len(one) for one in named)
-            if is_unique and (by == "shard" or len(np.intersect1d(*named)) > len(np.intersect1d(*keys))):
-                by, keys = "sample", named
-    _, i, j = np.intersect1d(*keys, return_indices=True)
-    return by, (a.shards[i], b.shards[j])
-
-
-def _strata(a: _Counted, b: _Counted, at: tuple[Ints, Ints]) -> tuple[Strata, list[str]]:
+def _strata(a: _Counted, b: _Counted, matched: Match) -> tuple[Strata, list[str]]:
     """The first job's groups, or if it has none, the second's. A pair is in the group of that job's shard."""
-    lead = 0 if a.job.spec.groups or not b.job.spec.groups else 1
-    own = (a, b)[lead]
+    lead, at, apart = 0 if a.job.spec.groups or not b.job.spec.groups else 1, matched.at, matched.apart
+    own, spec = (a, b)[lead], (b, a)[lead].job.spec
     names, index = list(own.job.spec.groups or ()), own.job.spec.group_index()
-    other = np.full(len(index), -1)
-    if (spec := (b, a)[lead].job.spec).groups and set(spec.groups) == set(names):
+    other = np.full(spec.shards, -1)
+    if spec.groups and set(spec.groups) == set(names):
         other = np.array([names.index(name) for name in spec.groups])[spec.group_index()]
     other[at[1 - lead]] = index[at[lead]]
     shares = np.array([own.judged.by_group[name].share for name in names] or [1.0])
+    in_both = np.bincount(index, ~apart[lead]) / np.bincount(index)
+    shares *= in_both > 0 if own.job.spec.equal_groups else in_both
+    # A task that only one job planned goes in a group past the last, which no figure covers.
+    index[apart[lead]] = other[apart[1 - lead]] = len(shares)
     return Strata(index[at[lead]], (other, index) if lead else (index, other), shares), names
 
 
