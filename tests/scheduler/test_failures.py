@@ -4,6 +4,8 @@ import math
 
 import pytest
 
+from clippool.model.job import Failure
+from clippool.scheduler.outbox import Outbox
 from clippool.wire.work import Tell
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
 from tests.scheduler.test_policies import POLICIES
@@ -37,6 +39,14 @@ def test_assignments_that_are_lost_on_their_way_do_not_count_against_their_shard
     fleet.spawn(ask_and_hear_nothing())
     fleet.run(until=200)
     assert (len(fleet.won), fleet.job.failures) == (4, {})
+
+
+def test_a_burst_of_failures_keeps_every_reason_up_to_a_megabyte():
+    for error, kept in [("boom", range(5000, 5001)), ("\N{SNOWMAN}" * 1000, range(330, 350))]:
+        outbox = Outbox()
+        for shard in [*range(5000), *range(5000)]:
+            outbox.note_failure(Failure(shard, error, "w", 0))
+        assert len(outbox.next_step(0).failures) in kept
 
 
 @pytest.mark.parametrize("max_attempts", [1, 2, 6])

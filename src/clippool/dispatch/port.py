@@ -9,9 +9,9 @@ from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
-from clippool.model.job import Failure
 from clippool.model.report import Refusal
 from clippool.model.spec import Spec
+from clippool.protocol.notes import Note
 
 
 class OpenJob(msgspec.Struct, frozen=True):
@@ -28,19 +28,6 @@ class SoFar(NamedTuple):
     generation: int
     shards: Sequence[int]
     workers: Sequence[str]
-
-
-class Facts(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What the scheduler knows of a job. Notes add up in any order: lists and each list of `task_code` unite.
-
-    A result shows `task_code` only if it has two or more fingerprints.
-    """
-
-    failures: list[Failure] = []
-    task_code: dict[str, list[str]] = {}
-    convicted_workers: list[str] = []
-    unvouched_workers: list[str] = []
-    map_ended: bool = False
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -103,7 +90,7 @@ class SchedulingPort(Protocol):
         Rows are packed in version 2, with all of the job's metrics. `unavailable` is raised, never returned.
         """
 
-    async def note(self, job: str, facts: Facts) -> None:
+    async def note(self, job: str, note: Note) -> None:
         """Returns once they are durable, so that any later result has them."""
 
     async def redo(self, job: str, workers: Sequence[str], request: str) -> None:

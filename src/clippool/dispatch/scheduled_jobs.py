@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from clippool.dispatch.port import Facts, Listener, OpenJob, SoFar
+from clippool.dispatch.port import Listener, OpenJob, SoFar
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
@@ -18,7 +18,7 @@ from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.messages import Doubt
-from clippool.protocol.notes import Note, keep_end
+from clippool.protocol.notes import Note
 from clippool.protocol.outcome import redone
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
@@ -211,14 +211,7 @@ class ScheduledJobs:
                 raise Unavailable(refusal.detail)
         return sorted(refused, key=lambda refusal: refusal.index)
 
-    async def note(self, job: str, facts: Facts) -> None:
-        note = Note(
-            map_ended=facts.map_ended,
-            failures=[replace(failure, error=keep_end(failure.error)) for failure in facts.failures],
-            task_code=facts.task_code,
-            convicted_workers=facts.convicted_workers,
-            unvouched_workers=facts.unvouched_workers,
-        )
+    async def note(self, job: str, note: Note) -> None:
         await self._jobs.find(job)
         if await self._jobs.note(key_of(job), note):
             raise Conflict(f"job {job} is closed")

@@ -8,16 +8,19 @@ from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
 
-from clippool.dispatch.port import Facts, FleetView, OpenJob, SchedulingPort
+from msgspec.structs import replace
+
+from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.fleet import WorkerStatus
 from clippool.model.report import packed
 from clippool.model.spec import key_of
+from clippool.protocol import notes
 from clippool.scheduler import tickets
 from clippool.scheduler.fleet import Eligibility
 from clippool.scheduler.job import Job
-from clippool.scheduler.outbox import Note, Read, Redo, Save, Step
+from clippool.scheduler.outbox import EndMap, Note, Read, Redo, Save, Step
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
 from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
 
@@ -199,7 +202,7 @@ class Schedulers:
                     await port.redo(job.id, step.workers, f"scheduler {self._random.getrandbits(64):x}")
                     scheduler.done(job, port.now())
                 else:
-                    await port.note(job.id, _facts(step) if isinstance(step, Note) else Facts(map_ended=True))
+                    await port.note(job.id, _for_replicas(step))
                     scheduler.done(job, port.now())
         except Unavailable:
             scheduler.failed(job, step, port.now())
@@ -301,5 +304,12 @@ def _rows(job: Job, save: Save) -> bytes:
     )
 
 
-def _facts(note: Note) -> Facts:
-    return Facts(list(note.failures.values()), note.task_code, note.convicted_workers, note.unvouched_workers)
+def _for_replicas(step: Note | EndMap) -> notes.Note:
+    if isinstance(step, EndMap):
+        return notes.Note(map_ended=True)
+    return notes.Note(
+        failures=[replace(one, error=notes.keep_end(one.error)) for one in step.failures.values()],
+        task_code=step.task_code,
+        convicted_workers=step.convicted_workers,
+        unvouched_workers=step.unvouched_workers,
+    )

@@ -103,7 +103,7 @@ class Job:
         return shard.index, attempt
 
     def _is_too_slow(self, worker: Worker, now: float) -> bool:
-        """A slow worker would only be backed up, if others are taking the job's last shards."""
+        """While others are taking the last shards, one dealt to a slow worker would only need a backup."""
         others_are_taking = now - self._dealt_at < 2 * self.paces.shard_s
         return self._hedges and others_are_taking and worker.is_slow and self.shards.is_last_wave
 
@@ -114,7 +114,7 @@ class Job:
             return True
         if any(attempt.worker is worker for attempt in shard.live):
             return False
-        if self._hedges:  # a backup's report is charged to another, so it must be above doubt
+        if self._hedges:  # the reputation test never sees who ran a backup, so only trusted workers do
             return not (worker.overtaken or worker.is_hasty or worker.is_suspect)
         if worker.is_slow and all(attempt.worker.is_slow for attempt in shard.live):
             return False  # slow workers lose their races together, and would come back to share a shard
@@ -154,7 +154,7 @@ class Job:
             if not attempt.member.finished:
                 self.paces.note_steps(attempt.member, news.steps, min(news.elapsed_s, attempt.elapsed_s))
             if not attempt.is_past_share:
-                self._shares.moved_at = now
+                self._shares.progress_at = now
         elif attempt.stalled_s > MIN_HANG_S and self._stop_if_hung(shard, attempt, now):
             return False
         attempt.beat_s = self._beat_s
@@ -205,10 +205,10 @@ class Job:
         member, fleet = self.paces.member(worker.name), self._census(now)
         member.won += 1
         worker.shards += 1
-        if not (attempt and attempt.is_past_share) or self._shares.has_backing(worker, member, fleet, now):
-            self._shares.moved_at = now
-        elif not member.is_named:
-            member.is_named = True
+        if not (attempt and attempt.is_past_share) or self._shares.is_vouched_for(worker, member, fleet, now):
+            self._shares.progress_at = now
+        elif not member.is_listed:
+            member.is_listed = True
             self.outbox.note.unvouched_workers.append(worker.name)
         if worker.info and worker.info.code:
             self.outbox.note_code(worker.info.code, worker.name)
@@ -242,7 +242,7 @@ class Job:
     # Time
 
     def tick(self, now: float) -> None:
-        """Lag shows in an attempt's news, so only silence is looked for here."""
+        """Looks for silent attempts. A slow one is noticed when its news comes."""
         shards = self.shards
         self.paces.refresh(now)
         self._beat_s = self._choose_beat_s()
@@ -259,7 +259,7 @@ class Job:
             self.blocks.note_outcome(index)
 
     def _choose_beat_s(self) -> float:
-        """Beats are most of the traffic, so they are quick only where a second would show in a job's time."""
+        """Heartbeats are most of the traffic, so they are frequent only while a laggard delays the job."""
         if self._shared.has_backlog:
             return MAX_BEAT_S
         if not self.paces.shard_s:

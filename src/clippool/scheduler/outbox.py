@@ -9,10 +9,11 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
-from clippool.model import limits
+from clippool.model.codec import to_json
 from clippool.model.job import Failure
 
 MAX_BATCH_REPORTS = 2_000
+MAX_FAILURE_BYTES = 2**20  # in one note. Past it a shard is retried as usual, but its reason is not kept
 FIRST_RETRY_S, MAX_RETRY_S = 0.05, 1.0
 
 
@@ -28,9 +29,14 @@ class Report(NamedTuple):
 @dataclass(slots=True)
 class Note:
     failures: dict[int, Failure] = field(default_factory=dict)
+    failure_bytes: int = 0
     task_code: dict[str, list[str]] = field(default_factory=dict)
     convicted_workers: list[str] = field(default_factory=list)
     unvouched_workers: list[str] = field(default_factory=list)
+
+
+def _size_bytes(failure: Failure | None) -> int:
+    return len(to_json(failure)) if failure else 0
 
 
 class Redo(NamedTuple):
@@ -72,8 +78,11 @@ class Outbox:
         return self._note
 
     def note_failure(self, failure: Failure) -> None:
-        if len(failures := self.note.failures) < limits.MAX_FAILURES or failure.shard in failures:
-            failures[failure.shard] = failure
+        note = self.note
+        added_bytes = _size_bytes(failure) - _size_bytes(note.failures.get(failure.shard))
+        if note.failure_bytes + added_bytes <= MAX_FAILURE_BYTES:
+            note.failures[failure.shard] = failure
+            note.failure_bytes += added_bytes
 
     def note_code(self, code: str, worker: str) -> None:
         """While all agree only the first is noted, which a later scheduler's note can then differ from."""

@@ -22,7 +22,7 @@ class Member:
     shard_s: float | None = None
     failures_in_a_row: int = 0
     rest_until: float = 0
-    is_named: bool = False  # to the team, as unvouched
+    is_listed: bool = False  # in `unvouched_workers`
 
 
 class Paces:

@@ -1,5 +1,8 @@
-"""How much of a job one worker may win. A broken worker often answers at once, and no estimator can outvote a
-majority. So a worker gets more than its slots' share only while others vouch for its speed.
+"""How much of a job one worker may win.
+
+A broken worker often answers instantly, and no estimator can outvote a majority. So there is one rule: a
+worker that has had its slots' share of a job waits until others vouch for its speed. If they do not within
+`_wait_s`, it goes on, and the result lists it in `unvouched_workers`.
 """
 
 import math
@@ -12,23 +15,24 @@ from clippool.scheduler.shards import Shards
 from clippool.scheduler.shared import PATIENCE, Shared
 
 HASTY = 8  # times faster than the workers that could vouch for it
-AT_ONCE_S = 0.1
-STANDSTILL_S = 10.0
+INSTANT_S = 0.1  # a quicker shard is unlikely to have run its rollouts
+IDLE_FLEET_S = 10.0
 
 
 class Shares:
     def __init__(self, job: str, spec: Spec, shards: Shards, paces: Paces, shared: Shared) -> None:
-        self.moved_at = -math.inf  # when a worker that is within its share, or has backing, last gave a score
+        self.progress_at = -math.inf  # the last score from a worker that is within its share, or vouched for
         self._job, self._spec, self._shards, self._paces, self._shared = job, spec, shards, paces, shared
-        self._most_slots = self._most_workers = 0  # since the job began: others' silence earns nothing
-        self._stood_still_at = -math.inf
-        self._witnesses: list[float] = []  # the shard times of workers that still work, ascending
-        self._basis = 0, 0
+        # The largest that the fleet has been, so that a share does not grow when others fall silent.
+        self._most_slots = self._most_workers = 0
+        self._idle_at = -math.inf  # when no worker of the task was last found running anything
+        self._shard_times: list[float] = []  # of the workers that still work, ascending
+        self._sorted_for = 0, 0
 
     def is_past(self, worker: Worker, slots: int, member: Member, fleet: Census, now: float) -> bool:
         """Shares are rounded up, but not a hasty worker's: it would get a large part of every small job."""
         if not self._most_slots:
-            self.moved_at = now
+            self.progress_at = now
         self._most_slots = max(self._most_slots, fleet.slots, slots)
         self._most_workers = max(self._most_workers, fleet.workers)
         share = self._spec.shards * slots / self._most_slots
@@ -36,33 +40,37 @@ class Shares:
             share = math.floor(share + key_of(f"{self._job} {worker.name}") / 2**64)
         return member.won + member.running >= share
 
-    def has_backing(self, worker: Worker, member: Member, fleet: Census, now: float) -> bool:
-        self._paces.refresh(now)
-        return self._is_vouched_for(member, fleet) or self._is_true_to_form(worker, member)
-
     def may_pass(self, worker: Worker, member: Member, fleet: Census, now: float) -> bool:
-        """With no backing it may still go on when none can come, and the result then names it."""
-        if self.has_backing(worker, member, fleet, now):
-            return True
-        if 2 * self._agreeing(member, fleet) >= len(fleet.working) - 1:  # the rest are silent or failing
-            return True
-        waited_s = now - self.moved_at
-        if waited_s > STANDSTILL_S and not self._shared.running.total():
-            self._stood_still_at = now  # those with room in their shares are not taking any
-        does_work = member.shard_s >= AT_ONCE_S if member.shard_s else not member.running
-        if does_work and self._stood_still_at > self.moved_at:
-            return True
-        return self._cannot_be_outvoted(member, fleet) or waited_s > PATIENCE * self._spec.deadline_s
+        return self.is_vouched_for(worker, member, fleet, now) or (
+            now - self.progress_at >= self._wait_s(member, fleet, now)
+        )
+
+    def is_vouched_for(self, worker: Worker, member: Member, fleet: Census, now: float) -> bool:
+        """In this job, or in an earlier one at about the same speed."""
+        self._paces.refresh(now)
+        return self._has_majority(member, fleet) or self._keeps_vouched_speed(worker, member)
+
+    def _wait_s(self, member: Member, fleet: Census, now: float) -> float:
+        """How long the job may go without progress while this worker waits for the others."""
+        rest_are_down = 2 * self._as_fast(member, fleet) >= len(fleet.working) - 1
+        if rest_are_down or self._has_too_few_peers(member, fleet):
+            return 0
+        if now - self.progress_at > IDLE_FLEET_S and not self._shared.running.total():
+            self._idle_at = now
+        may_be_instant = member.shard_s < INSTANT_S if member.shard_s else member.running > 0
+        if self._idle_at > self.progress_at and not may_be_instant:
+            return IDLE_FLEET_S
+        return PATIENCE * self._spec.deadline_s
 
     def judge(self, worker: Worker, member: Member, fleet: Census) -> None:
         """Note for other jobs what this one shows of a worker's speed."""
         if not (member.finished and member.shard_s):
             return
-        if self._is_vouched_for(member, fleet):
+        if self._has_majority(member, fleet):
             worker.is_hasty, worker.vouched_s = False, member.shard_s
         elif self._paces.slower_shard_s < math.inf:
             is_quick = HASTY * member.shard_s < self._paces.slower_shard_s
-            worker.is_hasty = is_quick and not self._cannot_be_outvoted(member, fleet)
+            worker.is_hasty = is_quick and not self._has_too_few_peers(member, fleet)
             worker.vouched_s *= not is_quick
 
     def judge_all(self, fleet: Census) -> None:
@@ -70,36 +78,33 @@ class Shares:
         for name, member in self._paces.members.items():
             self.judge(self._shared.fleet.named(name), member, fleet)
 
-    def _agreeing(self, member: Member, fleet: Census) -> int:
-        """How many other workers have shown that this job's shards can be done about as fast."""
+    def _as_fast(self, member: Member, fleet: Census) -> int:
+        """How many other workers have done this job's shards about as fast."""
         if not member.shard_s:
             return 0
-        if self._basis != (basis := (self._paces.recounts, len(fleet.working))):
-            members, self._basis = self._paces.members.items(), basis
-            self._witnesses = sorted(
+        if self._sorted_for != (state := (self._paces.recounts, len(fleet.working))):
+            members, self._sorted_for = self._paces.members.items(), state
+            self._shard_times = sorted(
                 [each.shard_s for name, each in members if each.shard_s and name in fleet.working]
             )
-        return max(bisect_right(self._witnesses, HASTY * member.shard_s) - 1, 0)
+        return max(bisect_right(self._shard_times, HASTY * member.shard_s) - 1, 0)
 
-    def _is_vouched_for(self, member: Member, fleet: Census) -> bool:
-        return 2 * self._agreeing(member, fleet) >= max(self._most_workers, fleet.workers, 2) - 1
+    def _has_majority(self, member: Member, fleet: Census) -> bool:
+        return 2 * self._as_fast(member, fleet) >= max(self._most_workers, fleet.workers, 2) - 1
 
-    def _is_true_to_form(self, worker: Worker, member: Member) -> bool:
-        """It goes about as fast as when others last vouched for it, and nothing in this job says otherwise.
-
-        That lets it carry on while they are busy elsewhere, and under a new scheduler.
-        """
-        if worker.vouched_s < AT_ONCE_S:
+    def _keeps_vouched_speed(self, worker: Worker, member: Member) -> bool:
+        """This lets it go on while the others are busy with other jobs, and under a new scheduler."""
+        if worker.vouched_s < INSTANT_S:
             return False
         if not member.shard_s:
             return not member.running
         typical_s = self._paces.shard_s or self._shards.longest_running_s()
-        return member.shard_s >= AT_ONCE_S and HASTY * member.shard_s >= max(worker.vouched_s, typical_s)
+        return member.shard_s >= INSTANT_S and HASTY * member.shard_s >= max(worker.vouched_s, typical_s)
 
-    def _cannot_be_outvoted(self, member: Member, fleet: Census) -> bool:
-        """One other voter may simply be slow or hung, and one more that has yet to come may never do so.
+    def _has_too_few_peers(self, member: Member, fleet: Census) -> bool:
+        """Of two workers that differ in speed, the slower may be the broken one, unless the other is instant.
 
-        That is no excuse for a worker that answers at once.
+        A third that has taken no shard of the job may never take one, so it is not waited for.
         """
         voters = self._paces.voters
-        return (member.shard_s or 0) >= AT_ONCE_S and voters <= 2 and fleet.workers - voters <= 1
+        return (member.shard_s or 0) >= INSTANT_S and voters <= 2 and fleet.workers - voters <= 1

@@ -125,6 +125,7 @@ class TaskScheduler:
             self._match_at = now
 
     def _keeps_last(self, job: Job, now: float) -> bool:
+        """A closed job cannot be redone, so it stays open while some worker may soon be convicted."""
         return self.standings.is_in_doubt and now < job.hold_until
 
     def _follow_up(self, now: float) -> None:
@@ -147,7 +148,7 @@ class TaskScheduler:
         worker = self.fleet.named(info.name)
         if info.name not in self.fleet.live or worker.info != info:
             if not self.fleet.live and now > self._opens_at:
-                self._opens_at = now + LISTEN_S  # the first of a fleet must not take it for itself
+                self._opens_at = now + LISTEN_S  # so that shares are of the whole fleet
             self._review_at = min(self._review_at, now + MATCH_S)
         self.fleet.greet(worker, info, now)
         return worker
@@ -284,7 +285,10 @@ class TaskScheduler:
     # Time, and the replicas
 
     def _notice_stall(self, now: float) -> None:
-        """A scheduler that has not been listening blames nobody. Another may even have had its task."""
+        """If this process stalled, its workers only seem silent, so their time-outs are extended.
+
+        After a long stall another scheduler may have had the task, so the jobs are read again.
+        """
         late_s, self._ticked_at = now - self._ticked_at, now
         if late_s < STALL_S or self.is_idle:
             return
