@@ -33,29 +33,30 @@ def test_an_id_that_has_closed_is_a_conflict_unless_exist_ok(client, name):
     assert client.submit(f"{name}-2", from_job=name).result(60).estimate == first.estimate
 
 
-def lose_answers(monkeypatch):
-    """Until the test undoes it, each node's answer to a call is lost with its connection."""
-    monkeypatch.setattr(Channel, "link_answered", lambda _channel, link, _answer: link.drop("was cut"))
+def lose_the_answer(_channel, link, _answer):
+    link.drop("was cut")
 
 
-def test_repeating_an_unanswered_submit_does_not_raise(cluster, client, name, monkeypatch):
-    finish(client, name)
+@pytest.mark.parametrize("clock_ahead_s", [0, 120, -120])
+def test_repeating_an_unanswered_submit_does_not_raise(cluster, client, name, monkeypatch, clock_ahead_s):
+    wall_s = time.time
+    monkeypatch.setattr(time, "time", lambda: wall_s() + clock_ahead_s)
     with clippool.Client(cluster.urls, cluster.token) as other:
-        lose_answers(monkeypatch)
-        with pytest.raises(clippool.Unavailable):
-            other.submit(f"{name}-2", timeout=0.5, **SPEC)
-        monkeypatch.undo()
-        first = finish(client, f"{name}-2")
-        assert other.submit(f"{name}-2", **SPEC).result() == first
+        with monkeypatch.context() as patch, pytest.raises(clippool.Unavailable):
+            patch.setattr(Channel, "link_answered", lose_the_answer)
+            other.submit(name, timeout=0.5, **SPEC)
+        first = finish(client, name)
+        assert other.submit(name, **SPEC).result() == first
         with pytest.raises(clippool.Conflict):
-            other.submit(f"{name}-2", **SPEC)
+            other.submit(name, **SPEC)
 
 
 def test_an_unanswered_submit_does_not_hide_an_earlier_run(cluster, client, name):
+    client.submit(name, **SPEC)
+    time.sleep(5)  # so that it runs for longer than the submit goes unanswered
     finish(client, name)
     with closing(Wire(cluster.urls[0])) as wire, clippool.Client(wire.url, cluster.token) as other:
         other.connect()
-        time.sleep(0.2)
         wire.is_cut = True
         with pytest.raises(clippool.Unavailable):
             other.submit(name, timeout=0.5, **SPEC)

@@ -4,6 +4,7 @@ The service answers both with the same job. But a job that has closed takes no m
 would pay for every rollout, and then read the first run's number.
 """
 
+import time
 from datetime import datetime
 
 import msgspec
@@ -14,7 +15,7 @@ from clippool.model.codec import from_json
 from clippool.model.errors import Conflict
 
 MAX_UNANSWERED = 10_000
-CLOCK_SLACK_S = 0.1  # a wrong `Conflict` costs less than a wrong number, so it is small
+MAX_CLOCK_AHEAD_S = 600  # of this machine over the nodes
 
 
 class Submit(Request):
@@ -33,6 +34,7 @@ class _Result(msgspec.Struct):
 
 class _Job(msgspec.Struct):
     status: str
+    accepted_at: datetime
     result: _Result | None = None
 
 
@@ -56,8 +58,12 @@ def check_was_open(id: str, answer: bytes, unanswered_at: float | None) -> None:
     if not job.result:
         return
     closed_at = job.result.closed_at
-    if unanswered_at and closed_at and closed_at.timestamp() > unanswered_at - CLOCK_SLACK_S:
-        return
+    if unanswered_at and closed_at:
+        # The clocks may differ. But a job that the unanswered try created cannot have run for longer than
+        # the time since that try.
+        may_be_own = (closed_at - job.accepted_at).total_seconds() <= time.time() - unanswered_at
+        if closed_at.timestamp() > unanswered_at - (MAX_CLOCK_AHEAD_S if may_be_own else 0):
+            return
     when = f" at {closed_at:%Y-%m-%d %H:%M:%S} UTC" if closed_at else ""
     raise Conflict(
         f"job {id} closed{when} as {job.status}, so no new report would count. Choose another id, or accept "

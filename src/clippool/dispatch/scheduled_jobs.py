@@ -173,12 +173,18 @@ class ScheduledJobs:
         return _open_job(found, len(redone(answer[0].redos)))
 
     async def so_far(self, job: str) -> SoFar:
-        """Only shards that a whole quorum holds. One on a single disk is not saved, and may yet be lost."""
+        """The shards whose reports are sure to count, so that their workers can be let go.
+
+        One on a single disk may yet be lost. One that a replica copied from another after it had sealed may
+        be left out of the result.
+        """
         key, shards = key_of(job), (await self._jobs.find(job)).spec.shards
         for tries_left in reversed(range(MAX_LOOKS)):
             if isinstance(found := await self._jobs.look(key, "reports"), Closed):
                 raise Conflict(f"job {job} is closed")
             answer = found
+            if any(one.is_sealed for one in answer):
+                raise Unavailable(f"job {job} is being closed or redone")
             if not tries_left or len({one.seen for one in answer}) == 1:
                 break
             for name in self._reducer.maps.current.placement_of(key).reducers:

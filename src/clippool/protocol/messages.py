@@ -199,6 +199,7 @@ class Standing(Message, tag=14):
     note: Note = Note()
     reports: Reports | None = None  # with "progress": only those with unscored rollouts
     next: int = 0  # the first shard of the next slice of reports, if there is one
+    is_sealed: bool = False  # then it may hold reports that the coming result leaves out
 
 
 class Watch(Message, tag=15):

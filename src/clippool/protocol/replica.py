@@ -256,6 +256,7 @@ class Replica:
             table = job.table
             entry = job.entry if look.detail == "entry" else None
             standing = Standing(job.step, entry, job.redos[:], table.count, now - job.opened_at)
+            standing.is_sealed = job.is_sealed
             if look.detail in ("progress", "reports"):
                 standing.seen, standing.note = to_bitmap(table.seen()), job.note()
             if look.detail not in ("entry", "count"):

@@ -1,0 +1,32 @@
+"""What a scheduler that starts is told of a job's reports."""
+
+import pytest
+
+from clippool.dispatch.scheduled_jobs import ScheduledJobs
+from clippool.model.errors import Unavailable
+from clippool.model.spec import key_of
+from tests.reducer.staging import report, run, submit
+
+
+def test_the_word_of_sealed_replicas_lets_no_worker_go():
+    async def scenario(world):
+        await submit(world, "job")
+        assert await report(world, "job", 0) == []
+
+        async def so_far(reducer):
+            return list((await ScheduledJobs(reducer).so_far("job")).shards)
+
+        async def seal(reducer):
+            assert reducer.state.jobs[key_of("job")].register.promise((0, 1, 0))
+
+        assert await world.call(so_far, "n1/0") == [0]
+        for name in ("n2/0", "n3/0"):
+            await world.call(seal, name)
+
+        async def refused(reducer):
+            with pytest.raises(Unavailable, match="being closed"):
+                await so_far(reducer)
+
+        await world.call(refused, "n1/0")
+
+    run(scenario)
