@@ -1,5 +1,9 @@
 # A load that can find the capacity
 
+> **Corrected later:** [the load's teams starved themselves](300-a-load-that-starved-itself.md). The holds of 290 and 366 a
+> second, 0.3.0's 142, and the unanswered submits of the surges are figures of the load as much as of the service. The rise in
+> p99 after 100 s was real: late reports.
+
 ## The problem
 
 The old load sent reports for refused jobs, so under overload it measured a flood of `unknown_job` that no real team would send. It did not time

@@ -1,5 +1,8 @@
 # Overload: five ways in which being busy made more work
 
+> **Corrected later:** [the load's teams starved themselves](300-a-load-that-starved-itself.md). Unanswered submits in the long
+> surges here may have been the load's. The wait of 10 s for accepted jobs was real.
+
 ## The problem
 
 The first load test of the new core collapsed at 200 jobs a second on four cores, and later at 400 on twelve: p99 over 25 s,

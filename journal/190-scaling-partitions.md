@@ -1,5 +1,8 @@
 # Scaling partitions to 48 nodes
 
+> **Corrected later:** [the load's teams starved themselves](300-a-load-that-starved-itself.md). Submits that went unanswered in
+> these runs may have been the load's, wherever a team had more than 2,000 jobs. Refusals were the service's.
+
 ## The problem
 
 The targets are 0.9 of linear on 12 nodes and 0.8 on 48. **Both were missed: about 0.88 and 0.74**, at `bd71a0e`, in holds of

@@ -1,5 +1,8 @@
 # On separate machines: 0.3.0, a new node, JSON, and 987 worker machines
 
+> **Corrected later:** [the load's teams starved themselves](300-a-load-that-starved-itself.md). The runs against 0.3.0 had more
+> than 2,000 jobs for a team at any rate above 66 a second, so both releases' capacities may be too low.
+
 The machines are like those of [the scaling runs](190-scaling-partitions.md#method): 4 cores, of which tunnels take one, with
 TLS and three reducers. Twenty-four served as eight clusters of three at a time.
 
