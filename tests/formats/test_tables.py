@@ -278,3 +278,11 @@ def test_a_damaged_file_gives_valid_reports_or_a_message(read, text, at, cut, in
         assert str(error).isprintable()
     else:
         assert (rows["values"][:, 0, 1] > 0).all() and (rows["values"][:, 0, 2] >= 1).all()
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(st.lists(st.lists(st.sampled_from([0, 1, None]), min_size=1).filter(any), min_size=1))
+def test_passes_read_exactly_as_the_reporter_summarizes_them(read, shards):
+    text = "shard,score\n" + "".join(f"{at},{one}\n" for at, own in enumerate(shards) for one in own)
+    expected = [(at, *summarize(one for one in own if one is not None)) for at, own in enumerate(shards)]
+    assert values(read(text.replace("None", ""))) == expected

@@ -129,9 +129,16 @@ def _summaries(scores: Floats, sizes: Ints) -> Floats:
     scores, ends = scores[scored], np.cumsum(counts)
     summaries = np.tile(np.array(NO_SCORE), (len(sizes), 1))
     summaries[counts == 1, 0], summaries[counts == 1, 2] = scores[ends[counts == 1] - 1], 1
-    several, values = counts > 1, scores.tolist()
-    spans = zip((ends - counts)[several].tolist(), ends[several].tolist(), strict=True)
-    summaries[several] = np.array([summarize(values[start:end]) for start, end in spans]).reshape(-1, 3)
+    several = distinct = np.flatnonzero(counts > 1)
+    like: Any = slice(None)
+    if ((scores == 0) | (scores == 1)).all():  # then runs with as many scores and passes are summarized once
+        passes = np.diff(np.append(0, np.cumsum(scores))[np.append(0, ends)]).astype(np.int64)
+        kinds = counts[several] * (len(scores) + 1) + passes[several]
+        _, firsts, like = np.unique(kinds, return_index=True, return_inverse=True)
+        distinct = several[firsts]
+    values = scores.tolist()
+    spans = zip((ends - counts)[distinct].tolist(), ends[distinct].tolist(), strict=True)
+    summaries[several] = np.array([summarize(values[start:end]) for start, end in spans]).reshape(-1, 3)[like]
     return summaries
 
 

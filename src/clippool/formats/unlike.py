@@ -63,7 +63,7 @@ def select(table: Table, conditions: tuple[tuple[str, str], ...]) -> Table:
 
 def check_one_subject(table: Table, wanted: Mask) -> None:
     for heading, cells in table.by_heading(unread_only=True).items():
-        if _SUBJECT.fullmatch(plain(heading)):
+        if _SUBJECT.fullmatch(plain(heading)) and cells.count(cells[0]) < len(cells):
             values = dict.fromkeys(_text(cells[row]) for row in np.flatnonzero(wanted).tolist())
             if len(found := [value for value in values if value]) > 1:
                 raise Invalid(f"column {shown(heading)} has {listed(found)}. {_how_to_part(heading, found)}")
