@@ -8,7 +8,6 @@ from collections.abc import Awaitable, Iterator
 from clippool.model.errors import Unavailable
 from clippool.protocol import values
 from clippool.protocol.job import JobReplica
-from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Ages, Checkpoint, Copy
 from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.tables import WHOLE
@@ -21,7 +20,7 @@ MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer is short of disk speed
 SPARE_SEGMENTS = 8  # the log may have this many, and three times what its open jobs need
 SEGMENT_SHARDS = 2**18  # about what one holds
-LATE_EVERY_S = 2 * SLOW_TICK_S
+GATHER_S = SLOW_TICK_S
 STUCK_AFTER_S = 2 * SLOW_TICK_S  # of one write to the archive
 COPY_OVERHEAD_BYTES = 5_000  # a job with no reports takes about as long as so many bytes of them
 
@@ -33,14 +32,17 @@ class Archiver:
         self._driver, self._state, self._history = driver, driver.replica.state, history
         self._log, self._archive, self._now = ports.log, ports.archive, ports.clock.now
         self._tasks, self._turn = tasks, asyncio.Lock()
-        self._writing_since, self._late_due_at = math.inf, -math.inf
+        self._writing_since = self._due_at = math.inf
         self.problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
 
     def is_backed_up(self) -> bool:
+        return self._waiting_bytes() > MAX_UNARCHIVED_BYTES
+
+    def _waiting_bytes(self) -> int:
         waiting = self._state.unarchived.values()
         size = sum(len(one.reports.rows) for one in waiting if one.reports)
-        return size + sum(len(one.rows) for one in self._state.late) > MAX_UNARCHIVED_BYTES
+        return size + sum(len(one.rows) for one in self._state.late)
 
     def _portions(self) -> Iterator[list[int]]:
         portion, size = [], 0
@@ -53,11 +55,19 @@ class Archiver:
         if portion:
             yield portion
 
-    async def archive(self, *, is_routine: bool = False) -> None:
-        """On return, the archive has every job that was closed here when the call began.
+    async def archive_if_due(self) -> None:
+        """What has closed waits a while, so that a burst of closes is over first, and shares its syncs."""
+        state, now = self._state, self._now()
+        if not state.unarchived and not state.late:
+            self._due_at = math.inf
+        elif now >= self._due_at or self._waiting_bytes() > MAX_PUT_BYTES:
+            self._due_at = math.inf
+            await self.archive()
+        else:
+            self._due_at = min(self._due_at, now + GATHER_S)
 
-        It has the late rows too, but for a routine call, which lets them gather.
-        """
+    async def archive(self) -> None:
+        """On return, the archive has every job that was closed here when the call began."""
         state = self._state
         async with self._turn:
             late, late_segment = state.late[:], self._log.segment  # their jobs go first
@@ -66,13 +76,9 @@ class Archiver:
                 await self._write(self._archive.put(jobs))
                 for key in keys:
                     del state.unarchived[key]
-            if late and (not is_routine or self._is_late_due(late)):
-                self._late_due_at = self._now() + LATE_EVERY_S
+            if late:
                 await self._write(self._archive.put_late(late))
                 state.forget_late(len(late), late_segment)
-
-    def _is_late_due(self, late: list[LateRows]) -> bool:
-        return self._now() >= self._late_due_at or sum(len(one.rows) for one in late) > values.SLICE_BYTES
 
     async def mend_archive(self) -> None:
         """Call once the log says that this disk has to be filled again."""

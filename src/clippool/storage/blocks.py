@@ -11,6 +11,7 @@ block with no such sector is damage, like any other bad block.
 In format 2, blocks have no stamps and no compression, end with a byte of ones, and are packed onto zeros.
 """
 
+import mmap
 import struct
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -26,6 +27,7 @@ FORMAT = 3
 MAGIC = b"\xc1\x1bPL"
 SECTOR_BYTES, STAMP_BYTES = 512, 8
 _ROOM_BYTES = SECTOR_BYTES - STAMP_BYTES
+_SECTOR = np.dtype([("room", np.void, _ROOM_BYTES), ("stamp", np.void, STAMP_BYTES)])
 _END_OF_2 = b"\xff"
 
 # Every format keeps this header, so that an earlier release can tell a later one's block from damage.
@@ -62,14 +64,27 @@ def block_bytes(payload_bytes: int, format: int) -> int:
     return size + len(_END_OF_2) if format == 2 else -(-size // _ROOM_BYTES) * SECTOR_BYTES
 
 
-def block(segment: int, at: int, oldest: int, payload: bytes, format: int, *, is_last: bool = False) -> bytes:
-    fields = _FIELDS.pack(MAGIC, format, is_last, oldest, len(payload), crc32c(payload))
-    end = _END_OF_2 if format == 2 else bytes(-(HEADER_BYTES + len(payload)) % _ROOM_BYTES)
-    content = b"".join((fields, _check(fields, segment, at), payload, end))
-    if format == 2:
-        return content
-    sectors = [content[start : start + _ROOM_BYTES] for start in range(0, len(content), _ROOM_BYTES)]
-    return _stamp(segment).join([*sectors, b""])
+class Framer:
+    """Makes blocks in a buffer that is aligned for O_DIRECT, and whose stamps are in place already."""
+
+    def __init__(self, segment: int, format: int, size: int) -> None:
+        self._segment, self._format = segment, format
+        self._buffer = memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
+        if format > 2:
+            sectors = np.frombuffer(self._buffer, _SECTOR)
+            sectors["stamp"], self._rooms = _stamp(segment), sectors["room"]
+
+    def block(self, at: int, oldest: int, payload: bytes, *, is_last: bool = False) -> bytes | memoryview:
+        """It is valid until the next call."""
+        if (length := block_bytes(len(payload), self._format)) > len(self._buffer):
+            return Framer(self._segment, self._format, length).block(at, oldest, payload)
+        fields = _FIELDS.pack(MAGIC, self._format, is_last, oldest, len(payload), crc32c(payload))
+        end = _END_OF_2 if self._format == 2 else bytes(-(HEADER_BYTES + len(payload)) % _ROOM_BYTES)
+        content = b"".join((fields, _check(fields, self._segment, at), payload, end))
+        if self._format == 2:
+            return content
+        self._rooms[: length // SECTOR_BYTES] = np.frombuffer(content, self._rooms.dtype)
+        return self._buffer[:length]
 
 
 @dataclass
@@ -124,7 +139,7 @@ def _payload(data: bytes, at: int, header: _Header) -> bytes | None:
     if len(content) < length:
         return None
     if header.format > 2:
-        content = np.frombuffer(content, np.uint8).reshape(-1, SECTOR_BYTES)[:, :_ROOM_BYTES].tobytes()
+        content = np.frombuffer(content, _SECTOR)["room"].tobytes()
     payload = content[HEADER_BYTES : HEADER_BYTES + header.size]
     return payload if crc32c(payload) == header.checksum else None
 

@@ -14,12 +14,12 @@ from pathlib import Path
 
 from clippool.model.files import sync_folder
 from clippool.storage import blocks
-from clippool.storage.blocks import Contents
+from clippool.storage.blocks import SECTOR_BYTES, Contents, Framer
 
 SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are compressed
 MAX_SPARE_FILES = 8
 ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
-BUFFER_BYTES = 2**20
+BUFFER_BYTES = 2**18  # a larger block gets a buffer of its own
 RETRY_FULL_DISK_S = 0.5
 
 
@@ -39,9 +39,7 @@ class LogWriter:
         self._written: dict[int, int] = {}  # how much of each file that may be used again was ever written
         self._spares: deque[tuple[Path, int]] = deque()
         self._is_direct = True
-        self._buffer = memoryview(
-            mmap.mmap(-1, BUFFER_BYTES, flags=mmap.MAP_PRIVATE)
-        )  # aligned, for O_DIRECT
+        self._zeros = memoryview(mmap.mmap(-1, ZEROS_BYTES, flags=mmap.MAP_PRIVATE))  # aligned, for O_DIRECT
         self._filled = 0  # the active file is written up to here, with blocks or zeros or an earlier segment
 
     def write(self, records: bytes, oldest: int, format: int) -> None:
@@ -49,7 +47,7 @@ class LogWriter:
         room = blocks.block_bytes(len(payload), format) + blocks.block_bytes(0, format)
         if self._at + room > self._size or self._record_bytes >= SEGMENT_BYTES or format != self._format:
             self._next_segment(max(SEGMENT_BYTES, room), format)
-        self._write_at(self._at, block := blocks.block(self.segment, self._at, oldest, payload, format))
+        self._write_at(self._at, block := self._framer.block(self._at, oldest, payload))
         self._at, self._record_bytes = self._at + len(block), self._record_bytes + len(records)
         self._filled = max(self._filled, self._at)
 
@@ -59,18 +57,12 @@ class LogWriter:
 
     def write_zeros(self) -> None:
         size = min(ZEROS_BYTES - self._filled % ZEROS_BYTES, self._size - self._filled)
-        self._write_at(self._filled, bytes(size))
+        self._write_at(self._filled, self._zeros[:size])
         self._filled += size
 
-    def _write_at(self, at: int, data: bytes) -> None:
-        buffer = (
-            self._buffer
-            if len(data) <= BUFFER_BYTES
-            else memoryview(mmap.mmap(-1, len(data), flags=mmap.MAP_PRIVATE))
-        )
-        buffer[: len(data)] = data
+    def _write_at(self, at: int, data: bytes | memoryview) -> None:
         try:
-            written = os.pwrite(self._descriptor, buffer[: len(data)], at)
+            written = os.pwrite(self._descriptor, data, at)
         except OSError as error:
             if error.errno != errno.EINVAL or not self._is_direct:
                 raise
@@ -106,6 +98,7 @@ class LogWriter:
             self.segment += 1
         self._at = self._filled = self._record_bytes = 0
         self._size, self._format = size, format
+        self._framer = Framer(self.segment, format, BUFFER_BYTES)
         while not self._has_new_file():
             time.sleep(RETRY_FULL_DISK_S)
         for segment, contents in self._unended.items():
@@ -132,7 +125,7 @@ class LogWriter:
         """This overwrites the start of a torn block, if there is one."""
         descriptor = os.open(path_of(self._folder, segment), os.O_WRONLY | os.O_DSYNC)
         try:
-            os.pwrite(descriptor, blocks.block(segment, at, 0, b"", format, is_last=True), at)
+            os.pwrite(descriptor, Framer(segment, format, SECTOR_BYTES).block(at, 0, b"", is_last=True), at)
         finally:
             os.close(descriptor)
 
