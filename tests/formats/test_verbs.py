@@ -86,7 +86,7 @@ def test_a_part_of_a_job_with_no_shard_numbers_must_say_where_it_starts(cluster,
     assert job.status().progress.missing == {5, 13}
     job.cancel()
     code, _, err = run("report", "--job", job.id, stdin="shard,score\n5,1\n", env=cluster.env())
-    assert code == 1 and "line 2: job file-parts closed without shard 5" in err
+    assert code == 1 and "line 2: job file-parts closed without this shard" in err
 
 
 def test_a_bad_token_saves_nothing_and_says_so(cluster):

@@ -40,7 +40,7 @@ def answer(batch, votes_of, now=0, routes=ROUTES):
 
 
 def codes(batch):
-    return [[(refusal.index, refusal.code) for refusal in refused] for _, refused in batch.answers()]
+    return [[(refusal.index, refusal.code) for refusal in refused] for _, refused, _ in batch.answers()]
 
 
 def test_a_verdict_needs_a_quorum_unless_one_replica_knows_for_sure():

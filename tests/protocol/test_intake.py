@@ -75,7 +75,7 @@ def test_exactly_the_reports_that_have_no_reason_to_be_refused_are_saved(value_r
     cluster, batch = Cluster.with_job(value_range=value_range), Batch((), False, [rows], ["w"], 2, 0)
     for name, parts, frame in list(batch.frames(Routes(cluster.map), 0)):
         batch.on_answer(name, parts, take_frames(cluster.replicas[name], [frame], 0)[0], cluster)
-    [(_, refused)] = batch.answers()
+    [(_, refused, _)] = batch.answers()
     wanted = [
         at for at, (shard, *values) in enumerate(reports) if shard > 3 or why_invalid(*values, value_range)
     ]

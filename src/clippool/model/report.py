@@ -28,7 +28,7 @@ def packed(metrics: int = 1) -> struct.Struct:
     return struct.Struct("<QIIIIQ" + "ddd" * metrics)
 
 
-class Refusal(msgspec.Struct, frozen=True):
+class Refusal(msgspec.Struct, frozen=True, gc=False):
     index: int
     code: RefusalCode
     detail: str

@@ -1,13 +1,15 @@
-"""A batch of clients' reports on its way to their replicas, and the tally of those replicas' votes.
+"""A batch of clients' reports on its way to their replicas, and its requests' answers.
 
 Rows go again after a replica has said "not now", or a link has broken. Silence alone is given long, since a
 busy peer that got everything twice would be the busier.
 """
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import accumulate, chain, compress
+from functools import cached_property
+from itertools import accumulate, chain, compress, repeat
+from operator import attrgetter, sub
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,10 +20,10 @@ from clippool.model.rows import Rows, are_valid, report_dtype
 from clippool.model.spec import key_of
 from clippool.protocol.health import PeerHealth, has_lost_quorum
 from clippool.protocol.messages import Ack, Append, Doubt, Forward, Vote
-from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap, majority
-from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, TAKEOVER_S
-
-Places = NDArray[np.int64]  # of rows in their batch
+from clippool.protocol.names import distinct
+from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap
+from clippool.protocol.tally import Part, Places, Votes
+from clippool.protocol.timing import CALL_TIMEOUT_S, TAKEOVER_S, TICK_S
 
 REFUSALS: dict[int, RefusalCode] = {
     Vote.UNKNOWN: "unknown_job",
@@ -33,7 +35,17 @@ REFUSALS: dict[int, RefusalCode] = {
 }
 VOTES = {code: vote for vote, code in REFUSALS.items()}
 DOUBT_FROM_TRY = 3
-RELAY_SILENT_S = 2 * FAILURE_TIMEOUT_S
+RELAY_SILENT_S = 2 * TICK_S  # a relay in use answers every round, so it is missed sooner than other peers
+MAX_EXPLAINED = 100  # malformed reports in one batch. The rest are told the whole rule
+MALFORMED = (
+    "estimate must be a finite number under 1e50 in size, precision positive, n a whole number of at "
+    f"least 1, and attempt at most {limits.MAX_ATTEMPT}"
+)
+
+_RETRY = int(Vote.RETRY)
+_NO_PLACES: Places = np.zeros(0, np.int64)
+
+Frame = tuple[str, list[Part], Append | Forward]  # who gets it, and whose rows it has in turn
 
 
 class Routes:
@@ -51,6 +63,7 @@ class Routes:
             sets = [(relays.get(first, first),) for first in firsts]
         by_placement = [numbers.setdefault(reducers, len(numbers)) for reducers in sets]
         self.sets = list(numbers)
+        self.reducer_count = len(set(chain(*sets)))
         self._set_of_partition = np.array(by_placement, np.uint16)[partition_map.index]
         self._edges = np.arange(len(self.sets) + 1, dtype=np.uint16)
 
@@ -59,46 +72,6 @@ class Routes:
         numbers = self._set_of_partition.take((keys >> PARTITION_SHIFT).view(np.int64))
         order = numbers.argsort(kind="stable")
         return order, numbers.take(order).searchsorted(self._edges).tolist()
-
-
-class Part:
-    """The rows of one try that go to one replica set."""
-
-    __slots__ = ("acks", "awaited", "clean_acks", "exceptions", "places", "quorum", "reducers", "sent_at")
-
-    def __init__(self, reducers: tuple[str, ...], places: Places, now: float) -> None:
-        self.reducers, self.quorum, self.places, self.sent_at = reducers, majority(len(reducers)), places, now
-        self.awaited = list(reducers)
-        self.acks = self.clean_acks = 0
-        self.exceptions: dict[int, list[tuple[int, str]]] = {}  # by row: the votes other than SAVED
-
-    def verdict(self, row: int) -> tuple[int, str] | None:
-        """None until a quorum agrees, or one replica knows for sure."""
-        exceptions = self.exceptions[row]
-        if self.acks - len(exceptions) >= self.quorum:
-            return Vote.SAVED, ""
-        if (strongest := max(exceptions))[0] > Vote.RETRY:
-            return strongest
-        votes = [vote for vote, _ in exceptions if vote != Vote.RETRY]
-        return next((one for one in exceptions if votes.count(one[0]) >= self.quorum), None)
-
-    def is_stuck(self, health: PeerHealth) -> bool:
-        """Whether a replica has said no, and the answers still expected will not settle every row."""
-        expected = sum(map(health.is_live, self.awaited))
-        has_no = bool(self.exceptions) or self.acks + len(self.awaited) < len(self.reducers)
-        return has_no and (not expected or self.acks + expected < self.quorum)
-
-
-class RelayedPart(Part):
-    """The rows that go to one relay. What it does not settle goes straight to the replicas."""
-
-    __slots__ = ()
-
-    def is_overdue(self, health: PeerHealth, now: float) -> bool:
-        (relay,), waited_s = self.reducers, now - self.sent_at
-        lag_s = health.lag_s(relay)
-        is_silent = min(waited_s, health.unheard_s(relay)) > RELAY_SILENT_S + 2 * lag_s
-        return is_silent or waited_s > CALL_TIMEOUT_S + 8 * lag_s
 
 
 class Batch:
@@ -123,184 +96,201 @@ class Batch:
         self.started_at, self.tries = now, 0
         self.awaited: set[str] = set()  # kept by the sender, for its flow control
         dtype = report_dtype(len(metrics) or 1)
-        self._bytes = b"".join(chunks)
+        self._bytes, size = b"".join(chunks), dtype.itemsize
         self.rows = np.frombuffer(self._bytes, dtype)
-        counts = [len(chunk) // dtype.itemsize for chunk in chunks]
-        self._ends, self._numbers = list(accumulate(counts)), np.arange(len(counts)).repeat(counts)
-        keys = [key_of(name) if name else 0 for name in names]
-        self._name_numbers = np.arange(len(names)).repeat(name_counts) if name_counts else self._numbers
-        self._workers = np.array(keys, np.uint64).take(self._name_numbers)
-        self._teams = np.array(teams, np.uint64) if any(teams) else None
-        self._refused: dict[int, list[Refusal]] = {}
-        self.conflicting: dict[int, set[int]] = {}  # by request: the indexes of its rows
+        counts = [len(chunk) // size for chunk in chunks]
+        self._ends, self._name_counts = list(accumulate(counts)), list(name_counts or counts)
+        self._teams = list(teams) if any(teams) else []
+        self._refused: dict[int, list[Refusal]] = {}  # by request
+        self._conflicting: dict[int, set[int]] = {}
         self._unanswered: Sequence[int] = range(len(chunks))
         self._parts: dict[Part, None] = {}  # those that wait for votes
-        self._settled_parts = self._answered_parts = 0
-        valid = _are_well_formed(self.rows, metrics)
-        self.unsent: list[Places] = [valid.nonzero()[0]]
-        if len(self.unsent[0]) < len(valid):
-            for place in (~valid).nonzero()[0].tolist():
-                self._refuse(place, "invalid", _why_malformed(self.rows[place], metrics))
+        self._is_checked = self._has_news = False
+        self.unsent: list[Places] = [np.arange(len(self.rows))] if self._bytes else []
 
-    def _request_of(self, place: int) -> tuple[int, int]:
-        """The number of a row's request, and its index there."""
-        number = bisect_right(self._ends, place)
-        return number, place - (self._ends[number - 1] if number else 0)
+    # Sending
 
-    def _refuse(self, place: int, code: RefusalCode, detail: str) -> None:
-        number, index = self._request_of(place)
-        self._refused.setdefault(number, []).append(Refusal(index, code, detail))
+    @cached_property
+    def _name_numbers(self) -> Places:
+        return np.arange(len(self._names)).repeat(self._name_counts)
 
-    def frames(
-        self, routes: Routes, now: float, is_trickle: bool = False
-    ) -> Iterator[tuple[str, list[Part], Append | Forward]]:
-        """Route the unsent rows. Each reducer gets one frame, with its parts in turn."""
+    def frames(self, routes: Routes, now: float) -> Iterator[Frame]:
+        """Route the unsent rows. Each reducer gets one frame."""
         places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
         self.unsent, self.tries = [], self.tries + 1
-        if routes.are_relayed:
-            yield from self._forwards(routes, places, now)
-            return
-        cuts, rows, workers = [0, len(places)], self._bytes, self._workers
+        if not routes.are_relayed and not self._is_checked:  # a relay checks for itself
+            places = self._well_formed(places)
+        cuts, rows, is_whole = [0, len(places)], self._bytes, len(places) == len(self.rows)
         if len(routes.sets) > 1:
-            order, cuts = routes.split(self.rows["job"].take(places))
-            places = places.take(order)
-        if len(routes.sets) > 1 or len(places) < len(self.rows):
-            rows, workers = self.rows.take(places).tobytes(), workers.take(places)
-        keys, size = workers.tobytes(), self.rows.itemsize
-        teams = b"" if self._teams is None else self._teams.take(self._name_numbers.take(places)).tobytes()
-        # Every frame may name all of the batch's workers, unless that would outweigh its rows.
-        is_thin = len(self._names) * len(routes.sets) > 4 * len(places)
-        named = (
-            list(map(self._names.__getitem__, self._name_numbers.take(places).tolist())) if is_thin else []
-        )
-        shares: dict[str, list[tuple[Part, bytes, bytes, bytes, list[str]]]] = defaultdict(list)
+            order, cuts = routes.split(self.rows["job"] if is_whole else self.rows["job"][places])
+            places, is_whole = order if is_whole else places.take(order), False
+        if not is_whole:
+            rows = np.frombuffer(rows, (np.void, self.rows.itemsize)).take(places).tobytes()
+        runs = []
         for reducers, start, end in zip(routes.sets, cuts, cuts[1:], strict=False):
             if start < end:
-                self._parts[part := Part(reducers, places[start:end], now)] = None
-                words = slice(start * 8, end * 8)
-                share = part, rows[start * size : end * size], keys[words], teams[words], named[start:end]
-                for reducer in reducers:
-                    shares[reducer].append(share)
+                self._parts[part := Part(reducers, places[start:end], now, routes.are_relayed)] = None
+                runs.append((part, start, end))
+        if routes.are_relayed:
+            return self._forwards(rows, runs)
+        return self._appends(routes.version, rows, self._name_numbers.take(places), runs)
+
+    def _well_formed(self, places: Places) -> Places:
+        self._is_checked, valid = True, _are_well_formed(self.rows, self._metrics)
+        if valid.all():
+            return places
+        malformed = places[~valid[places]].tolist()
+        details = [_why_malformed(self.rows[place], self._metrics) for place in malformed[:MAX_EXPLAINED]]
+        details += repeat(MALFORMED, len(malformed) - len(details))
+        self._refuse(malformed, ["invalid"] * len(malformed), details)
+        return places[valid[places]]
+
+    def _appends(
+        self, version: int, rows: bytes, numbers: Places, runs: list[tuple[Part, int, int]]
+    ) -> Iterator[Frame]:
+        size, names = self.rows.itemsize, self._names
+        keys = np.array([(name and key_of(name)) or 0 for name in names], np.uint64).take(numbers).tobytes()
+        teams = np.array(self._teams, np.uint64).take(numbers).tobytes() if self._teams else b""
+        # Every frame may name all of the batch's workers, unless that would outweigh its rows.
+        is_thin = len(runs) > 1 and len(names) * len(runs) > 4 * len(numbers)
+        named = list(map(names.__getitem__, numbers.tolist())) if is_thin else []
+        shares: dict[str, list[tuple[Part, memoryview, bytes, bytes, list[str]]]] = defaultdict(list)
+        view = memoryview(rows)
+        for part, start, end in runs:
+            words = slice(start * 8, end * 8)
+            share = part, view[start * size : end * size], keys[words], teams[words], named[start:end]
+            for reducer in part.reducers:
+                shares[reducer].append(share)
+        head = version, self._stamp, self._metrics, self._assigned
         for reducer, some in shares.items():
             parts, row_runs, key_runs, team_runs, name_runs = zip(*some, strict=True)
-            names = list(dict.fromkeys(chain(*name_runs))) if is_thin else self._names
-            head = routes.version, self._stamp, self._metrics, self._assigned
-            yield (
-                reducer,
-                list(parts),
-                Append(*head, b"".join(row_runs), b"".join(key_runs), names, is_trickle, b"".join(team_runs)),
-            )
+            own = (rows, keys) if len(some) == len(runs) else (b"".join(row_runs), b"".join(key_runs))
+            own_names = list(dict.fromkeys(chain(*name_runs))) if is_thin else names
+            yield reducer, list(parts), Append(*head, *own, own_names, False, b"".join(team_runs))
 
-    def _forwards(
-        self, routes: Routes, places: Places, now: float
-    ) -> Iterator[tuple[str, list[Part], Forward]]:
-        order, cuts = routes.split(self.rows["job"].take(places))
-        places = places.take(order)
-        rows, size, numbers = (
-            self.rows.take(places).tobytes(),
-            self.rows.itemsize,
-            self._name_numbers.take(places),
-        )
-        for relay, start, end in zip(routes.sets, cuts, cuts[1:], strict=False):
-            if start < end:
-                self._parts[part := RelayedPart(relay, places[start:end], now)] = None
-                counts = np.bincount(numbers[start:end]).tolist()
-                workers = list(compress(self._names, counts)), list(filter(None, counts))
-                teams = [] if self._teams is None else list(compress(self._teams.tolist(), counts))
-                yield (
-                    relay[0],
-                    [part],
-                    Forward(self._metrics, self._assigned, rows[start * size : end * size], *workers, teams),
-                )
+    def _forwards(self, rows: bytes, runs: list[tuple[Part, int, int]]) -> Iterator[Frame]:
+        size = self.rows.itemsize
+        for part, start, end in runs:
+            names, counts, teams = self._names, self._name_counts, self._teams
+            if end - start < len(self.rows):
+                counts = np.bincount(self._name_numbers.take(part.places)).tolist()
+                names, teams = list(compress(names, counts)), list(compress(teams, counts))
+                counts = list(filter(None, counts))
+            own = rows[start * size : end * size]
+            yield part.reducers[0], [part], Forward(self._metrics, self._assigned, own, names, counts, teams)
+
+    # Counting votes
 
     def on_answer(self, reducer: str, parts: list[Part], answer: object, health: PeerHealth) -> bool:
         """Count one reducer's answer to its frame. True if some rows are now stuck."""
-        at, offset, is_stuck = 0, 0, False
-        if isinstance(answer, Ack) and answer.conflicting:
-            places = np.concatenate([part.places for part in parts]).take(answer.conflicting)
-            for number, index in map(self._request_of, places.tolist()):
-                self.conflicting.setdefault(number, set()).add(index)
+        ack, offset, is_stuck = answer if isinstance(answer, Ack) else None, 0, False
+        if ack and ack.conflicting:
+            places = np.concatenate([part.places for part in parts]).take(ack.conflicting)
+            for place in places.tolist():
+                number = bisect_right(self._ends, place)
+                self._conflicting.setdefault(number, set()).add(place - self._start_of(number))
         for part in parts:
-            end = offset + len(part.places)
-            part.awaited.remove(reducer)
-            if isinstance(answer, Ack):
-                first, at = at, bisect_right(answer.rows, end - 1, at)
-                part.acks += 1
-                part.clean_acks += first == at
-                for one in range(first, at) if part in self._parts else ():
-                    vote = answer.votes[one], answer.details[one]
-                    part.exceptions.setdefault(answer.rows[one] - offset, []).append(vote)
-            offset = end
-            if part.clean_acks >= part.quorum:
-                self._settled_parts += part in self._parts
-                self._parts.pop(part, None)
-            elif part in self._parts:
-                if part.acks >= part.quorum and all(map(part.verdict, part.exceptions)):
-                    self._conclude(part)
-                elif part.exceptions or not isinstance(answer, Ack):
+            if part in self._parts:
+                part.awaited.remove(reducer)
+                if ack:
+                    part.add(ack, offset)
+                if part.acks >= part.quorum and (not (votes := part.verdicts()) or _RETRY not in votes.votes):
+                    self._conclude(part, votes)
+                else:
                     is_stuck |= part.is_stuck(health)
+            offset += len(part.places)
         return is_stuck
 
-    def _conclude(self, part: Part) -> Places:
+    def _conclude(self, part: Part, votes: Votes | None) -> Places:
         """Gives the rows that have no verdict."""
         del self._parts[part]
-        self._settled_parts += 1
-        if part.acks < part.quorum:
-            return part.places
-        unsettled = []
-        for row in sorted(part.exceptions):  # `frames` takes places to be ascending
-            if not (verdict := part.verdict(row)):
-                unsettled.append(row)
-            elif code := REFUSALS.get(verdict[0]):
-                self._refuse(part.places.item(row), code, verdict[1])
-        return part.places[unsettled]
+        self._has_news = True
+        if not votes:
+            return _NO_PLACES
+        places, codes, details = (
+            part.places.take(votes.rows),
+            list(map(REFUSALS.get, votes.votes)),
+            votes.details,
+        )
+        if all(codes):
+            self._refuse(places.tolist(), codes, details)  # type: ignore[arg-type]
+            return _NO_PLACES
+        refused = list(compress(places.tolist(), codes))
+        self._refuse(refused, list(filter(None, codes)), list(compress(details, codes)))
+        return places.compress(np.frombuffer(bytes(votes.votes), np.uint8) == _RETRY)
+
+    def _give_up_on(self, part: Part) -> Places:
+        if part.acks >= part.quorum:
+            return self._conclude(part, part.verdicts())
+        self._conclude(part, None)
+        return part.places
 
     def review(self, health: PeerHealth, now: float) -> list[tuple[str, Doubt]]:
         """Make the rows that are stuck `unsent` again, or give them up."""
         doubts = []
         for part in list(self._parts):
-            if isinstance(part, RelayedPart):
-                if part.is_stuck(health) or part.is_overdue(health, now):
-                    self.unsent += filter(len, [self._conclude(part)])
+            lag_s, waited_s = max(map(health.lag_s, part.reducers)), now - part.sent_at
+            if part.is_relayed:  # what a relay does not settle goes straight to the replicas
+                is_silent = min(waited_s, health.unheard_s(part.reducers[0])) > RELAY_SILENT_S + 2 * lag_s
+                if is_silent or part.is_stuck(health) or waited_s > CALL_TIMEOUT_S + 8 * lag_s:
+                    self.unsent += filter(len, [self._give_up_on(part)])
                 continue
-            lag_s = max(map(health.lag_s, part.reducers))
             is_hopeless = has_lost_quorum(health, part.reducers)
-            if is_hopeless or part.is_stuck(health) or now - part.sent_at > 2 * TAKEOVER_S + 4 * lag_s:
-                places = self._conclude(part)
+            if is_hopeless or part.is_stuck(health) or waited_s > 2 * TAKEOVER_S + 4 * lag_s:
+                places = self._give_up_on(part)
                 if is_hopeless or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:
-                    detail = f"fewer than {part.quorum} of its job's replicas can take it now"
-                    for place in places.tolist():
-                        self._refuse(place, "unavailable", detail)
+                    self._turn_away(places, f"fewer than {part.quorum} of its job's replicas can take it now")
                 elif len(places):
                     self.unsent.append(places)
                     if part.exceptions and self.tries >= DOUBT_FROM_TRY:
-                        doubt = Doubt(np.unique(self.rows["job"].take(places)).tolist())
+                        doubt = Doubt(distinct(self.rows["job"][places]).tolist())
                         doubts += [(reducer, doubt) for reducer in part.reducers]
         return doubts
 
     def hand_back(self) -> None:
         """A relay does not retry: its other rows would wait. The sender of these rows tries them itself."""
         for places in self.unsent:
-            for place in places.tolist():
-                self._refuse(place, "unavailable", "")
+            self._turn_away(places, "")
         self.unsent = []
+
+    # Answering
+
+    def _start_of(self, number: int) -> int:
+        return self._ends[number - 1] if number else 0
+
+    def _turn_away(self, places: Places, detail: str) -> None:
+        self._refuse(places.tolist(), ["unavailable"] * len(places), [detail] * len(places))
+
+    def _refuse(self, places: list[int], codes: Sequence[RefusalCode], details: list[str]) -> None:
+        """`places` is ascending. Python takes a step for each request, and none for each row."""
+        at, self._has_news = 0, True
+        while at < len(places):
+            number = bisect_right(self._ends, places[at])
+            some = slice(at, at := bisect_left(places, self._ends[number], at))
+            indexes = map(sub, places[some], repeat(self._start_of(number)))
+            refused = self._refused.setdefault(number, [])
+            is_in_order = not refused
+            refused += map(Refusal, indexes, codes[some], details[some])
+            if not is_in_order:
+                refused.sort(key=attrgetter("index"))
 
     @property
     def is_settled(self) -> bool:
         return not self._parts and not self.unsent
 
-    def answers(self) -> list[tuple[int, list[Refusal]]]:
-        """The requests whose rows are all settled, once each, with their refusals."""
-        if self._settled_parts == self._answered_parts and not self.is_settled:
+    def answers(self) -> list[tuple[int, list[Refusal], list[int]]]:
+        """The requests whose rows are all settled, once each, with their refused and conflicting rows."""
+        if not self._has_news and not self.is_settled:
             return []
-        ready, self._unanswered, self._answered_parts = self._unanswered, [], self._settled_parts
+        ready, self._unanswered, self._has_news = self._unanswered, [], False
         if not self.is_settled:
             places = np.concatenate([*self.unsent, *(part.places for part in self._parts)])
-            waiting = set(self._numbers.take(places).tolist())
+            waiting = set(np.searchsorted(self._ends, places, "right").tolist())
             ready, self._unanswered = [number for number in ready if number not in waiting], sorted(waiting)
-        for refused in self._refused.values():
-            refused.sort(key=lambda refusal: refusal.index)
-        return [(number, self._refused.pop(number, [])) for number in ready]
+        refused, conflicting = self._refused, self._conflicting
+        if not refused and not conflicting:
+            return [(number, [], []) for number in ready]
+        return [(number, refused.pop(number, []), sorted(conflicting.pop(number, ()))) for number in ready]
 
 
 def _are_well_formed(rows: Rows, metrics: tuple[str, ...]) -> NDArray[np.bool_]:

@@ -6,10 +6,12 @@ Slow workers report for minutes after a job closes, so a replica remembers many 
 from array import array
 from bisect import bisect_right
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from itertools import chain
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from clippool.model.codec import decode_extra
 from clippool.model.result import Redone
@@ -42,6 +44,14 @@ class _Body(msgspec.Struct):
 _decode = msgspec.json.Decoder(_Body, dec_hook=decode_extra).decode
 
 
+def _edges_of(ranges: Iterable[Sequence[int]]) -> bytes:
+    return array("i", chain.from_iterable((first, last + 1) for first, last in ranges)).tobytes()
+
+
+def _are_within(edges: bytes, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
+    return np.frombuffer(edges, np.uint32).searchsorted(shards, "right") & 1
+
+
 class Outline(msgspec.Struct, frozen=True, gc=False):
     id: str
     closed_ms: int
@@ -53,6 +63,19 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
 
     def is_missing(self, shard: int) -> bool:
         return bool(bisect_right(memoryview(self.edges).cast("i"), shard) % 2)
+
+    def are_missing(self, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
+        return _are_within(self.edges, shards)
+
+    def floor(self, shard: int) -> int:
+        """The least generation that is not void."""
+        return max((one.generation for one in self.redone if shard in one.shards), default=0)
+
+    def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
+        floors = np.zeros(len(shards), np.int64)
+        for one in self.redone:
+            floors = np.maximum(floors, one.generation * _are_within(_edges_of(one.shards.ranges), shards))
+        return floors
 
     @property
     def size_bytes(self) -> int:
@@ -70,12 +93,11 @@ class Outlines:
         if (outline := self._outlines.get(key)) or not (closed := self._closed(key)):
             return outline
         body = _decode(closed.body)
-        edges = array("i", chain.from_iterable((first, last + 1) for first, last in body.result.missing))
         outline = Outline(
             body.id,
             closed.closed_ms,
             self._spec(body.spec),
-            edges.tobytes(),
+            _edges_of(body.result.missing),
             (*body.result.redone,),
             body.owner,
             closed.format,

@@ -255,6 +255,9 @@ class Table:
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
 
+    def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.uint32] | int:
+        return self._own(self.tables._floors).take(shards, mode="clip") if self.generation else 0
+
     def _cells(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Cells:
         self._settle()
         cells, seen = self._own(self.tables._cells)[part], self._own(self.tables._seen)[part]

@@ -9,8 +9,10 @@ from functools import partial
 
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.report import Receipt, Refusal, packed
-from clippool.protocol.batch import Batch, Part, Routes
+from clippool.protocol.batch import Batch, Routes
+from clippool.protocol.messages import Append
 from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.tally import Part
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S, backoff_s
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Clock
@@ -174,7 +176,10 @@ class Ingest:
 
     def _send(self, batch: Batch, is_trickle: bool = False) -> None:
         routes = self._routes_for(is_trickle)
-        frames = list(batch.frames(routes, self._now(), is_trickle)) if routes and batch.unsent else []
+        frames = list(batch.frames(routes, self._now())) if routes and batch.unsent else []
+        for _, _, frame in frames:
+            if isinstance(frame, Append):
+                frame.is_trickle = is_trickle
         batch.awaited.update(reducer for reducer, _, _ in frames)
         for reducer, parts, frame in frames:
             self._peers.ask(reducer, frame, partial(self._on_answer, batch, reducer, parts))
@@ -224,6 +229,6 @@ class Ingest:
             del self._batches[batch]
             self._settled_at = self._now()
             self.backlog_bytes -= batch.rows.nbytes
-        for number, refused in batch.answers():
+        for number, refused, conflicting in batch.answers():
             self.reports_refused += len(refused)
-            callbacks[number](refused, sorted(batch.conflicting.pop(number, ())) if batch.conflicting else [])
+            callbacks[number](refused, conflicting)

@@ -19,7 +19,7 @@ from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission
 from clippool.model.takeover import are_taken_over, check_rollouts, spec_taking_over
 from clippool.protocol.closing import check_expected
-from clippool.protocol.intake import out_of_range
+from clippool.protocol.judging import out_of_range
 from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fetched, Look, Standing, Submit
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Note, RedoRequest, keep_end

@@ -1,0 +1,227 @@
+"""A replica's votes on the rows of a frame that did not plainly fit an open job.
+
+`Judge.verdict` holds the rules, for one row. Many rows are first put in groups that no rule can tell apart,
+and only the first of each is judged, so a flood of late or refused reports costs about what others do.
+"""
+
+import math
+from itertools import pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.coverage import required_column
+from clippool.model.report import packed, why_invalid
+from clippool.model.rows import Rows, report_dtype
+from clippool.model.spec import Spec
+from clippool.model.tokens import team_key, why_not_theirs
+from clippool.protocol.job import JobReplica
+from clippool.protocol.messages import Append, Vote
+from clippool.protocol.outlines import Outline
+from clippool.protocol.replica import Replica
+from clippool.protocol.state import ranges_of
+from clippool.protocol.values import Unreadable
+
+GROUP_FROM_ROWS = 32  # fewer are judged sooner one by one
+NO_SCORE = 0.0, math.inf, 0.0
+
+Numbers = NDArray[np.int64]
+Row = tuple[float, ...]  # as `model.report.packed` unpacks it
+Job = JobReplica | Outline
+
+_SHARD, _GENERATION, _FIRST_VALUE = 1, 3, 6
+_ANY_VALUE = -math.inf, math.inf
+
+
+class Verdict(NamedTuple):
+    vote: int
+    detail: str = ""
+    job: Job | None = None  # if the row is to be kept
+
+
+ABSTAIN, _RETRY, _COUNTED = Verdict(Vote.RETRY), Verdict(Vote.RETRY), Verdict(Vote.COUNTED)
+_UNKNOWN = Verdict(Vote.UNKNOWN, "job: no job has this id")
+
+
+class Judge:
+    """For one frame."""
+
+    def __init__(self, replica: Replica, frame: Append) -> None:
+        self._replica, self._frame = replica, frame
+        self._layout, self._teams = packed(len(frame.metrics) or 1), memoryview(frame.teams).cast("Q")
+        self._jobs: dict[int, Job | Verdict] = {}
+
+    def verdicts(self, places: list[int]) -> tuple[list[Verdict], Numbers | None]:
+        """The distinct verdicts, and which one each row has. None if each has its own."""
+        if len(places) < GROUP_FROM_ROWS:
+            return list(map(self.verdict, places)), None
+        order, is_first = self._sorted_in_groups(np.array(places))
+        verdicts: list[Verdict] = []
+        for first in order[is_first].tolist():
+            verdict = self.verdict(place := places[first])
+            verdicts += verdict, self._for_the_rest(verdict, place)
+        numbers = np.empty_like(order)
+        numbers[order] = 2 * is_first.cumsum() - 1 - is_first
+        return verdicts, numbers
+
+    def _for_the_rest(self, verdict: Verdict, place: int) -> Verdict:
+        """An invalid report's detail quotes its values, which the others of its group need not share."""
+        if verdict.vote != Vote.INVALID:
+            return verdict
+        return Verdict(Vote.INVALID, f"as with shard {self._row(place)[_SHARD]}: {verdict.detail}")
+
+    def _row(self, place: int) -> Row:
+        return self._layout.unpack_from(self._frame.rows, place * self._layout.size)
+
+    # The rules
+
+    def verdict(self, place: int) -> Verdict:
+        row = self._row(place)
+        job = self._job(int(row[0]))
+        if isinstance(job, Verdict):
+            return job
+        named = job if isinstance(job, Outline) else job.entry
+        assert named
+        if self._teams and (team := self._teams[place]) and team_key(named.owner) not in (0, team):
+            return Verdict(Vote.NOT_ASSIGNED, why_not_theirs(named.id, named.owner))
+        if job.spec.task and not self._frame.assigned:
+            detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"
+            return Verdict(Vote.NOT_ASSIGNED, detail)
+        required = (
+            required_column(job.spec, job.format) if isinstance(job, Outline) else job.table.required_column
+        )
+        if detail := _why_unfit(job.spec, required, self._frame.metrics, row):
+            return Verdict(Vote.INVALID, detail)
+        shard, generation = int(row[_SHARD]), row[_GENERATION]
+        if isinstance(job, Outline):
+            if job.redone and generation < (floor := job.floor(shard)):
+                return _void(job.id, floor)
+            if not job.is_missing(shard):
+                return _COUNTED
+            return Verdict(Vote.LATE, f"job {job.id} closed without this shard", job)
+        if generation > job.table.generation:
+            if job.is_sealed:  # the redo may be decided
+                return _RETRY
+            self._replica.out.wanted.add(job.key)
+            return Verdict(Vote.AHEAD, f"generation must be 0 or one that redo returned, not {generation}")
+        if generation < (floor := job.table.floor(shard)):
+            return _void(named.id, floor)
+        return _RETRY if job.is_sealed else Verdict(Vote.SAVED, "", job)
+
+    def _job(self, key: int) -> Job | Verdict:
+        """The job, or else the verdict on any row of it."""
+        if (job := self._jobs.get(key)) is None:
+            job = self._jobs[key] = self._look_up(key)
+        return job
+
+    def _look_up(self, key: int) -> Job | Verdict:
+        replica = self._replica
+        if not replica.votes_on(key, self._frame.version):
+            return ABSTAIN
+        job = replica.state.jobs.get(key)
+        try:
+            if not job and (closed := replica.state.outlines.get(key)):
+                return closed
+        except Unreadable:
+            return ABSTAIN
+        if job and job.entry:
+            return job
+        replica.out.wanted.add(key)
+        return _RETRY if job and job.register.accepted else _UNKNOWN
+
+    # Groups
+
+    def _sorted_in_groups(self, places: Numbers) -> tuple[Numbers, NDArray[np.bool_]]:
+        """An order in which alike rows are together, and whether each is the first of its group.
+
+        Whatever `verdict` reads of a row must be among these columns.
+        """
+        frame = self._frame
+        rows = take_rows(frame, places)
+        by_job = rows["job"].argsort(kind="stable")
+        keys = rows["job"][by_job]
+        starts = [0, *((keys[1:] != keys[:-1]).nonzero()[0] + 1).tolist()]
+        jobs, counts = list(map(self._job, keys.take(starts).tolist())), np.diff(starts, append=len(keys))
+        columns: list[NDArray[Any]] = [np.arange(len(jobs)).repeat(counts)]
+        if not all(isinstance(job, Verdict) for job in jobs):
+            shards = rows["shard"][by_job]
+            fates = np.zeros(len(keys), np.int64)
+            for job, (start, end) in zip(jobs, pairwise([*starts, len(keys)]), strict=True):
+                if end - start > 1 and not isinstance(job, Verdict):
+                    fates[start:end] = _fates(job, shards[start:end])
+            columns += fates, rows["generation"][by_job], self._flaws(jobs, counts, rows["values"][by_job])
+            if frame.teams:
+                columns.append(np.frombuffer(frame.teams, np.uint64).take(places.take(by_job)))
+            columns = [columns[0], *(one for one in columns[1:] if one.min() < one.max())]
+        if len(columns) > 1:
+            order = np.lexsort(columns[::-1])
+            by_job, columns = by_job.take(order), [column.take(order) for column in columns]
+        is_first = np.zeros(len(keys), bool)
+        is_first[0] = True
+        for column in columns:
+            is_first[1:] |= column[1:] != column[:-1]
+        return by_job, is_first
+
+    def _flaws(self, jobs: list[Job | Verdict], counts: Numbers, values: NDArray[np.float64]) -> Numbers:
+        """Two bits for each metric: whether it has no score, and whether its estimate is out of range."""
+        metrics = self._frame.metrics
+        bounds = np.array([_bounds(None if isinstance(job, Verdict) else job.spec, metrics) for job in jobs])
+        bounds, estimates = bounds.repeat(counts, axis=0), values[:, :, 0]
+        flaws = (values[:, :, 2] == 0) + 2 * ((estimates < bounds[:, :, 0]) | (estimates > bounds[:, :, 1]))
+        bits: Numbers = flaws @ 4 ** np.arange(values.shape[1])
+        return bits
+
+
+def take_rows(frame: Append, places: Numbers | list[int]) -> Rows:
+    dtype = report_dtype(len(frame.metrics) or 1)  # numpy copies items with no fields far faster
+    return np.frombuffer(frame.rows, (np.void, dtype.itemsize)).take(places).view(dtype)
+
+
+def _fates(job: Job, shards: NDArray[np.uint32]) -> Numbers:
+    """A number that differs between two shards wherever the job treats them differently."""
+    fates: Any
+    if isinstance(job, Outline):
+        fates = job.are_missing(shards) + 2 * job.floors(shards) if job.redone else job.are_missing(shards)
+    else:
+        fates = job.table.floors(shards)
+    return np.where(shards < job.spec.shards, fates, -1)
+
+
+def _bounds(spec: Spec | None, metrics: tuple[str, ...]) -> list[tuple[float, float]]:
+    """The range of each of a frame's columns in that job."""
+    if not metrics:
+        return [(spec and spec.value_range) or _ANY_VALUE]
+    known = (spec and spec.metrics) or {}
+    return [(name in known and known[name].value_range) or _ANY_VALUE for name in metrics]
+
+
+def _void(job_id: str, generation: int) -> Verdict:
+    return Verdict(Vote.VOID, f"job {job_id} redid this shard: report it with generation {generation}")
+
+
+def out_of_range(spec: Spec, shard: int) -> str:
+    return f"shard {shard} is out of range: the job's shards are 0 to {spec.shards - 1}"
+
+
+def _why_unfit(spec: Spec, required: int, metrics: tuple[str, ...], row: Row) -> str:
+    """What is wrong with a well-formed report for this job, if anything."""
+    if row[_SHARD] >= spec.shards:
+        return out_of_range(spec, int(row[_SHARD]))
+    if not spec.metrics:
+        if metrics:
+            return f"metrics: the job has one unnamed metric, not {metrics[0]!r}"
+        estimate, precision, n = row[_FIRST_VALUE:]
+        return why_invalid(estimate, precision, n, spec.value_range) or ""
+    names = spec.metric_names
+    if unknown := [name for name in metrics if name not in spec.metrics]:
+        return f"metrics: the job has {', '.join(map(repr, names))}, and no {unknown[0]!r}"
+    values = {name: row[_FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(metrics)}
+    for column, (name, value_range) in enumerate(zip(names, ranges_of(spec), strict=True)):
+        estimate, precision, n = values.get(name, NO_SCORE)
+        if not n and column == required:
+            return f"metrics: a report needs a score for the job's first metric, {name!r}"
+        if n and (problem := why_invalid(estimate, precision, n, value_range)):
+            return f"metric {name!r}: {problem}"
+    has_score = any(n for _, _, n in values.values())
+    return "" if has_score else "metrics: a report needs a score for some metric"
