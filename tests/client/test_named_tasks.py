@@ -99,3 +99,19 @@ def test_a_task_that_the_job_does_not_have_is_refused(client, cluster, name):
 def test_names_must_fit_the_job(client, name, names, cause):
     with pytest.raises(clippool.Invalid, match=cause):
         client.submit(name, shards=2, shard_names=names, deadline_s=600)
+
+
+ROLLOUTS = [
+    {"shard": at, "scores": [{"valid": 1 if at < 3 else None, "reward": int(at < 3)}]} for at in range(6)
+]
+
+
+@pytest.mark.parametrize("metrics", [None, {"valid": {}, "reward": {}}])
+def test_a_file_whose_first_metric_has_gaps_sends_what_the_job_takes(client, cluster, name, metrics):
+    job = client.submit(name, shards=6, metrics=metrics, min_coverage=0.5, own_scores=True, deadline_s=600)
+    code, out, error = run("report", "--job", name, stdin=json.dumps(ROLLOUTS), env=cluster.env())
+    assert (code, out.strip()) == (0, f"saved {6 if metrics else 3} reports"), error
+    job.close()
+    result = job.result(timeout=60)
+    assert (result.estimate, result.rollout_coverage) == (1, 0.5)
+    assert [metric.estimate for metric in result.metrics.values()] == ([1, 0.5] if metrics else [])

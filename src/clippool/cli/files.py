@@ -239,7 +239,8 @@ def report(
     logging.getLogger("clippool").addHandler(logging.NullHandler())  # each reporter would repeat the error
     spec = asyncio.run(sending.spec_of(job)) if job else None
     declared = tuple(spec.metrics or ()) if spec else ()
-    names = tuple(dict.fromkeys(metrics or declared))
+    # A report's `unscored` is of the job's first metric, so that one leads.
+    names = tuple(sorted(dict.fromkeys(metrics or declared), key=lambda name: name not in declared[:1]))
     rules = Rules(
         job, None, None, skip_invalid, names, filter_name, group_by, shard_by, not metrics and bool(declared)
     )
@@ -259,6 +260,8 @@ def report(
         _note(
             f"only {reports.metrics[0]!r} is sent: for more, the job must declare them, or --metric name them"
         )
+    if len(columns) < 2:
+        reports = reports.scored_by_first()
     saved, unsaved = asyncio.run(sending.send(reports, columns, worker, first_shard, generation))
     refused = [
         {"place": reports.place(one.job, one.shard - (first_shard or 0))}

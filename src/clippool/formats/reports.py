@@ -82,6 +82,17 @@ class Reports:
             fields["shard_names"] = names
         return fields
 
+    def scored_by_first(self) -> "Reports":
+        """Without the reports that have scores only for later metrics."""
+        kept = np.flatnonzero(self.rows["values"][:, 0, 2])
+        return replace(
+            self,
+            rows=self.rows[kept],
+            worker=self.worker[kept],
+            sample_keys=lambda: np.array(self.sample_keys(), np.uint64)[kept].tolist(),
+            place_of_row=lambda index: self.place_of_row(int(kept[index])),
+        )
+
     def renumbered(self, shard_names: list[str]) -> "Reports":
         """With each named shard under the number that a job with these names has for it."""
         number = {name: shard for shard, name in enumerate(shard_names)}
