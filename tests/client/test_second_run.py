@@ -94,6 +94,14 @@ def test_the_command_line_has_exist_ok(cluster, client, name):
     assert "--exist-ok" in refused.stderr and "final" in shown.stdout
 
 
+def test_the_command_line_counts_conflicting_reports(cluster, client, name, tmp_path):
+    client.submit(name, shards=3, deadline_s=600)
+    for estimate, is_conflicting in [(0.4, False), (0.4, False), (0.9, True)]:
+        (tmp_path / "a.csv").write_text(f"shard,estimate,precision,n\n0,0.3,80,20\n1,{estimate},80,20\n")
+        done = command(cluster, "report", tmp_path / "a.csv", "--job", name)
+        assert (done.returncode, "conflicting: 1 shard" in done.stderr) == (0, is_conflicting)
+
+
 def test_with_no_fcntl_only_the_spool_and_the_worker_are_refused(cluster, name, tmp_path):
     (tmp_path / "a.csv").write_text("shard,estimate,precision,n\n0,0.3,80,20\n1,0.4,80,20\n")
     for arguments, error in [

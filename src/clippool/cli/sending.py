@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from clippool.cli import render
 from clippool.client import AsyncClient
 from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
@@ -57,13 +58,13 @@ async def send(
     reports: Reports, metrics: list[str], worker: str | None, first_shard: int | None, generation: int
 ) -> tuple[int, list[Unsaved]]:
     """Send each worker's rows under its name, so that the service can tell a lying worker."""
-    saved, unsaved = 0, list[Unsaved]()
+    saved, conflicting, unsaved = 0, 0, list[Unsaved]()
     batches = reports.by_worker(
         [job_key(job) if job else 0 for job in reports.jobs], first_shard or 0, metrics
     )
 
     async def drain(client: AsyncClient) -> None:
-        nonlocal saved
+        nonlocal saved, conflicting
         for name, rows in batches:
             reporter = client.reporter(name or worker, wait_for_job_s=0)
             rows["generation"] = generation
@@ -75,6 +76,7 @@ async def send(
                     raise
                 unsaved.extend(error.refused)
             saved += reporter.saved
+            conflicting += reporter.conflicting
             unsaved.extend(reporter.late)
 
     async with AsyncClient() as client:
@@ -82,6 +84,10 @@ async def send(
         if first_shard is None and not reports.has_own_ids:
             await _check_whole(client, reports)
         await asyncio.gather(*(drain(client) for _ in range(MAX_OPEN_REPORTERS)))
+    if conflicting:
+        render.say(
+            f"conflicting: {render.count(conflicting, 'shard')} already had another report; only one counts"
+        )
     return saved, unsaved
 
 
