@@ -1,6 +1,6 @@
 """A seal moves only the reports that differ, and still misses none."""
 
-from clippool.protocol.messages import Accept, Copy, Promise
+from clippool.protocol.messages import Accept, Copy, Prepare, Promise
 from clippool.protocol.notes import Note, RedoRequest
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
@@ -44,3 +44,18 @@ def test_a_redo_that_only_a_promise_tells_of_sees_each_replicas_own_reports():
     cluster.note([B, C], Note(redos=[RedoRequest("again", [], ["bad"])]))
     cluster.run([A, B])
     assert [redo.shards for redo in cluster.job(A).redos] == [[(1, 1)]]
+
+
+def test_a_replica_whose_promise_comes_after_the_proposal_gets_only_what_it_lacks():
+    cluster = with_reports()
+    cluster.report([A, B], 10)
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.run([A, B], lose=[Accept])
+    prepare, accept = (
+        next(one for one in cluster.sent if isinstance(one, kind)) for kind in (Prepare, Accept)
+    )
+    for request in prepare, accept:
+        cluster._deliver(A, C, request)
+    cluster.run([A, C])
+    assert list(cluster.result(C).counted) == list(range(11))
+    assert (moved(cluster, Copy), moved(cluster, Accept)) == ([10], [])

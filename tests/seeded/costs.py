@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from random import Random
 from unittest.mock import patch
 
-from clippool.protocol import costs
+from clippool.protocol import costs, proposer
 from clippool.reducer import pooler
 
 
@@ -20,6 +20,7 @@ class Costs:
     heavy_pooling_s: float = 0
     heavy_shards: tuple[int, ...] = ()  # the sizes of job that are heavy
     foreseen_share: float = 1  # of a heavy pooling's time, since machines differ
+    sealed_work_s: float = proposer.MAX_SEALED_WORK_S  # less makes due jobs queue for their seal
     _thread_s: float | None = None
 
     @classmethod
@@ -32,6 +33,7 @@ class Costs:
             heavy_pooling_s=random.choice((0.1, 1, 3)),
             heavy_shards=random.choice(((), (8, 20), (1, 5, 8, 12, 20))),
             foreseen_share=random.choice((0.15, 0.5, 2)),
+            sealed_work_s=random.choice((5e-4, proposer.MAX_SEALED_WORK_S)),
         )
 
     def in_thread(self, work):
@@ -55,8 +57,12 @@ class Costs:
             return real(sealed, closed_ms)
 
         def foreseen_s(spec, reports):
-            return self.heavy_pooling_s * self.foreseen_share if spec.shards in self.heavy_shards else 0
+            return self.heavy_pooling_s * self.foreseen_share if spec.shards in self.heavy_shards else 1e-3
 
         real = pooler.conclude
-        with patch.object(pooler, "conclude", conclude), patch.object(costs, "pooling_s", foreseen_s):
+        with (
+            patch.object(pooler, "conclude", conclude),
+            patch.object(costs, "pooling_s", foreseen_s),
+            patch.object(proposer, "MAX_SEALED_WORK_S", self.sealed_work_s),
+        ):
             yield

@@ -135,7 +135,7 @@ def does_not_keep_the_chosen_set(real, state, job, accept):
 
 @planted(Proposer, "_start_at", "stuck")
 def leaves_another_replicas_seal(real, proposer, job, turn, now):
-    return (math.inf, None) if job.is_sealed and turn.highest == NO_BALLOT else real(proposer, job, turn, now)
+    return math.inf if job.is_sealed and turn.highest == NO_BALLOT else real(proposer, job, turn, now)
 
 
 @contextmanager

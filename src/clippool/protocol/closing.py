@@ -219,22 +219,21 @@ class Ending:
         self.ended_at: float | None = None
         self.expect: int | Ranges | None = None
         self._spec, self._covered_at = spec, math.inf
-        self._expected_ids: NDArray[np.int64] | None = None
+        self._expected_count = -1
+        self._lacking_ids: NDArray[np.int64] | None = None  # of those expected, when it last looked
 
     def end(self, now: float, expect: int | Ranges | None = None) -> None:
         """Of several `close` calls, the one that expects the most stands."""
         if self.ended_at is None:
             self.ended_at = now
-        if expect is not None and expect != self.expect and self._size(expect) > self._size(self.expect):
-            self.expect = expect
-            self._expected_ids = (
-                ids_in(expect, self._spec.shards, "expect") if isinstance(expect, list) else None
-            )
-
-    def _size(self, expect: int | Ranges | None) -> int:
-        if isinstance(expect, list):
-            return len(ids_in(expect, self._spec.shards, "expect"))
-        return -1 if expect is None else expect
+        if expect is None or expect == self.expect:
+            return
+        if isinstance(expect, int):
+            ids, count = None, expect
+        else:
+            count = len(ids := ids_in(expect, self._spec.shards, "expect"))
+        if count > self._expected_count:
+            self.expect, self._expected_count, self._lacking_ids = expect, count, ids
 
     def due(
         self, arrivals: Arrivals, changed_at: float, counted: int, seen: Callable[[], NDArray[np.bool_]]
@@ -250,11 +249,13 @@ class Ending:
         drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at))
         if self.expect is None:
             return drained_at, "map_ended"
-        if isinstance(self.expect, int):
-            has_all = counted >= self.expect
+        if self._lacking_ids is None:
+            has_all = counted >= self._expected_count
         else:
-            has_all = bool(seen()[self._expected_ids].all())
-        if has_all and self._size(self.expect) >= self._spec.min_shards:
+            if len(ids := self._lacking_ids):
+                self._lacking_ids = ids.compress(~seen().take(ids))
+            has_all = not len(self._lacking_ids)
+        if has_all and self._expected_count >= self._spec.min_shards:
             return self.ended_at, "map_ended"
         return drained_at if has_all else max(drained_at, self.ended_at + EXPECT_S), "map_ended"
 

@@ -154,8 +154,11 @@ class JobReplica:
         n, unscored = self.table.column("values")[:, :, 2], self.table.column("unscored")
         return min(metric_coverages(n, unscored, self.spec.shards, headline_column(self.spec)))
 
-    def due(self) -> tuple[float, Reason]:
-        """When its register should be decided if nothing more arrives, and why."""
+    def due(self, now: float) -> tuple[float, Reason]:
+        """When its register should be decided if nothing more arrives, and why.
+
+        A time that is still to come is only when to ask again, since coverage is checked no sooner.
+        """
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
         table = self.table
@@ -169,7 +172,7 @@ class JobReplica:
             arrivals = self.arrivals()
             arrivals.has_failures = not all(map(table.has, self.notes.failures))
             ending = self.ending.due(arrivals, table.changed_at, table.count, table.seen)
-        return ending if ending[0] < deadline[0] and self.is_covered() else deadline
+        return ending if ending[0] < deadline[0] and (ending[0] > now or self.is_covered()) else deadline
 
     def next_count_to_check(self) -> int:
         """The count of reports at which `due` may next come sooner."""

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from clippool.protocol import costs
 from clippool.protocol.health import PeerHealth
-from clippool.protocol.job import JobReplica, Reason
+from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import Accepted, Promise, Reject, Working
 from clippool.protocol.outcome import Sealed
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
@@ -24,7 +24,7 @@ from clippool.protocol.values import Closed
 
 # A sealed job turns reports away, and they come again and again. So a due job stays open until it can be
 # pooled soon. Heavy jobs are pooled apart from the others, and do not queue here.
-MAX_SEALING = 12
+MAX_SEALED_WORK_S = 0.06
 WORKING_EVERY_S = TAKEOVER_S / 3
 MAX_DOUBLINGS = 3  # of any wait
 # Heavy work can stall its proposer's heartbeats. One that seems dead gets this share of the work's time.
@@ -48,6 +48,25 @@ class Turn:
     working_at: float = -math.inf
 
 
+class _Sealing:
+    """The light jobs that this replica has sealed and has yet to pool."""
+
+    def __init__(self) -> None:
+        self._work_s: dict[int, float] = {}
+        self._total_s = 0.0
+
+    @property
+    def has_room(self) -> bool:
+        return self._total_s < MAX_SEALED_WORK_S
+
+    def add(self, key: int, work_s: float) -> None:
+        self._work_s[key] = work_s
+        self._total_s += work_s
+
+    def discard(self, key: int) -> None:
+        self._total_s -= self._work_s.pop(key, 0)
+
+
 class Proposer:
     """The caller does what it finds in `work`."""
 
@@ -58,7 +77,7 @@ class Proposer:
         self._timers: list[tuple[float, int]] = []
         self._due: set[int] = set()  # the jobs that are due, or sealed
         self._ended: set[int] = set()  # those whose map phase has ended, and that still wait for reports
-        self._sealing: set[int] = set()  # those in its own rounds that have yet to be pooled
+        self._sealing = _Sealing()
         self._queue: OrderedDict[int, float] = OrderedDict()  # those that wait for room there, since when
 
     @property
@@ -165,11 +184,11 @@ class Proposer:
     def review(self, now: float) -> None:
         """Act on each job that has changed, or make sure to look at it again in time."""
         changed, jobs = self._out.changed, self._state.jobs
-        while changed or (self._queue and len(self._sealing) < MAX_SEALING):
+        while changed or (self._queue and self._sealing.has_room):
             if changed:
                 key, job = changed.popitem()
                 if jobs.get(key) is job:
-                    self._review(job, now, may_seal=not self._queue and len(self._sealing) < MAX_SEALING)
+                    self._review(job, now, may_seal=not self._queue and self._sealing.has_room)
             elif first := jobs.get(self._queue.popitem(last=False)[0]):
                 self._review(first, now, may_seal=True)
 
@@ -185,19 +204,16 @@ class Proposer:
             return
         if self._replica.epochs[job.partition] == NEVER:
             return
-        if job.entry:
+        if job.entry and not job.is_sealed:
             job.table.wake_at(job.next_count_to_check())
         if turn.round:
             at = self._keep_going(turn, turn.round, now)
-        else:
-            at, reason = self._start_at(job, turn, now)
-            if at <= now:
-                is_light = bool(job.entry) and costs.is_light(job.spec, job.table.count)
-                if is_light and not job.is_sealed and not may_seal:
-                    self._queue.setdefault(key, now)
-                else:
-                    self._start(job, turn, reason, now, is_light=is_light)
-                return
+        elif (at := self._start_at(job, turn, now)) <= now:
+            if may_seal or job.is_sealed or not _is_light(job):
+                self._start(job, turn, now)
+            else:
+                self._queue.setdefault(key, now)
+            return
         if at < turn.wake_at:
             turn.wake_at = at
             heapq.heappush(self._timers, (at, key))
@@ -211,9 +227,7 @@ class Proposer:
             turn = self._turns[job.key] = Turn(job.step, turn.wake_at, not_before)
         return turn
 
-    def _start(
-        self, job: JobReplica, turn: Turn, reason: Reason | None, now: float, *, is_light: bool
-    ) -> None:
+    def _start(self, job: JobReplica, turn: Turn, now: float) -> None:
         replica, placement = self._replica, self._replica.map.placement_of(job.key)
         self._due.add(job.key)
         self._out.changed[job.key] = job
@@ -227,11 +241,10 @@ class Proposer:
         turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place
         turn.round = own = Round(replica, job, turn.highest, self.work, now)
         own.pooled, turn.working = turn.pooled, ""
-        own.prepare(reason, turn.wish, now)
-        if is_light:
-            if not self._sealing:  # with other jobs to pool, it would gain no time and might be wasted
-                own.pool_ahead()
-            self._sealing.add(job.key)
+        own.prepare(turn.wish, now)
+        if _is_light(job):
+            own.pool_ahead()
+            self._sealing.add(job.key, costs.pooling_s(job.spec, job.table.count))
 
     def _keep_going(self, turn: Turn, own: Round, now: float) -> float:
         """Gives when to look at the round again."""
@@ -271,18 +284,17 @@ class Proposer:
         size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
         return TAKEOVER_S + size_s + _stall_s(job) + 3 * max(map(self._health.delay_s, reducers))
 
-    def _start_at(self, job: JobReplica, turn: Turn, now: float) -> tuple[float, Reason | None]:
-        due_at, reason = job.due() if job.entry else (-math.inf if turn.wish else math.inf, None)
+    def _start_at(self, job: JobReplica, turn: Turn, now: float) -> float:
         self._ended.discard(job.key)
-        if due_at > now and not job.is_sealed:
-            if job.entry and job.ending.ended_at is not None:
+        if not job.is_sealed and not turn.wish and (due_at := job.due(now)[0]) > now:
+            if job.ending.ended_at is not None:
                 self._ended.add(job.key)
             turn.due_since = math.inf
             self._due.discard(job.key)
-            return due_at, reason
+            return due_at
         turn.due_since = min(turn.due_since, now)
         self._due.add(job.key)
-        return max(self._own_turn_at(job, turn, now), turn.not_before), reason if due_at <= now else None
+        return max(self._own_turn_at(job, turn, now), turn.not_before)
 
     def _own_turn_at(self, job: JobReplica, turn: Turn, now: float) -> float:
         """For a job that is due or sealed: when the replicas ahead of this one have had their time."""
@@ -305,8 +317,12 @@ class Proposer:
         return since + _doubled(_stall_s(job), failed) if ahead else now
 
 
+def _is_light(job: JobReplica) -> bool:
+    return bool(job.entry) and costs.is_light(job.spec, job.table.count)
+
+
 def _stall_s(job: JobReplica) -> float:
-    if not job.entry or costs.is_light(job.spec, job.table.count):
+    if not job.entry or _is_light(job):
         return 0
     return STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
 

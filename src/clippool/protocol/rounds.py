@@ -52,6 +52,10 @@ class Round:
         self._reason: Reason | None = None
         self._request: Prepare | Accept
         self._have = b""  # the bitmap in its `Prepare`
+        self._prepared_edit = -1  # of the table, when it had those shards
+        self._asked_twice: set[str] = (
+            set()
+        )  # to accept: before they were sent the reports they lacked, and after
         self._promises: dict[str, Promise] = {}
         self._sealed: Sealed | None = None  # what it last wanted pooled
         self._proposal: Proposal
@@ -88,8 +92,10 @@ class Round:
         return [name for name in self.placement.reducers if name != self._replica.name]
 
     def on_reject(self, sender: str, reject: Reject) -> None:
+        if reject.why == "lacks_reports" and sender in self._asked_twice:
+            self._asked_twice.remove(sender)
         # A quorum has promised. Any other replica can get a large set from the archives later.
-        if (
+        elif (
             reject.why == "lacks_reports"
             and self.phase is Phase.ACCEPTING
             and (len(self._proposal.reports.rows) <= values.SLICE_BYTES or sender in self._promises)
@@ -101,11 +107,13 @@ class Round:
 
     # Sealing
 
-    def prepare(self, reason: Reason | None, wish: Proposal | None, now: float) -> None:
+    def prepare(self, wish: Proposal | None, now: float) -> None:
         job, replica, checksum = self.job, self._replica, b""
-        self._reason = reason
-        if job.entry and reason != "redo":  # a redo has to see each replica's own reports
+        if job.entry and (due := job.due(now))[0] <= now:
+            self._reason = due[1]
+        if job.entry and self._reason != "redo":  # a redo has to see each replica's own reports
             checksum, self._have = job.table.checksum(), to_bitmap(job.table.seen())
+            self._prepared_edit = job.table.edit
         wish = job.register.wish or wish or (None if job.entry else job.register.accepted)
         prepare = Prepare(replica.map.version, job.key, job.step, self.ballot, checksum, wish, self._have)
         self._ask_all(prepare, replica.on_prepare(prepare, now), now)
@@ -117,10 +125,8 @@ class Round:
 
     def on_promise(self, sender: str, promise: Promise, now: float) -> None:
         job = self.job
-        if self.phase is Phase.ACCEPTING:
-            return
-        if self.phase is Phase.POOLING:
-            self._fill(sender, promise)
+        if self.phase is Phase.POOLING or self.phase is Phase.ACCEPTING:
+            self._on_late_promise(sender, promise)
             return
         if job.entry and sender != self._replica.name:
             if not holds(job.table, promise.overlap):
@@ -135,6 +141,14 @@ class Round:
         self.answered.add(sender)
         if self.phase is Phase.SEALING and len(self._promises) >= self.placement.quorum:
             self._choose(now)
+
+    def _on_late_promise(self, sender: str, promise: Promise) -> None:
+        """Its reports are not needed, but it should be able to accept the result and so keep a copy."""
+        if self.phase is Phase.POOLING:
+            self._fill(sender, promise)
+        elif self._sealed and not (promise.reports and promise.reports.rows) and self._fill(sender, promise):
+            self._asked_twice.add(sender)
+            self._out.messages.append((sender, self._request))
 
     def on_copied(self, now: float) -> None:
         if self.is_current and self.phase is Phase.COPYING:
@@ -195,12 +209,15 @@ class Round:
         """Whether it is still worth pooling."""
         return sealed is self._sealed and self.is_current and not self._result()
 
-    def _fill(self, name: str, promise: Promise) -> None:
+    def _fill(self, name: str, promise: Promise) -> bool:
         """Send what that replica lacks now, so that it can accept the result by its digest alone."""
         job = self.job
         have = self._have if not promise.reports else promise.overlap.shards if promise.overlap else b""
-        if name != self._replica.name and (more := lacked(job.table, self._names, have, promise.reports)):
+        if name == self._replica.name or (not promise.reports and job.table.edit == self._prepared_edit):
+            return False
+        if more := lacked(job.table, self._names, have, promise.reports):
             self._out.messages.append((name, Copy(job.key, job.entry, job.redos[:], more, Note(), 0)))
+        return bool(more)
 
     def propose_if_pooled(self, now: float) -> None:
         if self.phase is Phase.POOLING and self._sealed and (closed := self._result()):
@@ -234,7 +251,7 @@ class Round:
 
 def _cause(job: JobReplica, reason: Reason | None, dry_in_s: float, now: float) -> Cause | None:
     """Why the sealed job closes. `reason` held before the seal, and the merge may have changed it."""
-    due_at, why = job.due()
+    due_at, why = job.due(now)
     if due_at <= now and why != "redo" and (why != "inferred" or dry_in_s <= MAX_DRY_GAP_S):
         return why
     if job.is_covered() and (reason == "map_ended" or (reason == "inferred" and dry_in_s <= MAX_DRY_GAP_S)):
