@@ -16,7 +16,7 @@ from clippool.model.job import Job, JobPage, JobSummary, Progress
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import Explanation, Peek
-from clippool.protocol import stories, values
+from clippool.protocol import stories
 from clippool.protocol.closing import waiting_for
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.job import headline_column
@@ -25,7 +25,7 @@ from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running, summary_of
 from clippool.protocol.tables import merged
 from clippool.protocol.timing import FAILURE_TIMEOUT_S
-from clippool.protocol.values import Closed, Entry, Listed, Reports, Search, row_dtype
+from clippool.protocol.values import Closed, Entry, Listed, Reports, Search
 from clippool.reducer.jobs import Jobs, check_shard
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
@@ -46,8 +46,6 @@ class JobReader:
     def __init__(self, jobs: Jobs, maps: Maps, peers: Peers, offload: Offload) -> None:
         self._jobs, self._maps, self._peers, self._offload = jobs, maps, peers, offload
         self.fleet: Callable[[str, Spec], Awaitable[Fleet]] = _no_fleet
-        self._peek_turn = asyncio.Lock()
-        self._waiting_peeks: dict[str, asyncio.Future[Peek]] = {}
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -67,23 +65,7 @@ class JobReader:
         return closed
 
     async def peek(self, job_id: str) -> Peek:
-        """Large jobs take turns, since each needs several times its table's memory.
-
-        Callers that wait for the same job's turn share its answer, which is then still newer than their call.
-        """
         spec = (await self._jobs.find(job_id)).spec
-        if spec.shards * row_dtype(len(spec.metric_names) or 1).itemsize <= values.SLICE_BYTES:
-            return await self._peek(job_id, spec)
-        if job_id not in self._waiting_peeks:
-            self._waiting_peeks[job_id] = asyncio.ensure_future(self._peek_in_turn(job_id, spec))
-        return await asyncio.shield(self._waiting_peeks[job_id])
-
-    async def _peek_in_turn(self, job_id: str, spec: Spec) -> Peek:
-        async with self._peek_turn:
-            del self._waiting_peeks[job_id]
-            return await self._peek(job_id, spec)
-
-    async def _peek(self, job_id: str, spec: Spec) -> Peek:
         answer = await self._jobs.look(key_of(job_id), "reports")
         if isinstance(answer, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")

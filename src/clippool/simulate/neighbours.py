@@ -1,48 +1,58 @@
-"""The worst neighbours that a small job can have: million-shard jobs, their readers, and stalled clients."""
+"""The worst neighbours of a small job: huge jobs, their readers, peeks and restores, and stalled clients."""
 
 import asyncio
 import contextlib
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from multiprocessing.connection import Connection
+from pathlib import Path
+from subprocess import DEVNULL, PIPE
 from typing import Any
 
 import aiohttp
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.client import AsyncClient
 from clippool.client.address import Access, Address
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError
-from clippool.model.limits import MAX_BODY_BYTES, MAX_SHARDS
-from clippool.model.rows import REPORT
+from clippool.model.errors import ClippoolError, Unavailable
+from clippool.model.limits import MAX_BODY_BYTES, MAX_METRICS, MAX_SHARDS
+from clippool.model.rows import report_dtype
 from clippool.model.spec import key_of
-from clippool.simulate.generator import POLL_S
+from clippool.node import backup_file
+from clippool.node.parent_death import CLIPPOOL
 from clippool.simulate.processes import receive, wait_for_start
-from clippool.simulate.senders import MAX_BATCH_BYTES, FirstStreamSender, Receipts
 from clippool.simulate.workload import Workload
+from clippool.storage.encoding import pack_closed
 from clippool.wire.frames import LENGTH
 from clippool.wire.stream import upgrade_request
 
-HALF_REPORTED_JOBS, EMPTY_JOBS = 2, 2
-READERS, CLIENTS_THAT_NEVER_READ, STALLED_STREAMS = 6, 25, 200
-WORKERS = 50
+EMPTY_JOBS = 2
+METRICS = [f"m{number:02}" for number in range(MAX_METRICS)]  # of one half-reported job
+READERS, PEEKERS, CLIENTS_THAT_NEVER_READ, STALLED_STREAMS = 6, 2, 25, 200
+WORKERS, BATCH_BYTES = 50, 2**19
 PAUSE_S = 1
 PATIENCE_S = 300
 
 
-async def run_neighbours(parent: Connection, load: Workload) -> Counter[str]:
-    """Keeps at it until the parent says anything. Returns what they got done."""
+async def run_neighbours(parent: Connection, load: Workload, folder: Path | None) -> Counter[str]:
+    """Keeps at it until the parent says anything. Returns what they got done. Restores need `folder`."""
     logging.getLogger("clippool.reporter").disabled = True
     access = Access.of(None, None, None)
     async with AsyncClient(timeout=PATIENCE_S) as client, aiohttp.ClientSession() as http:
         crowd = _Neighbours(load, client, http, access)
-        await crowd.prepare()
+        await crowd.prepare(folder)
         await wait_for_start(parent)
         addresses = itertools.cycle(access.addresses())
-        habits = [crowd.run_job] + [crowd.read] * READERS
+        habits = [
+            crowd.run_job,
+            *[crowd.read] * READERS,
+            *[crowd.peek] * PEEKERS,
+            *[crowd.restore] * bool(folder),
+        ]
         habits += [crowd.never_read] * CLIENTS_THAT_NEVER_READ + [crowd.stall] * STALLED_STREAMS
         tasks = [asyncio.create_task(crowd.keep_on(habit, next(addresses))) for habit in habits]
         await receive(parent)
@@ -65,16 +75,22 @@ class _Neighbours:
             np.random.default_rng(load.seed),
         )
         self._ids = (f"huge-{load.seed}-{number}" for number in itertools.count())
-        self._senders = [FirstStreamSender(f"huge-{number}", Receipts()) for number in range(WORKERS)]
+        self._reporters = [client.reporter(f"huge-{number}") for number in range(WORKERS)]
+        self._peeked = itertools.cycle(range(2))
         self._closed = ""
         self.open: list[str] = []
         self.done = Counter[str]()
 
-    async def prepare(self) -> None:
-        await asyncio.gather(*(sender.connect() for sender in self._senders))
+    async def prepare(self, folder: Path | None) -> None:
         await self.run_job(None)
-        for _ in range(HALF_REPORTED_JOBS):
-            await self._report(await self._submit(), self._draw.permutation(MAX_SHARDS)[: MAX_SHARDS // 2])
+        if folder:
+            self._folder, self._file = folder, folder / f"{self._closed}.db"
+            await self._operate("backup")
+            [self._saved] = [
+                job for job in backup_file.read(self._file) if job and job.closed.summary.id == self._closed
+            ]
+        for metrics in [], METRICS:
+            await self._report(await self._submit(metrics), MAX_SHARDS // 2, metrics)
         for _ in range(EMPTY_JOBS):
             with contextlib.suppress(ClippoolError):
                 await self._submit()
@@ -87,43 +103,75 @@ class _Neighbours:
                 self.done[f"{habit.__name__}: {type(error).__name__}"] += 1
                 await asyncio.sleep(PAUSE_S)
 
-    async def _submit(self) -> str:
+    async def _submit(self, metrics: Sequence[str] = ()) -> str:
         job, spec = next(self._ids), {"shards": MAX_SHARDS, "deadline_s": 3600, "close": "manual"}
+        spec |= {"metrics": {name: {} for name in metrics}} if metrics else {}
         await self._client.call("PUT", f"/v1/jobs/{job}", to_json(spec), timeout=10 * PAUSE_S)
         self.open.append(job)
         self.done["million-shard jobs accepted"] += 1
         return job
 
-    async def _report(self, job: str, shards: np.ndarray) -> None:
-        rows = np.zeros(len(shards), REPORT)
-        rows["job"], rows["shard"], rows["precision"], rows["n"] = key_of(job), shards, 100, 20
-        rows["estimate"] = self._draw.normal(0.5, 0.1, len(shards))
-        packed = rows.tobytes()
-        for at, sender in zip(range(0, len(packed), MAX_BATCH_BYTES), itertools.cycle(self._senders)):
-            sender.send(packed[at : at + MAX_BATCH_BYTES], 0)
-            while sender.unanswered:
-                await asyncio.sleep(POLL_S / 10)
+    async def _report(self, job: str, count: int, metrics: Sequence[str] = ()) -> None:
+        shards, dtype = self._draw.permutation(MAX_SHARDS)[:count], report_dtype(len(metrics) or 1)
+        step = BATCH_BYTES // dtype.itemsize
+        for at, reporter in zip(range(0, count, step), itertools.cycle(self._reporters)):
+            rows = np.zeros(len(some := shards[at : at + step]), dtype)
+            rows["job"], rows["shard"], rows["values"] = key_of(job), some, (0, 100, 20)
+            rows["values"][..., 0] = self._draw.normal(0.5, 0.1, rows["values"].shape[:2])
+            reporter.report_records(rows, metrics)
+            await reporter.flush()
 
     async def run_job(self, _: Address | None) -> None:
-        await self._report(job := await self._submit(), self._draw.permutation(MAX_SHARDS))
+        await self._report(job := await self._submit(), MAX_SHARDS)
         await self._client.job(job).result(PATIENCE_S)
         self.open.remove(job)
         self._closed = job
         self.done["million-shard jobs final"] += 1
 
     async def read(self, address: Address) -> None:
-        headers = {"Authorization": f"Bearer {self._token}"}
-        for what, target in (
-            ("reports", f"/{self._closed}/reports"),
-            ("progress", f"/{self.open[0]}"),
-            ("listings", ""),
-        ):
-            url = f"{address.url.rstrip('/')}/v1/jobs{target}"
-            async with self._http.get(url, headers=headers, ssl=address.tls or True) as answer:
-                async for _ in answer.content.iter_any():
-                    pass
-            self.done[f"{what} read" if answer.ok else f"{what} got {answer.status}"] += 1
-            await asyncio.sleep(0 if answer.ok else PAUSE_S)
+        await self._get(address, "reports", f"/{self._closed}/reports")
+        await self._get(address, "progress", f"/{self.open[0]}")
+        await self._get(address, "listings", "")
+
+    async def peek(self, address: Address) -> None:
+        await self._get(address, "peeks", f"/{self.open[next(self._peeked)]}/peek")
+
+    async def _get(self, address: Address, what: str, target: str) -> None:
+        url, headers = (
+            f"{address.url.rstrip('/')}/v1/jobs{target}",
+            {"Authorization": f"Bearer {self._token}"},
+        )
+        async with self._http.get(url, headers=headers, ssl=address.tls or True) as answer:
+            async for _ in answer.content.iter_any():
+                pass
+        self.done[f"{what} read" if answer.ok else f"{what} got {answer.status}"] += 1
+        await asyncio.sleep(0 if answer.ok else PAUSE_S)
+
+    async def restore(self, _: Address) -> None:
+        """The first million-shard job, under a new id each time."""
+        closed, (old, new) = (
+            self._saved.closed,
+            map(to_json, (self._saved.closed.summary.id, next(self._ids))),
+        )
+        closed = replace(
+            closed, body=closed.body.replace(old, new), summary_json=closed.summary_json.replace(old, new)
+        )
+        self._file.unlink()
+        with backup_file.writing(self._file) as writer:
+            writer.add([self._saved.packed._replace(closed=pack_closed(closed))])
+        await self._operate("restore")
+        self.done["million-shard jobs restored"] += 1
+
+    async def _operate(self, verb: str) -> None:
+        command = *CLIPPOOL, "cluster", verb, str(self._folder), str(self._file)
+        child = await asyncio.create_subprocess_exec(*command, stdout=DEVNULL, stderr=PIPE)
+        try:
+            complaint = (await child.communicate())[1]
+        except asyncio.CancelledError:
+            child.kill()
+            raise
+        if child.returncode:
+            raise Unavailable(f"{verb} failed: {complaint.decode()}")
 
     async def never_read(self, address: Address) -> None:
         head = f"Host: {address.host}\r\nAuthorization: Bearer {self._token}\r\n\r\n"

@@ -154,7 +154,8 @@ def run_round(
         if where.part == 0:
             _check_unused(load)
         load, acceptance = _as_the_cluster_takes(load), Acceptance(load.total_jobs)
-        neighbours = [spawn(run_neighbours, load)] if load.neighbours and where.part == 0 else []
+        folder = cluster.dir if cluster and not load.older else None
+        neighbours = [spawn(run_neighbours, load, folder)] if load.neighbours and where.part == 0 else []
         for child in neighbours:
             child.receive()
         teams, heeded = where.teams_for(load), acceptance if where.parts == 1 and load.map_s else None
