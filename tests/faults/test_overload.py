@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import time
 from urllib.parse import urlsplit
@@ -11,9 +12,10 @@ import numpy as np
 import psutil
 import pytest
 
-from clippool import AsyncClient, Client, NotFound
+from clippool import AsyncClient, Client, NotFound, Overloaded
 from clippool.model.cluster import Tuning
 from clippool.node.local import LocalCluster
+from clippool.simulate.run import own_cluster
 from clippool.wire.frames import LENGTH
 from clippool.wire.stream import Call, encode, upgrade_request
 
@@ -46,12 +48,12 @@ def finish(client, ids, shards=SHARDS):
     return [client.job(id).result(timeout=60) for id in ids]
 
 
-def submit_at_once(cluster, ids):
+def submit_at_once(cluster, ids, shards=SHARDS):
     """Plain HTTP, spread over the nodes. Returns each id's status, Retry-After and code."""
     urls, headers = cluster.urls, {"Authorization": f"Bearer {cluster.token}"}
 
     async def put(session, index, id):
-        spec = {"shards": SHARDS, "deadline_s": 600}
+        spec = {"shards": shards, "deadline_s": 600}
         async with session.put(f"{urls[index % len(urls)]}/v1/jobs/{id}", json=spec) as answer:
             return answer.status, answer.headers.get("Retry-After"), (await answer.json()).get("code")
 
@@ -98,6 +100,22 @@ def test_a_client_that_follows_the_hint_gets_in_once_there_is_room(small):
             return await asyncio.gather(*(evaluate(f"patient-{index}") for index in range(5 * LIMIT)))
 
     assert asyncio.run(run()) == [0.25] * 5 * LIMIT
+
+
+def test_empty_jobs_of_the_largest_size_leave_room_for_a_small_one(tmp_path):
+    with LocalCluster(tmp_path, reducers=1) as cluster, Client(cluster.urls, cluster.token) as client:
+        for index, metrics in enumerate((8, 12, 16)):
+            spec = {"shards": 1_000_000, "metrics": {f"m{column}": {} for column in range(metrics)}}
+            with contextlib.suppress(Overloaded):  # the third is past the cap on memory
+                client.submit(f"large-{index}", deadline_s=600, timeout=1.9, **spec)
+        assert client.job("large-1").status().status == "running"
+        assert submit_at_once(cluster, ["small"], shards=20)["small"][0] == 201
+
+
+def test_a_new_cluster_on_two_cores_takes_200_jobs_at_once():
+    with own_cluster(cpus=",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))) as cluster:
+        answers = submit_at_once(cluster, [f"job-{index}" for index in range(200)])
+    assert [status for status, _, _ in answers.values()] == [201] * 200
 
 
 def stalled_openings(cluster, big):

@@ -1,82 +1,127 @@
-"""The limit on open jobs, fed by a made-up load in virtual time."""
+"""Admission's rules, in virtual time. `clippool simulate surge` measures them on real reducers."""
 
-from collections import Counter
-from types import SimpleNamespace
+from collections import deque
+from itertools import pairwise
+from random import Random
+
+import pytest
 
 from clippool.model.cluster import Tuning
-from clippool.model.spec import Spec
-from clippool.protocol.admission import MIN_LIMIT, Admission
-from clippool.protocol.state import weight_of
+from clippool.model.spec import Metric, Spec, StoredSpec
+from clippool.protocol.admission import FIRST_SPEED_PER_CORE, Admission, Usage
+from clippool.protocol.messages import Decide
+from clippool.protocol.state import State
+from clippool.protocol.values import NO_REPORTS, Entry
+from clippool.protocol.work import work_of
 
 SPEC, TICK_S = Spec(2000, 3600), 0.05
-WEIGHT = weight_of(SPEC)
+USUAL_CAPACITY = FIRST_SPEED_PER_CORE / work_of(SPEC) / 1.3
 
 
-class Load:
-    """Jobs fall due 10 s after they get in, and are then cleared at a fixed speed."""
+def large(shards, metrics=1):
+    return Spec(shards, 3600, metrics={f"m{index}": Metric() for index in range(metrics)})
 
-    def __init__(self, jobs_per_s):
-        self.state = SimpleNamespace(jobs=[], weight=0, open_shards=0, weight_by_owner=Counter())
-        self.admission, self.speed, self.now = Admission(self.state, Tuning()), jobs_per_s, 0
-        self.admission.set_share(1)
 
-    def offer(self, count, owner=None):
-        for accepted in range(count):
-            if self.admission.refusal(SPEC, owner, None):
-                return accepted
-            self.state.jobs.append(self.now)
-            self.state.weight += WEIGHT
-            self.state.weight_by_owner[owner] += WEIGHT
-        return count
+class Reducer:
+    """Half of a job's work comes during its map phase, and half at the end."""
 
-    def run(self, offered_per_s, seconds):
-        """Jobs cleared a second, and the longest wait."""
-        cleared, longest_s, jobs = 0, 0, self.state.jobs
+    def __init__(self, capacity=USUAL_CAPACITY, maps_s=(10,), cores=1):
+        self.state, self.done = State(lambda key: None), 0
+        self.state.work_done = lambda: self.done
+        self.admission = Admission(self.state, Tuning(), cores)
+        self.speed, self.maps_s, self.random = capacity * work_of(SPEC), maps_s, Random(1)
+        self.coming, self.queued, self.due = deque([0.0] * 2000), 0.0, 0.0
+
+    def submit(self, spec=SPEC, owner=None):
+        """The job stays open."""
+        if self.admission.refusal(spec, owner, None):
+            return False
+        key = len(self.state.jobs) + 1
+        self.state.decide(Decide(key, 0, Entry(str(key), StoredSpec.of(spec), 0, 0, owner, NO_REPORTS)), 0)
+        return True
+
+    def offer(self, spec):
+        if self.admission.refusal(spec, None, None):
+            return False
+        ticks = round(self.random.choice(self.maps_s) / TICK_S)
+        for part in range(1, 11):
+            self.coming[ticks * part // 10] += work_of(spec) / 20
+        self.coming[ticks] += work_of(spec) / 2
+        return True
+
+    def run(self, rate, seconds, spec=SPEC):
+        """Jobs accepted and refused a second, and the longest wait."""
+        answers, longest_s = [], 0
         for _ in range(round(seconds / TICK_S)):
-            self.now += TICK_S
-            self.offer(round(offered_per_s * TICK_S))
-            for _ in range(round(self.speed * TICK_S)):
-                if jobs and self.now - jobs[0] >= 10:
-                    self.admission.on_closed(WEIGHT, self.now - jobs.pop(0))
-                    self.state.weight -= WEIGHT
-                    self.state.weight_by_owner[None] -= WEIGHT
-                    cleared += 1
-            delay_s = max(self.now - jobs[0] - 10, 0) if jobs else 0
+            self.due += rate * TICK_S
+            answers += [self.offer(spec) for _ in range(int(self.due))]
+            self.due %= 1
+            self.queued += self.coming.popleft()
+            self.coming.append(0.0)
+            done = min(self.queued, self.speed * TICK_S)
+            self.done, self.queued = self.done + done, self.queued - done
+            used, delay_s = done / self.speed / TICK_S, self.queued / self.speed
+            calls = (used**0.5 - 0.9 * used) * self.speed * TICK_S / 11  # small messages fill spare time
+            self.admission.observe(Usage(TICK_S, used**0.5, calls, delay_s + 0.01 / (1.1 - used)))
             longest_s = max(longest_s, delay_s)
-            self.admission.observe(delay_s, 0.2, TICK_S)
-        return cleared / seconds, longest_s
+        return sum(answers) / seconds, answers.count(False) / seconds, longest_s
 
 
-def test_two_thousand_jobs_get_in_at_once():
-    assert Load(100).offer(2000) == 2000
+@pytest.mark.parametrize("maps_s", [(0.5,), (10,), (1, 10, 40)])
+@pytest.mark.parametrize("times", [2, 5])
+@pytest.mark.parametrize("machine", [0.4, 1, 2.5])
+def test_a_surge_is_paced_on_slow_and_fast_machines(machine, times, maps_s):
+    capacity = machine * USUAL_CAPACITY
+    reducer = Reducer(capacity, maps_s)
+    reducer.run(0.8 * capacity, 90)
+    accepted, _, longest_s = reducer.run(times * capacity, 120)
+    assert accepted > 0.9 * capacity
+    assert longest_s < 1
+    reducer.run(0.8 * capacity, 5)
+    assert reducer.run(0.8 * capacity, 30)[1] == 0
 
 
-def test_a_surge_is_refused_and_the_accepted_jobs_keep_their_pace():
-    load = Load(200)
-    load.run(160, 40)
-    cleared_per_s, longest_s = load.run(1000, 120)
-    assert cleared_per_s > 0.9 * 200
-    assert longest_s < 3
+def test_a_load_that_it_can_hold_is_never_refused():
+    assert Reducer().run(0.95 * USUAL_CAPACITY, 120)[1] == 0
+
+
+def test_an_idle_reducer_with_a_third_of_a_core_takes_200_jobs_at_once_but_not_any_number():
+    reducer = Reducer(cores=1 / 3)
+    reducer.run(0, 10)
+    assert 200 <= sum(reducer.submit() for _ in range(1000)) < 400
 
 
 def test_a_stall_with_little_load_does_not_shut_the_next_wave_out():
-    load = Load(100)
-    load.offer(10)
-    load.admission.observe(5, 0, 0.5)
-    assert load.admission.limit == MIN_LIMIT
-    load.run(0, 1)
-    assert load.offer(1500) == 1500
+    reducer = Reducer()
+    reducer.admission.observe(Usage(5, 1, 0, 5))
+    reducer.run(0, 5)
+    assert all(reducer.submit() for _ in range(200))
 
 
 def test_one_team_cannot_take_all_admission():
-    load = Load(100)
-    assert load.offer(10_000, "greedy") < 10_000
-    assert load.offer(1, "greedy") == 0
-    assert load.offer(100, "modest") == 100
+    reducer = Reducer()
+    while reducer.submit(owner="greedy"):
+        pass
+    assert all(reducer.submit(owner="modest") for _ in range(50))
+    assert not reducer.submit(owner="greedy")
 
 
-def test_a_job_that_closes_as_it_opens_does_no_harm():
-    load = Load(100)
-    load.admission.on_closed(WEIGHT, 0)
-    load.run(0, 1)
-    assert load.offer(100) == 100
+@pytest.mark.parametrize("metrics", [(8, 12, 16), (16, 16, 16), (16, 8, 8)])
+def test_the_largest_jobs_leave_room_for_small_ones(metrics):
+    reducer = Reducer()
+    for count in metrics:
+        reducer.submit(large(1_000_000, count))
+    assert len(reducer.state.jobs) >= 2
+    assert reducer.state.open_cells <= Tuning().max_open_shards_per_reducer
+    assert all(reducer.submit() for _ in range(200))
+
+
+def test_a_job_pays_for_its_shards_metrics_and_groups():
+    groups = {f"g{index}": [(2 * index, 2 * index + 1)] for index in range(1000)}
+    wide = Spec(2000, 3600, metrics=large(1, 16).metrics, groups=groups)
+    rates = []
+    for spec in Spec(20, 3600), SPEC, large(2000, 16), wide, large(100_000):
+        reducer = Reducer()
+        reducer.run(1000, 60, spec)
+        rates.append(reducer.run(1000, 60, spec)[0])
+    assert all(more > 1.5 * fewer > 0 for more, fewer in pairwise(rates))

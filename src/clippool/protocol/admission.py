@@ -1,105 +1,123 @@
-"""Whether to take a new job. A job's work arrives a map phase after it is accepted, so refusals come early.
+"""Whether to take a new job. Its work arrives a map phase later, so admissions are paced by a token bucket.
 
-The limit is on the weight of the open jobs. By Little's law, that is the rate of jobs times their lifetime,
-so at full speed any more of it only adds to the queues. The limit grows while queues are short, though never
-far past what the reducer has been seen to clear. A queue cuts it by the share of a job's lifetime that is
-spent waiting.
+A token is the work of one report (`work_of`). Every replica of a job pays for it, whichever one admitted it.
+
+A reducer's `speed` is the work that it would do each second if it were always busy, and lost nothing to small
+messages. That is more than it can hold, and is the bucket's rate until the bucket runs dry. Then, for as long
+as jobs are refused, the rate is the share of its speed that it has learnt to be safe. That share stays a step
+ahead of the work being done while queues are short, and falls back to it when they are long.
 """
 
 import math
+from typing import NamedTuple
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec
 from clippool.protocol.messages import Busy
-from clippool.protocol.state import State, weight_of
+from clippool.protocol.state import State
+from clippool.protocol.work import LARGE_CELLS, cells_of, work_of
 
-FIRST_CLUSTER_LIMIT = 4_600_000  # 2,000 jobs of 2,000 shards
-FIRST_LIMIT = 3_500_000  # for each reducer, if that is more than its share of the cluster's
-MIN_LIMIT = 500_000
-GROWTH_PER_S, DECAY_PER_S = 0.15, 0.01
-MAX_STRETCH = 1.2  # over the weight that it holds, or over what it has lately cleared in a lifetime
-LOW_DELAY_S, HIGH_DELAY_S = 0.1, 0.3
-QUEUE_MARGIN = 1.1  # a cut leaves a short queue, so that the reducer does not run dry
-BUSY_IDLE_SHARE = 0.4
-MEMORY_S = 2.0
-# Jobs that get in together close together. So near the limit they are paced, at about the rate that fills it.
-PACE_MARGIN, BURST_SHARE, MAX_PACED_LIFETIME_S = 1.15, 0.08, 30
+FIRST_SPEED_PER_CORE = 650_000  # until it is busy enough to measure its own
+WORK_PER_SYSTEM_CALL = 11  # busier reducers get larger messages, so this is time that more load wins back
+AVERAGE_S = 4.0
+FIRST_SAFE_SHARE, STEP = 0.6, 0.3  # a step is that share of the speed that is left over
+LONG_DELAY_S = 0.15  # with queues this long, it takes no step
+DRAIN_S = 5.0  # a queue of this length halves the rate
+DEPTH_S = 0.5  # jobs that get in together close together, so the bucket is shallow
+IDLE_BURST = 250 * work_of(Spec(2000, 1))  # but an idle cluster takes so much more at once
+IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
+# A large job pays one instalment to get in, and the rest over time, so that it does not shut small ones out.
+INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 20
+RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
 RETRY_AFTER_S = 2
-LARGE_JOB_SHARDS, LARGE_JOBS_SHARE = 100_000, 0.75  # of the memory, so that small jobs always find room
-SMALL_OWNER_SHARE, RESERVE = 0.1, 0.25  # past the limit, there is room for teams that use little of it
+
+
+class Usage(NamedTuple):
+    """Of one reducer, for `elapsed_s`."""
+
+    elapsed_s: float
+    busy_share: float  # of its processor or its disk, whichever is more
+    system_calls: int
+    delay_s: float  # what its queues add to a job's time
 
 
 class Admission:
-    def __init__(self, state: State, tuning: Tuning) -> None:
+    def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
+        """`cores`: this reducer's part of its machine."""
         self._state, self._tuning = state, tuning
-        self.limit = self._first_limit = float(FIRST_LIMIT)
-        self._share, self._proven, self._credit = 1.0, 0.0, math.inf
-        self._cleared = self._cleared_ages_s = self._congested_at = 0.0
+        self.speed = self.rate = self._first_speed = FIRST_SPEED_PER_CORE * min(cores, 1)
+        self.share = 1.0  # of the cluster's jobs, that this reducer holds
+        self.done = self.busy = self._overhead = self._delay_s = 0.0  # averages
+        self._work_done, self._safe_share = state.work_done(), FIRST_SAFE_SHARE
+        self._tokens, self._owed, self._paces_for_s = math.inf, 0.0, 0.0
         self.jobs_admitted = self.jobs_refused = 0
 
-    def set_share(self, share_of_jobs: float) -> None:
-        """The part of the cluster's jobs that this reducer holds."""
-        first_limit = max(FIRST_LIMIT, FIRST_CLUSTER_LIMIT * share_of_jobs)
-        self.limit *= first_limit / self._first_limit
-        self._share, self._first_limit = share_of_jobs, first_limit
-
-    def on_closed(self, weight: int, age_s: float) -> None:
-        self._cleared += weight
-        self._cleared_ages_s += weight * age_s
-
     @property
-    def _lifetime_s(self) -> float:
-        """Of the jobs that have closed lately."""
-        return max(self._cleared_ages_s / self._cleared, LOW_DELAY_S) if self._cleared > 1 else math.inf
+    def _depth(self) -> float:
+        return DEPTH_S * self.speed + IDLE_BURST * self.share * max(
+            1 - self.done / self.speed / IDLE_SHARE, 0
+        )
 
-    def observe(self, delay_s: float, idle_share: float, elapsed_s: float) -> None:
-        weight, fading = self._state.weight, math.exp(-elapsed_s / MEMORY_S)
-        self._cleared, self._cleared_ages_s = self._cleared * fading, self._cleared_ages_s * fading
-        waiting_share = delay_s / max(self._lifetime_s, 4 * delay_s) if delay_s else 0
-        cleared = (
-            self._cleared_ages_s / MEMORY_S * (1 - waiting_share)
-        )  # the rate of closing, times the map's time
-        self._proven = max(self._proven * (1 - DECAY_PER_S * elapsed_s), min(cleared, weight))
-        refill = PACE_MARGIN * self.limit / min(self._lifetime_s, MAX_PACED_LIFETIME_S) * elapsed_s
-        is_paced = self._cleared > 1 and weight > self.limit / 2
-        self._credit = min(self._credit + refill, BURST_SHARE * self.limit) if is_paced else math.inf
-        # Under a lasting load that keeps it busy, what it has cleared says more than the first limit does.
-        is_measured = idle_share < BUSY_IDLE_SHARE and self._proven > max(weight, MIN_LIMIT) / 2
-        least = MIN_LIMIT if is_measured else self._first_limit
-        if delay_s > HIGH_DELAY_S:
-            self._congested_at = (self._congested_at or min(self.limit, weight)) * (
-                1 - DECAY_PER_S * elapsed_s
-            )
-            wanted = max(self._congested_at * (1 - waiting_share), QUEUE_MARGIN * self._proven, MIN_LIMIT)
-            self.limit = min(self.limit, wanted)
-        elif delay_s < LOW_DELAY_S:
-            self._congested_at = 0.0
-            if weight < self.limit / 2:  # the load that caused a cut has gone
-                self.limit = max(self.limit, least)
-            # Long jobs prove nothing for a long time, so a reducer that is nearly idle may also creep up.
-            is_proven = self.limit < max(least, MAX_STRETCH * self._proven)
-            growth = GROWTH_PER_S if is_proven else GROWTH_PER_S * max(idle_share - 0.2, 0) * 3
-            self.limit = min(self.limit * (1 + growth * elapsed_s), max(least, MAX_STRETCH * weight))
+    def observe(self, usage: Usage) -> None:
+        elapsed_s, work_done = usage.elapsed_s, self._state.work_done()
+        weight = 1 - math.exp(-elapsed_s / AVERAGE_S)
+        self.done += (max(work_done - self._work_done, 0) / elapsed_s - self.done) * weight
+        self.busy += (min(usage.busy_share, 1) - self.busy) * weight
+        self._overhead += (usage.system_calls * WORK_PER_SYSTEM_CALL / elapsed_s - self._overhead) * weight
+        self._delay_s += (usage.delay_s - self._delay_s) * min(4 * weight, 1)
+        self._work_done, self._paces_for_s = work_done, self._paces_for_s - elapsed_s
+        self._set_rate(weight)
+        earned = self.rate * elapsed_s
+        repaid = min(self._owed, max(earned / 2, self._tokens + earned - self._depth))
+        self._owed -= repaid
+        self._tokens = min(self._tokens + earned - repaid, self._depth)
+
+    def _set_rate(self, weight: float) -> None:
+        guessed = max((1 - self.busy) ** 2, 0.02)  # never 0, or work that it does not count could stop it
+        self.speed = (self.done + self._overhead + guessed * self._first_speed) / (self.busy + guessed)
+        used, queued = min(self.done / self.speed, 1), min(self._delay_s / LONG_DELAY_S, 1)
+        ahead = used + STEP * (1 - used) * (1 - queued)
+        # Little work with short queues says that little was offered, and nothing of what is safe.
+        self._safe_share += (
+            (ahead - self._safe_share) * weight * (1 if ahead > self._safe_share else queued**2)
+        )
+        share = self._safe_share if self._paces_for_s > 0 else 1
+        self.rate = share * self.speed / (1 + self._delay_s / DRAIN_S)
+
+    def charge(self, spec: Spec, *, is_own: bool = False) -> None:
+        """For a new job. Those that other replicas admit never take the room that small owners have here."""
+        work, depth = work_of(spec), self._depth
+        paid = min(work, INSTALMENT_S * self.speed)
+        self._owed += work - paid
+        tokens = min(self._tokens, depth)
+        self._tokens = tokens - paid if is_own else min(tokens, max(tokens - paid, -depth / 2))
 
     def refusal(self, spec: Spec, owner: str | None, short_of: str | None) -> Busy | None:
+        """None admits the job, and charges for it."""
         detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
-        detail = detail or self._why_full(spec, owner)
-        self.jobs_refused += bool(detail)
-        self.jobs_admitted += not detail
-        self._credit -= 0 if detail else weight_of(spec)
-        return Busy(detail, RETRY_AFTER_S) if detail else None
+        if detail := detail or self._why_full(spec, owner):
+            self.jobs_refused += 1
+            return Busy(detail, RETRY_AFTER_S)
+        self.jobs_admitted += 1
+        self.charge(spec, is_own=True)
+        return None
 
     def _why_full(self, spec: Spec, owner: str | None) -> str | None:
-        state, tuning = self._state, self._tuning
-        is_small_owner = state.weight_by_owner[owner] < SMALL_OWNER_SHARE * state.weight
-        room = 1 + RESERVE * is_small_owner
-        if len(state.jobs) >= room * tuning.max_open_jobs * self._share:
+        state, tuning, cells = self._state, self._tuning, cells_of(spec)
+        # The less an owner has of the open work, the further it may go past each limit.
+        others = 1 - state.work_by_owner[owner] / state.open_work if state.open_work else 0
+        room = 1 + RESERVE * others
+        if len(state.jobs) >= room * tuning.max_open_jobs * self.share:
             return f"the cluster has its limit of {tuning.max_open_jobs} open jobs"
-        memory = tuning.max_open_shards_per_reducer
-        if spec.shards > LARGE_JOB_SHARDS and state.open_shards:
-            memory = int(memory * LARGE_JOBS_SHARE)
-        if state.open_shards + spec.shards > room * memory:
+        memory, used = tuning.max_open_shards_per_reducer, state.open_cells
+        if cells <= LARGE_CELLS:
+            used -= max(state.large_cells - int((1 - RESERVE) * memory), 0)
+        if used + cells > room * memory:
             return "too many shards are open for the reducers' memory"
-        if state.weight + weight_of(spec) > room * self.limit or (self._credit < 0 and not is_small_owner):
-            return "the open jobs are as many as the reducers can finish in time"
-        return None
+        depth = self._depth
+        if work_of(spec) > INSTALMENT_S * self.speed and self._owed > MAX_OWED_DEPTHS * depth:
+            return "large jobs are arriving faster than the reducers can finish them"
+        if self._tokens >= -others * depth:
+            return None
+        self._paces_for_s = 2 * RETRY_AFTER_S
+        return "jobs are arriving faster than the reducers can finish them"

@@ -6,9 +6,10 @@ from collections.abc import Callable
 from functools import lru_cache
 
 from clippool.model import limits
+from clippool.model.coverage import required_column
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
-from clippool.protocol.job import Disturbance, JobReplica, headline_column
+from clippool.protocol.job import Disturbance, JobReplica
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.names import Names
@@ -16,9 +17,9 @@ from clippool.protocol.outlines import Outlines
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.tables import Table, Tables
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Redo, Reports
+from clippool.protocol.work import LARGE_CELLS, OPENING_WORK, cells_of, work_of
 
 MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
-MAX_WEIGHT, JOB_WEIGHT = 20_000, 200
 
 
 @lru_cache(maxsize=1024)
@@ -32,11 +33,6 @@ def ranges_of(spec: Spec) -> list[tuple[float, float] | None]:
     return (
         [spec.metrics[name].value_range for name in spec.metric_names] if spec.metrics else [spec.value_range]
     )
-
-
-def weight_of(spec: Spec) -> int:
-    """The work that an open job may bring at short notice, in shards. A huge job's comes slowly."""
-    return JOB_WEIGHT + min(spec.shards, MAX_WEIGHT)
 
 
 class Unarchived:
@@ -59,10 +55,8 @@ class State:
         self.late: list[LateRows] = []  # also not archived yet
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
-        self.open_shards = 0
-        self.weight_by_owner: Counter[str | None] = Counter()
-        self.weight = 0
-        self.on_closed: Callable[[int, float], None] = lambda weight, age_s: None
+        self.open_cells = self.large_cells = self.open_work = self._closed_work = 0
+        self.work_by_owner: Counter[str | None] = Counter()  # of open jobs
         self.outlines = Outlines(self.closed)
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
@@ -143,7 +137,7 @@ class State:
         else:
             self.unarchived[job.key] = Unarchived(value, self._reports_for(job, value.digest), job.segment)
             if job.entry:
-                self.on_closed(weight_of(job.spec), now - job.opened_at)
+                self._closed_work += work_of(job.spec, job.table.count)
             self.drop(job)
             self._cache(job.key, value)
 
@@ -153,7 +147,13 @@ class State:
         ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in ranges_of(spec)]
         kind = kind_of(spec.metric_names, bool(spec.task))
         table = tables.open(
-            job.key, spec.shards, kind, ranges, headline_column(spec), now, team_key(entry.owner)
+            job.key,
+            spec.shards,
+            kind,
+            ranges,
+            required_column(spec, entry.stored.format),
+            now,
+            team_key(entry.owner),
         )
         self._keep_taken_over(table, entry, job.register, now)
         job.open(entry, table, self.disturbance, now)
@@ -172,10 +172,16 @@ class State:
             self._weigh(job.entry, -1)
 
     def _weigh(self, entry: Entry, sign: int) -> None:
-        weight = sign * weight_of(entry.spec)
-        self.open_shards += sign * entry.spec.shards * (len(entry.spec.metrics or ()) // 2 + 1)
-        self.weight += weight
-        self.weight_by_owner[entry.owner] += weight
+        cells, work = cells_of(entry.spec), work_of(entry.spec)
+        self.open_cells += sign * cells
+        self.large_cells += sign * cells * (cells > LARGE_CELLS)
+        self.open_work += sign * work
+        self.work_by_owner[entry.owner] += sign * work
+
+    def work_done(self) -> int:
+        """So far: all the work of the jobs that have closed, and what the open ones have had."""
+        reports = sum(int(tables.count.sum()) for tables in self.tables.values())
+        return self._closed_work + OPENING_WORK * len(self.jobs) + reports
 
     def merge(self, copy: Copy, now: float) -> JobReplica:
         job = self.job(copy.key, now)

@@ -11,7 +11,7 @@ from clippool.protocol.admission import Admission
 from clippool.protocol.late import by_job
 from clippool.protocol.messages import Busy, Decide, Fetch, Fetched, Find, Found, Nothing, Submit, Watch
 from clippool.protocol.outcome import running, summary_of
-from clippool.protocol.partitions import PARTITIONS, partition_of
+from clippool.protocol.partitions import partition_of
 from clippool.protocol.search import matches_closed, matches_open
 from clippool.protocol.tables import merged
 from clippool.protocol.timing import SLOW_TICK_S
@@ -71,7 +71,6 @@ class Answers:
             if self._peers.is_live(name) and (why := heartbeats[name].short_of)
         ]
         is_short = len(placement.reducers) - len(shortages) < placement.quorum
-        self._admission.set_share(self._replica.held_partitions / PARTITIONS)
         return self._admission.refusal(value.spec, value.owner, shortages[0] if is_short else None)
 
     def _on_watch(self, sender: str, watch: Watch, _reply: Reply) -> None:
@@ -89,6 +88,8 @@ class Answers:
             # A replica hears anyway. Only now is it known who is one: a watcher may have left since.
             for watcher in sorted(names.difference(self._replica.map.placement_of(key).reducers)):
                 self._peers.tell(watcher, Decide(key, 0, value))
+        if isinstance(value, Entry) and not any(key in submitters for submitters in self._submitters):
+            self._admission.charge(value.spec)
         if isinstance(value, Entry | Closed):
             for submitters in self._submitters:
                 for reply in submitters.pop(key, ()):

@@ -24,7 +24,6 @@ from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fet
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Note, RedoRequest, keep_end
 from clippool.protocol.outcome import redone, task_code_of
-from clippool.protocol.partitions import majority, partition_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State, ranges_of
 from clippool.protocol.tables import merged, reports_of
@@ -34,7 +33,7 @@ from clippool.reducer.looking import look
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
-from clippool.reducer.quorum import Quorum
+from clippool.reducer.quorum import Call, Quorum
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 
@@ -181,47 +180,35 @@ class Jobs:
         return spec, reports, task_code_of(old, reports)
 
     async def _decide_first(self, key: int, proposal: Proposal) -> Entry | Closed:
-        """Ask the first replica that is able, and the next as well whenever one is silent for long."""
-        started_at, size_s = self._clock.now(), len(proposal.reports.array) * TRANSFER_S_PER_SHARD
-        may_be_accepted = False
-        while True:
-            placement, version = self._quorum.placement(key), self._maps.current.version
-            give_up_at = started_at + self._quorum.patience_s(placement) + 2 * size_s
-            if self._clock.now() >= give_up_at or self._quorum.is_hopeless(placement):
-                raise self._quorum.unavailable(key)
-            poll = self._peers.poll((), Submit(version, key, proposal), give_up_at - self._clock.now())
-            left = sorted(
-                placement.reducers, key=lambda name: not self._peers.is_able(name, partition_of(key))
-            )
-            while left or (
-                poll.awaited
-                and self._clock.now() < give_up_at
-                and not self._quorum.is_hopeless(placement)
-                and self._maps.current.epoch(self._quorum.placement(key)) <= version  # or it may have left
-            ):
-                wait_s = FAILURE_TIMEOUT_S
-                if left:
-                    wait_s += size_s + 3 * max(map(self._peers.lag_s, placement.reducers))
-                    poll.ask(left.pop(0), Submit(version, key, proposal))
-                while await poll.wait(wait_s):
-                    answer = await anext(poll)
-                    if isinstance(answer, Decide) and isinstance(answer.value, Entry | Closed):
-                        return answer.value
-                    may_be_accepted |= answer is None
-                    if isinstance(answer, Busy):  # 429 says that the job left no trace
-                        kind = Unavailable if may_be_accepted or poll.awaited else Overloaded
-                        if kind is Overloaded and len(left) + 1 == len(placement.reducers):
-                            kind = _SurelyNew if await self._is_new(key, version, left) else kind
-                        raise kind(answer.detail, answer.retry_after_s)
-                    wait_s = 0
-            may_be_accepted |= bool(poll.awaited)
-            await asyncio.sleep(RETRY_S)
+        call = Call(
+            self._quorum,
+            key,
+            lambda version: Submit(version, key, proposal),
+            in_turn=True,
+            size_s=len(proposal.reports.array) * TRANSFER_S_PER_SHARD,
+        )
+        answers = [first := await call.answer()]
+        if isinstance(first, Busy):  # 429 says that the job left no trace, so all who were asked must refuse
+            async for answer in call.poll:
+                answers.append(answer)
+                if isinstance(answer, Decide):
+                    break
+        if isinstance(last := answers[-1], Decide) and isinstance(last.value, Entry | Closed):
+            return last.value
+        if call.is_in_doubt or call.poll.awaited or None in answers:
+            raise Unavailable(first.detail, first.retry_after_s)
+        is_new = await self._is_new(key, call, refusals=sum(isinstance(one, Busy) for one in answers))
+        raise (_SurelyNew if is_new else Overloaded)(first.detail, first.retry_after_s)
 
-    async def _is_new(self, key: int, version: int, others: list[str]) -> bool:
+    async def _is_new(self, key: int, call: Call, refusals: int) -> bool:
         """A replica that refuses a job has not heard of it. In a flood, just enough others are asked."""
-        others = sorted(others, key=lambda name: name != self._peers.name)[: majority(len(others) + 1) - 1]
-        poll = self._peers.poll(others, Look(version, key, "entry"), FAILURE_TIMEOUT_S)
-        return len([one async for one in poll if isinstance(one, Standing) and not one.step]) == len(others)
+        needed = max(call.placement.quorum - refusals, 0)
+        others = sorted(call.unasked, key=lambda name: name != self._peers.name)[:needed]
+        poll = self._peers.poll(others, Look(call.version, key, "entry"), call.silence_s)
+        while needed and await poll.wait(call.silence_s):
+            answer = await anext(poll)
+            needed -= isinstance(answer, Standing) and not answer.step
+        return not needed
 
     # Notes
 

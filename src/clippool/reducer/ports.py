@@ -1,7 +1,7 @@
 """All that a reducer needs from the world, apart from the ledger's `Store`."""
 
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol, TypeVar
 
@@ -21,6 +21,28 @@ class Clock(Protocol):
 
     def busy_s(self) -> float:
         """The processor time that the event loop has used, without work that only fills its idle time."""
+
+
+class Processor(Protocol):
+    cores: float  # this reducer's part of its machine
+
+    def waited_s(self) -> float:
+        """The time for which the event loop has had work, and no core to do it on."""
+
+    def system_calls(self) -> int:
+        """The event loop's reads and writes so far."""
+
+
+class OwnCore:
+    """For a simulation."""
+
+    cores = 1.0
+
+    def waited_s(self) -> float:
+        return 0
+
+    def system_calls(self) -> int:
+        return 0
 
 
 class Network(Protocol):
@@ -73,3 +95,4 @@ class Ports:
     store: Store
     offload: Offload
     random: Random
+    processor: Processor = field(default_factory=OwnCore)

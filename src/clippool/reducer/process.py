@@ -23,6 +23,7 @@ from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.maps import Maps
+from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
@@ -36,7 +37,6 @@ from clippool.storage.repair import Repair
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
 UPKEEP_S = 10 * SLOW_TICK_S
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
-LAG_FADES_IN_S = SLOW_TICK_S
 
 logger = logging.getLogger(__name__)
 
@@ -69,8 +69,7 @@ class Reducer:
         self.maps = maps = Maps(nodes, peers, ports)
         self.replica = Replica(name, state)
         self.driver = driver = Driver(self.replica, peers, ports, tasks)
-        self.admission = Admission(state, tuning)
-        state.on_closed = self.admission.on_closed
+        self.admission = Admission(state, tuning, ports.processor.cores)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest = RelayingIngest(peers, ports.clock)
         self._quorum = Quorum(peers, maps, ports.clock)
@@ -82,11 +81,10 @@ class Reducer:
             driver, history, supervision_id, archiver, self._repair, maps, peers, ports, tasks
         )
         self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
-        self.lag_s = 0.0  # how late its timers have fired lately
-        self._ticks, self._ticked_at = 0, self._now()
+        self._meter, self._ticks, self.delay_s = Meter(ports), 0, 0.0
         self._heartbeat, self._disk_is_low = Heartbeat(waiting_for="its own start"), False
         self._lost: set[str] = set()
-        self._sweeps, self._busy_s, self._idle_share = 0, ports.clock.busy_s(), 1.0
+        self._sweeps = 0
         self._cut_off_from: str | None = "its own start"
         self._has_peer_changed = False
         self._said_waiting: str | None = None
@@ -215,18 +213,14 @@ class Reducer:
     # Periodic work
 
     async def _tick(self) -> None:
-        now = self._now()
-        elapsed_s, self._ticked_at = now - self._ticked_at, now
-        lag_s, self._ticks = max(elapsed_s - TICK_S, 0), self._ticks + 1
-        waited_s = min(lag_s, SLOW_TICK_S + 2 * self.lag_s)  # one long pause is no queue
-        self.lag_s += (waited_s - self.lag_s) * min(elapsed_s / LAG_FADES_IN_S, 0.3)
-        busy_s, self._busy_s = (total_s := self.ports.clock.busy_s()) - self._busy_s, total_s
-        self._idle_share += (1 - busy_s / max(elapsed_s, TICK_S) - self._idle_share) / TICKS_PER_SLOW_TICK
-        self.admission.observe(self.delay_s, self._idle_share, min(elapsed_s, SLOW_TICK_S))
+        now, usage = self._now(), self._meter.tick(self.driver.delay_s + self.ingest.delay_s)
+        lag_s, self.delay_s, self._ticks = self._meter.stall_s, usage.delay_s, self._ticks + 1
+        self.admission.share = self.replica.held_partitions / PARTITIONS or 1
+        self.admission.observe(usage)
         self.replica.set_disk_works(not self.ports.log.problem)
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
-        self.ingest.tick(self._idle_share)
+        self.ingest.tick(self._meter.idle_share)
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
         if self._lost - lost and self.replica.has_claimed:  # it may have missed whole jobs meanwhile
             self._mover.want_repair()
@@ -240,11 +234,6 @@ class Reducer:
         wait_s = 2 * TICK_S + 4 * self._worst_delay_s()
         self.driver.gaps.tell(self.driver.proposer.overdue(now - wait_s), now, 0, again=is_slow)
         self.driver.flush()
-
-    @property
-    def delay_s(self) -> float:
-        """What its queues add to a job's time."""
-        return self.lag_s + self.driver.delay_s + self.ingest.delay_s
 
     def _worst_delay_s(self) -> float:
         return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
@@ -286,8 +275,8 @@ class Reducer:
         self._heartbeat = Heartbeat(
             run_id=replica.run_id if replica.has_claimed else 0,
             abstains=replica.abstains.to_bytes((replica.abstains.bit_length() + 7) // 8, "little"),
-            lag_s=self.lag_s,
-            delay_s=self.lag_s + self.driver.delay_s,
+            lag_s=self._meter.lag_s,
+            delay_s=self._meter.lag_s + self.driver.delay_s,
             waiting_for=waiting_for,
             short_of=self._short_of() if to_everyone else last.short_of,
             open_jobs=len(self.state.jobs),

@@ -7,9 +7,10 @@ from typing import Any
 from clippool.model.errors import Unavailable
 from clippool.protocol.health import has_lost_quorum
 from clippool.protocol.messages import Decide, Doubt, Message, Nothing, Watch
-from clippool.protocol.partitions import Placement
+from clippool.protocol.partitions import Placement, partition_of
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
+    FAILURE_TIMEOUT_S,
     SLOW_TICK_S,
     TICK_S,
     backoff_s,
@@ -26,19 +27,13 @@ DOUBT_FROM_TRY = 2
 
 class Quorum:
     def __init__(self, peers: Peers, maps: Maps, clock: Clock) -> None:
-        self._peers, self._maps, self._now = peers, maps, clock.now
+        self.peers, self.maps, self.now = peers, maps, clock.now
         self._waiting: dict[int, list[asyncio.Future[Closed | None]]] = {}
 
     def placement(self, key: int) -> Placement:
-        if not self._maps.current.version:
+        if not self.maps.current.version:
             raise Unavailable("this node is waiting for the partition map")
-        return self._maps.current.placement_of(key)
-
-    def patience_s(self, placement: Placement) -> float:
-        return CALL_TIMEOUT_S + 8 * max(map(self._peers.lag_s, placement.reducers))
-
-    def is_hopeless(self, placement: Placement) -> bool:
-        return has_lost_quorum(self._peers, placement.reducers)
+        return self.maps.current.placement_of(key)
 
     def unavailable(self, key: int) -> Unavailable:
         return Unavailable(f"fewer than {self.placement(key).quorum} of the job's replicas can answer now")
@@ -47,33 +42,16 @@ class Quorum:
         self, key: int, request: Callable[[int], Message], alike: Callable[[Any], Hashable] = type
     ) -> Closed | list[Any]:
         """`request` makes the message for a version of the map. Answers agree if `alike` gives the same."""
-        started_at, tries = self._now(), 0
+        call, agreeing = Call(self, key, request), dict[Hashable, list[Any]]()
         while True:
-            placement = self.placement(key)
-            give_up_at = started_at + self.patience_s(placement)
-            poll = self._peers.poll(
-                placement.reducers, request(self._maps.current.version), give_up_at - self._now()
-            )
-            agreeing: dict[Hashable, list[Any]] = {}
-            has_no = False
-            while poll.awaited or await poll.wait(0):
-                if await poll.wait(TICK_S):
-                    answer = await anext(poll)
-                    if isinstance(answer, Decide) and isinstance(answer.value, Closed):
-                        return answer.value
-                    if answer is not None and not isinstance(answer, Nothing):
-                        agreeing.setdefault(alike(answer), []).append(answer)
-                        if len(answers := agreeing[alike(answer)]) >= placement.quorum:
-                            return answers
-                    has_no |= answer is None or isinstance(answer, Nothing) or len(agreeing) > 1
-                elif has_no or self._now() >= give_up_at or self.is_hopeless(placement):
-                    break
-            if self._now() >= give_up_at or self.is_hopeless(placement):
-                raise self.unavailable(key)
-            if (tries := tries + 1) >= DOUBT_FROM_TRY:
-                for reducer in placement.reducers:
-                    self._peers.tell(reducer, Doubt([key]))
-            await asyncio.sleep(backoff_s(tries))
+            answer = await call.answer()
+            if isinstance(answer, Decide) and isinstance(answer.value, Closed):
+                return answer.value
+            same = agreeing.setdefault((call.tries, alike(answer)), [])
+            same.append(answer)
+            if len(same) >= call.placement.quorum:
+                return same
+            call.is_split |= len(same) < call.answers
 
     async def wait_closed(self, key: int, wait_s: float) -> Closed | None:
         future: asyncio.Future[Closed | None] = asyncio.get_running_loop().create_future()
@@ -103,4 +81,77 @@ class Quorum:
             for reducer in self.placement(key).reducers:
                 by_reducer.setdefault(reducer, []).append(key)
         for reducer, some in by_reducer.items():
-            self._peers.tell(reducer, Watch(some))
+            self.peers.tell(reducer, Watch(some))
+
+
+class Call:
+    """One request to a job's replicas, tried again until its caller is content or time is up.
+
+    They are asked at once, or `in_turn`: the first that is able, and the next whenever one cannot say or is
+    silent for long. `size_s` is the time that the request takes to travel.
+    """
+
+    def __init__(
+        self,
+        quorum: Quorum,
+        key: int,
+        request: Callable[[int], Message],
+        *,
+        in_turn: bool = False,
+        size_s: float = 0,
+    ) -> None:
+        self._quorum, self._peers, self._now = quorum, quorum.peers, quorum.now
+        self._key, self._request, self._in_turn, self._size_s = key, request, in_turn, size_s
+        self._started_at, self.tries = self._now(), 0
+        self.is_in_doubt = False  # a replica may have acted on it, and will not say so
+        self._try()
+
+    def _try(self) -> None:
+        self.placement, self.version = self._quorum.placement(self._key), self._quorum.maps.current.version
+        self.unasked = list(reducers := self.placement.reducers)
+        self.tries, self.answers = self.tries + 1, 0
+        self.is_split = False  # so this try should not wait for a silent replica
+        lag_s = max(map(self._peers.lag_s, reducers))
+        self.silence_s = FAILURE_TIMEOUT_S + self._size_s + 3 * lag_s
+        self._give_up_at = self._started_at + CALL_TIMEOUT_S + 2 * self._size_s + 8 * lag_s
+        self._message = self._request(self.version)
+        self.poll = self._peers.poll((), self._message, self._give_up_at - self._now())
+        if self._in_turn:
+            self.unasked.sort(key=lambda name: not self._peers.is_able(name, partition_of(self._key)))
+            if self._is_hopeless():  # so that a cluster with no quorum is left with no half-accepted job
+                raise self._quorum.unavailable(self._key)
+        for _ in range(1 if self._in_turn else len(reducers)):
+            self.poll.ask(self.unasked.pop(0), self._message)
+
+    def _is_hopeless(self) -> bool:
+        return self._now() >= self._give_up_at or has_lost_quorum(self._peers, self.placement.reducers)
+
+    def _has_new_epoch(self) -> bool:
+        return self._quorum.maps.current.epoch(self._quorum.placement(self._key)) > self.version
+
+    async def answer(self) -> Any:
+        """The next one, other than `Nothing`. Raises `Unavailable`."""
+        while True:
+            if is_answered := await self.poll.wait(self.silence_s if self.unasked else TICK_S):
+                answer = await anext(self.poll)
+                if answer is not None and not isinstance(answer, Nothing):
+                    self.answers += 1
+                    return answer
+                self.is_in_doubt |= answer is None
+                self.is_split |= not self._in_turn
+            if self.unasked:
+                self.poll.ask(self.unasked.pop(0), self._message)
+            elif not is_answered and (
+                not self.poll.awaited or self.is_split or self._is_hopeless() or self._has_new_epoch()
+            ):
+                await self._try_again()
+
+    async def _try_again(self) -> None:
+        if self._is_hopeless():
+            raise self._quorum.unavailable(self._key)
+        self.is_in_doubt |= bool(self.poll.awaited)
+        if self.tries >= DOUBT_FROM_TRY and not self._in_turn:
+            for reducer in self.placement.reducers:
+                self._peers.tell(reducer, Doubt([self._key]))
+        await asyncio.sleep(backoff_s(self.tries))
+        self._try()

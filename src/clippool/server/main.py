@@ -33,6 +33,7 @@ from clippool.server.bodies import LargeBody
 from clippool.server.coalescing import Coalescer
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
+from clippool.server.processor import SystemProcessor
 from clippool.server.routing import Router
 from clippool.server.stream import Opening
 from clippool.storage.archive import DiskArchive
@@ -105,7 +106,8 @@ async def _serve(settings: ReducerSettings) -> None:
     archive = DiskArchive(Path(settings.data_dir, "archive"), lambda: _die(1, "the archive is damaged", None))
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node)
     network = TcpNetwork(name, settings.secret, settings.tls)
-    ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random())
+    processor = SystemProcessor(node, settings.nodes)
+    ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random(), processor)
     prepare = partial(migrate, Path(settings.data_dir), settings.ledger_tls)
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
     reducer.maps.on_map.append(lambda latest: log.use_latest_format() if latest.known_format >= 3 else None)
