@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 RETURN_PAGES_FROM_BYTES = 2**20  # smaller tables are reused, since a first touch of a page is costly
+HUGE_PAGE_BYTES, SMALL_PAGES_FROM_BYTES = 2**21, 2**24
 
 
 class Column:
@@ -25,6 +26,18 @@ class Column:
         del self.array  # a mapping cannot move while an array shows it
         self._pages.resize(cells * dtype.itemsize)
         self.array = np.frombuffer(self._pages, dtype)
+
+    def use_small_pages(self, start: int, end: int) -> None:
+        """For a large table, or its first frame would fill all of its huge pages, and stop the event loop.
+
+        Memory that has a small page gets no huge one. Advice for just this range would split the mapping,
+        which then could not grow.
+        """
+        if (end - start) * self.array.itemsize >= SMALL_PAGES_FROM_BYTES:
+            with suppress(OSError):
+                self._pages.madvise(mmap.MADV_NOHUGEPAGE)
+                self.array[start:end].view(np.uint8)[::HUGE_PAGE_BYTES].any()
+                self._pages.madvise(mmap.MADV_HUGEPAGE)
 
     def give_back(self, start: int, end: int) -> tuple[int, int]:
         """Return the whole pages among these cells to the system, and say which cells are now surely zero."""

@@ -1,10 +1,20 @@
 """About how long a job's close takes one core. It decides where the work runs, and how long others wait."""
 
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
 from clippool.model.spec import Spec
 
 # Within a factor of three of what `conclude` was measured to take: see journal/260.
 METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
-MAX_LIGHT_S = 0.01
+MAX_LIGHT_S, MIN_HEAVY_S = 0.01, 0.2
+
+T = TypeVar("T")
+
+
+class Heavy(partial[T]):
+    """Work that is worth a process of its own. It and its outcome can be pickled."""
 
 
 def pooling_s(spec: Spec, reports: int) -> float:
@@ -14,3 +24,8 @@ def pooling_s(spec: Spec, reports: int) -> float:
 def is_light(spec: Spec, reports: int) -> bool:
     """Whether it may be pooled on the event loop, while every other job waits."""
     return pooling_s(spec, reports) <= MAX_LIGHT_S
+
+
+def pooling_work(spec: Spec, reports: int, function: Callable[..., T], *args: object) -> Callable[[], T]:
+    """To be run beside the event loop."""
+    return Heavy(function, *args) if pooling_s(spec, reports) >= MIN_HEAVY_S else partial(function, *args)

@@ -86,6 +86,7 @@ class Tables:
         if not self._spare_handles:
             self._add_handle()
         handle, base = self._spare_handles.pop(), self._allocate(shards)
+        self._cells.use_small_pages(base, base + shards)
         at, jobs = bisect.bisect(self.keys, key), len(self.keys)
         self.keys.insert(at, key)
         self._shift(at, jobs, at + 1)

@@ -59,5 +59,8 @@ class Pooler:
     async def _pool_in(self, thread: asyncio.Lock, asker: Round, sealed: Sealed) -> None:
         async with thread:
             if asker.needs(sealed):
-                closed = await self._ports.offload(lambda: self._conclude(sealed))
+                spec, now_ms = sealed.entry.spec, self._ports.clock.wall_ns() // 10**6
+                closed = await self._ports.offload(
+                    costs.pooling_work(spec, len(sealed.reports.array), conclude, sealed, now_ms)
+                )
                 self._on_pooled(asker.job.key, sealed, closed)

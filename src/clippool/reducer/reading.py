@@ -5,6 +5,7 @@ import heapq
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -16,7 +17,7 @@ from clippool.model.job import Job, JobPage, JobSummary, Progress
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import Explanation, Peek
-from clippool.protocol import stories
+from clippool.protocol import costs, stories
 from clippool.protocol.closing import waiting_for
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.job import headline_column
@@ -30,6 +31,8 @@ from clippool.reducer.jobs import Jobs, check_shard
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Offload
+
+MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 
 Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and the slow ones
 
@@ -53,7 +56,10 @@ class JobReader:
             return found
         fleet = await self.fleet(job_id, found.spec) if found.spec.task else (None, [])
         answer = await self._jobs.look(key_of(job_id), "progress")
-        return answer if isinstance(answer, Closed) else with_progress(found, answer, fleet)
+        if isinstance(answer, Closed):
+            return answer
+        work = partial(with_progress, found, answer, fleet)
+        return await self._offload(work) if found.spec.shards > MAX_INLINE_SHARDS else work()
 
     async def with_reports(self, job_id: str) -> Closed:
         """A job whose counted reports can be had."""
@@ -69,9 +75,10 @@ class JobReader:
         answer = await self._jobs.look(key_of(job_id), "reports")
         if isinstance(answer, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
-        reports = reports_in(answer)
-        pooled = await self._offload(lambda: pool_reports(spec, reports))
-        return stories.peek(job_id, spec, pooled, max(one.age_s for one in answer))
+        reports, age_s = reports_in(answer), max(one.age_s for one in answer)
+        return await self._offload(
+            costs.pooling_work(spec, len(reports.array), _peek, job_id, spec, reports, age_s)
+        )
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
         spec = (await self._jobs.find(job_id)).spec
@@ -140,6 +147,10 @@ class JobReader:
             return decided.summary, True
         count = 0 if isinstance(answer, Closed) else max(one.count for one in answer)
         return replace(summary_of(running(decided)), coverage=count / decided.spec.shards), True
+
+
+def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float) -> Peek:
+    return stories.peek(job_id, spec, pool_reports(spec, reports), age_s)
 
 
 def _summary(listed: Listed) -> JobSummary:

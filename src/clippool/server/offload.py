@@ -1,0 +1,52 @@
+"""Runs work beside the event loop: in a thread, or, if it is `Heavy`, in a process of its own.
+
+Long pooling in a thread takes the GIL each time that the loop lets go of it, which stretches the loop's work
+threefold, and it leaves the reducer with its peak of memory. A process costs about 0.3 s to start.
+"""
+
+import asyncio
+import logging
+import os
+import pickle
+import signal
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import TypeVar
+
+from clippool import __version__
+from clippool.protocol.costs import Heavy
+
+NICENESS = 5  # it gives way to reducers, and yet gets a quarter of a busy core
+
+T = TypeVar("T")
+logger = logging.getLogger(__name__)
+
+
+def offload(work: Callable[[], T], /) -> Awaitable[T]:
+    run = partial(_in_process, work) if isinstance(work, Heavy) else work
+    return asyncio.get_running_loop().run_in_executor(None, run)
+
+
+def _in_process(work: Callable[[], T]) -> T:
+    """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL."""
+    command = [sys.executable, "-P", "-m", __name__, __version__]
+    try:
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+            if child.stdin and child.stdout:
+                pickle.dump(work, child.stdin, pickle.HIGHEST_PROTOCOL)
+                child.stdin.close()
+                done: T = pickle.load(child.stdout)
+                return done
+    except (OSError, EOFError, pickle.UnpicklingError) as error:
+        logger.warning("a helper process failed, so its work runs in the reducer: %r", error)
+    return work()
+
+
+if __name__ == "__main__":
+    if sys.argv[1] != __version__:
+        sys.exit("another release was installed after this reducer started")
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.nice(NICENESS)
+    pickle.dump(pickle.load(sys.stdin.buffer)(), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)

@@ -1,0 +1,45 @@
+"""Heavy pooling runs in a process of its own, and gives what the reducer would."""
+
+import asyncio
+import os
+import sys
+
+import numpy as np
+
+from clippool.model.spec import Spec, StoredSpec
+from clippool.protocol import costs
+from clippool.protocol.notes import Note
+from clippool.protocol.outcome import Sealed, conclude
+from clippool.protocol.values import Entry, Reports, row_dtype
+from clippool.reducer.reading import _peek
+from clippool.server.offload import offload
+
+
+def offloaded(work):
+    async def run():
+        return await offload(work)
+
+    return asyncio.run(run())
+
+
+def test_a_result_and_a_peek_from_another_process_are_the_same(caplog):
+    spec, rows = Spec(shards=1000, deadline_s=60, seed=1), np.zeros(1000, row_dtype(1))
+    rows["shard"], rows["values"] = range(1000), (0, 100, 20)
+    rows["values"][:, 0, 0] = np.random.default_rng(0).normal(0.5, 0.1, 1000)
+    reports, entry = Reports(rows.tobytes(), {0: ""}), Entry("job", StoredSpec.of(spec), 1, 2)
+    sealed = Sealed(entry, reports, reports.digest(), [], Note(), "all_shards", True)
+    for work in costs.Heavy(conclude, sealed, 3), costs.Heavy(_peek, "job", spec, reports, 1.0):
+        assert offloaded(work) == work()
+    assert not caplog.text
+
+
+def test_only_heavy_work_leaves_the_reducer():
+    spec = Spec(shards=1_000_000, deadline_s=60)
+    assert offloaded(costs.pooling_work(spec, 2000, os.getpid)) == os.getpid()
+    assert offloaded(costs.pooling_work(spec, 1_000_000, os.getpid)) != os.getpid()
+
+
+def test_the_reducer_does_the_work_if_the_process_dies(monkeypatch, caplog):
+    monkeypatch.setattr(sys, "executable", "/bin/false")
+    assert offloaded(costs.Heavy(len, bytes(10**6))) == 10**6
+    assert "helper process failed" in caplog.text
