@@ -9,7 +9,7 @@ from typing import Literal
 import msgspec
 
 from clippool.model import limits
-from clippool.model.errors import Invalid, Unavailable
+from clippool.model.errors import Invalid
 
 # Version 1: job key, shard, attempt, estimate, precision (inf: no spread), n
 PACKED = struct.Struct("<QIIddd")
@@ -67,15 +67,6 @@ class CountedReport(msgspec.Struct, frozen=True, omit_defaults=True):
 
 class CountedReports(msgspec.Struct, frozen=True):
     reports: list[CountedReport]
-
-
-def all_or_nothing(outcome: list[Refusal] | Unavailable) -> list[Refusal] | Unavailable:
-    """For a sender that takes every refusal as final."""
-    if isinstance(outcome, list):
-        for refusal in outcome:
-            if refusal.code == "unavailable":
-                return Unavailable(refusal.detail)
-    return outcome
 
 
 def why_invalid(
