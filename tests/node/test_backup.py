@@ -9,6 +9,7 @@ import sqlite3
 from contextlib import closing, suppress
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import clippool
@@ -138,6 +139,24 @@ def test_a_damaged_backup_restores_the_rest_with_late_reports_and_says_so(own, b
     restored = contents(file)
     del restored["heir"]
     assert len(restored) == JOBS - 2 and restored.items() <= expected.items()
+
+
+def test_a_large_job_is_restored_to_every_archive_and_passes_through_no_log(own, tmp_path):
+    estimates = np.random.default_rng(0).random(100_000)
+    with clippool.Client(own.urls, own.token) as client:
+        job = client.submit("large", shards=len(estimates), deadline_s=600)
+        with client.reporter("w") as reporter:
+            reporter.report_many("large", range(len(estimates)), estimates, 10, 20)
+        job.result(timeout=60)
+    back_up(own, file := tmp_path / "large.db")
+    own.close()
+    with LocalCluster(tmp_path / "new", reducers=1) as new:
+        cli("cluster", "restore", new.dir, file)
+        logged = sum(len(path.read_bytes().rstrip(b"\0")) for path in new.dir.glob("data/*/reducer-0/wal/*"))
+        assert logged < estimates.nbytes
+        new.kill("n1", "n2")
+        with clippool.Client(new.urls[2], new.token) as client:
+            assert [one.estimate for one in client.job("large").reports()] == estimates.tolist()
 
 
 def test_no_flipped_bit_in_a_backup_goes_unnoticed(tmp_path):

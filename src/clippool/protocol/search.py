@@ -1,40 +1,40 @@
-"""Whether a job that is held in memory matches a search. The archive has its own indexes."""
+"""Whether a job matches a search. The archive's indexes only narrow down which jobs to ask this of."""
 
-from collections.abc import Mapping
-
+import msgspec
 import numpy as np
 
 from clippool.protocol.values import Closed, Entry, Search
 
 
-def _matches(
-    search: Search,
-    key: int,
-    accepted_ms: int,
-    job_id: str,
-    labels: Mapping[str, str] | None,
-    owner: str | None,
-) -> bool:
+class Searchable(msgspec.Struct, frozen=True, gc=False):
+    """The fields of a `JobSummary` that a search looks at."""
+
+    id: str
+    status: str
+    labels: dict[str, str] | None = None
+    owner: str | None = None
+
+
+searchable = msgspec.json.Decoder(Searchable).decode
+
+
+def _matches(search: Search, key: int, accepted_ms: int, job: Searchable, workers: bytes) -> bool:
     return (
         (search.before is None or (accepted_ms, key) < search.before)
         and (search.since_ms is None or accepted_ms >= search.since_ms)
         and (search.until_ms is None or accepted_ms < search.until_ms)
-        and (search.text is None or search.text.lower() in job_id.lower())
-        and (search.owner is None or search.owner == owner)
-        and search.labels.items() <= (labels or {}).items()
+        and (search.text is None or search.text.lower() in job.id.lower())
+        and search.status in (None, job.status)
+        and search.owner in (None, job.owner)
+        and search.labels.items() <= (job.labels or {}).items()
+        and (search.worker is None or np.uint64(search.worker) in np.frombuffer(workers, np.uint64))
     )
 
 
 def matches_open(search: Search, key: int, entry: Entry) -> bool:
-    if search.status not in (None, "running") or search.worker is not None:
-        return False
-    return _matches(search, key, entry.accepted_ms, entry.id, entry.spec.labels, entry.owner)
+    job = Searchable(entry.id, "running", entry.spec.labels, entry.owner)
+    return _matches(search, key, entry.accepted_ms, job, b"")
 
 
 def matches_closed(search: Search, key: int, closed: Closed) -> bool:
-    job = closed.summary
-    return (
-        search.status in (None, job.status)
-        and (search.worker is None or np.uint64(search.worker) in np.frombuffer(closed.workers, np.uint64))
-        and _matches(search, key, closed.accepted_ms, job.id, job.labels, job.owner)
-    )
+    return _matches(search, key, closed.accepted_ms, searchable(closed.summary_json), closed.workers)

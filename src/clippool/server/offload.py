@@ -31,7 +31,7 @@ def offload(work: Callable[[], T], /) -> Awaitable[T]:
 
 def _in_process(work: Callable[[], T]) -> T:
     """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL."""
-    command = [sys.executable, "-P", "-m", __name__, __version__]
+    command = [sys.executable, "-P", __file__, __version__]
     try:
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
             if child.stdin and child.stdout:

@@ -11,13 +11,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
+from clippool.protocol.search import matches_closed
 from clippool.protocol.values import Closed, Listed, Search, Unreadable
 from clippool.storage.encoding import unpack_closed
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Keys
 from clippool.storage.segment import Record
 from clippool.storage.store import Store, file_name, places
-from clippool.storage.terms import Terms, TermsBuilder, matches
+from clippool.storage.terms import Terms, TermsBuilder
 
 logger = logging.getLogger(__name__)
 
@@ -155,7 +156,7 @@ class Results:
                 continue
             if record:
                 closed = unpack_closed(record.payload)
-                if matches(search, closed):
+                if matches_closed(search, key, closed):
                     yield Listed(closed.accepted_ms, key, closed.summary_json)
                     count += 1
                     if count == search.limit:

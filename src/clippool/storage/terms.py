@@ -7,33 +7,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.protocol.search import searchable
 from clippool.protocol.values import Closed, Search
 
 WORKER_GROUP_JOBS = 64  # jobs share most of their workers, so those are listed once for this many
 UNKNOWN = 0  # the term of a job that could not be read, and so may match anything
-
-
-class Searchable(msgspec.Struct, frozen=True, gc=False):
-    """The fields of a `JobSummary` that a search looks at."""
-
-    id: str
-    status: str
-    labels: dict[str, str] | None = None
-    owner: str | None = None
-
-
-searchable = msgspec.json.Decoder(Searchable).decode
-
-
-def matches(search: Search, closed: Closed) -> bool:
-    job = searchable(closed.summary_json)
-    return (
-        search.labels.items() <= (job.labels or {}).items()
-        and search.status in (None, job.status)
-        and search.owner in (None, job.owner)
-        and (search.text or "").lower() in job.id.lower()
-        and (search.worker is None or np.uint64(search.worker) in np.frombuffer(closed.workers, np.uint64))
-    )
 
 
 def _terms(status: str | None, owner: str | None, labels: dict[str, str] | None) -> list[int]:

@@ -13,6 +13,7 @@ from typing import Literal
 
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
+from clippool.storage.blocks import read_segment
 
 MAX_TORN_BYTES = 4096
 PAGE_BYTES = 16_384
@@ -62,6 +63,12 @@ def _written(path: Path) -> bytes:
     return path.read_bytes().rstrip(b"\0")
 
 
+def _end_of(log: Path) -> int:
+    """A reducer's file may hold what is left of an earlier segment, after its last block."""
+    found = read_segment(int(log.stem), log.read_bytes()).end if log.suffix == ".log" else 0
+    return found or len(_written(log))
+
+
 def _overwrite(path: Path, at: int, data: bytes) -> None:
     with path.open("r+b") as file:
         file.seek(max(at, 0))
@@ -82,7 +89,7 @@ def copy(source: Path, target: Path) -> None:
 
 def spoil_end(log: Path, how: str, draw: random.Random) -> None:
     """`partial` adds part of a write. The others lose synced bytes too."""
-    end, back = len(_written(log)), draw.randint(1, MAX_TORN_BYTES)
+    end, back = _end_of(log), draw.randint(1, MAX_TORN_BYTES)
     match how:
         case "torn":
             os.truncate(log, max(end - back, 0))
