@@ -248,8 +248,9 @@ def test_each_takeover_from_a_silent_proposer_waits_longer():
     assert all(later > 1.5 * earlier for earlier, later in pairwise(waits_s))
 
 
-def test_a_lost_request_is_sent_again_in_the_same_round():
+def test_a_lost_request_is_sent_again_in_the_same_round_however_long_other_jobs_queue_behind_it():
     cluster = Cluster.with_job(shards=1)
+    cluster.delay_s = lambda reducer: cluster.now
     cluster.report(NAMES, 0)
     cluster.run(lose=[Accept])
     for _ in range(12):

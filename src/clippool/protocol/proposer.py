@@ -263,9 +263,11 @@ class Proposer:
                 if give_up_at <= now:
                     return self._fail(turn, own, now)
                 ask_at = give_up_at
-            elif (ask_at := own.asked_at + _doubled(self._patience_s(job, hoped_for), own.repeats)) <= now:
-                own.ask_again(now)
-                return self._keep_going(turn, own, now)
+            else:  # not by `delay_s`, which grows for as long as other jobs queue behind this one
+                wait_s = _patience_s(job, max(map(self._health.lag_s, hoped_for)))
+                if (ask_at := own.asked_at + _doubled(wait_s, own.repeats)) <= now:
+                    own.ask_again(now)
+                    return self._keep_going(turn, own, now)
         if own.told_at + WORKING_EVERY_S <= now:
             own.told_at, working = now, Working(job.key, own.step, own.ballot)
             self._out.messages += [(name, working) for name in self._replica.siblings(job.key)]
@@ -278,11 +280,6 @@ class Proposer:
         place = own.placement.reducers.index(self._replica.name)
         turn.not_before = now + backoff_s(turn.failures, TAKEOVER_S) * (1 + place)
         return math.inf  # the round's end has the job reviewed again
-
-    def _patience_s(self, job: JobReplica, reducers: list[str]) -> float:
-        """The wait grows with the peers' queues, so that a busy one is not taken for dead."""
-        size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
-        return TAKEOVER_S + size_s + _stall_s(job) + 3 * max(map(self._health.delay_s, reducers))
 
     def _start_at(self, job: JobReplica, turn: Turn, now: float) -> float:
         self._ended.discard(job.key)
@@ -313,7 +310,9 @@ class Proposer:
             ahead |= {reducers[place]} - {name}
             since, failed = max(since, job.register_changed_at), max(number - 1, 0)
         if able := [one for one in able if one in ahead]:
-            return since + len(able) * _doubled(self._patience_s(job, able), failed)
+            return since + len(able) * _doubled(
+                _patience_s(job, max(map(self._health.delay_s, able))), failed
+            )
         return since + _doubled(_stall_s(job), failed) if ahead else now
 
 
@@ -325,6 +324,12 @@ def _stall_s(job: JobReplica) -> float:
     if not job.entry or _is_light(job):
         return 0
     return STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
+
+
+def _patience_s(job: JobReplica, queue_s: float) -> float:
+    """The wait grows with the peers' queues, so that a busy one is not taken for dead."""
+    size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
+    return TAKEOVER_S + size_s + _stall_s(job) + 3 * queue_s
 
 
 def _doubled(wait_s: float, times: int) -> float:
