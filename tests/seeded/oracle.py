@@ -12,6 +12,22 @@ from tests.seeded.loop import Violation
 from tests.seeded.story import Redone, Story, require
 
 
+class Decisions(list):
+    """Tells of each one as it is added. A client can read it from then on, before the driver's next flush."""
+
+    def __init__(self, on_decided):
+        self._on_decided = on_decided
+
+    def append(self, decided):
+        super().append(decided)
+        self._on_decided(*decided)
+
+    def __iadd__(self, more):
+        for decided in more:
+            self.append(decided)
+        return self
+
+
 class Oracle:
     def __init__(self, world):
         self.stories = {}
@@ -28,7 +44,7 @@ class Oracle:
 
     def _watch(self, process):
         reducer = process.reducer
-        reducer.driver.on_decided.insert(0, partial(self._on_decided, process))
+        reducer.replica.out.decided = Decisions(partial(self._on_decided, process))
         earlier, self._last_run[process.name] = self._last_run.get(process.name), reducer
         if earlier and not process.machine.is_spoiled:
             self._check_disk_is_trusted(earlier, reducer)
