@@ -55,6 +55,8 @@ BUGS = {
     "SKIP_IN_PRESENT_EPOCH": (f"{ENTRY} RESTARTS=1", "one_decision"),
     "SKIP_WHEN_NOT_EMPTY": (f"{ENTRY} RESTARTS=1", "one_decision"),
     "SKIP_THE_SEAL": (f"{RESULT} REPORT ROUNDS=1", "saved_counts_unless_redone"),
+    "SKIP_THE_SEAL_IF_ALIKE": (f"{RESULT} REPORT", "saved_counts_unless_redone"),
+    "SEAL_NOT_SYNCED": (f"{RESULT} REPORT RESTARTS=1", "saved_counts_unless_redone"),
     "FIRST_WITHOUT_RENEWAL": (f"{ENTRY} RENEWALS=1", "one_decision"),
     "NO_SEAL": (f"{RESULT} REPORT ROUNDS=1", "saved_counts_unless_redone"),
     "MIXED_EPOCHS": (f"{RESULT} REPORT ROUNDS=1 RESTARTS=1", "saved_counts_unless_redone"),

@@ -203,7 +203,7 @@ inline start_round(n, first_phase, its_ballot) {
 #else
 #define IS_EMPTY(n) (!process[n].skipped && disk[n].promised == 0)
 #endif
-#ifdef BUG_SKIP_THE_SEAL
+#if defined(BUG_SKIP_THE_SEAL) || defined(BUG_SKIP_THE_SEAL_IF_ALIKE)
 #define NEEDS_NO_SEAL(n) true
 #else
 #define NEEDS_NO_SEAL(n) (disk[n].step == 0)
@@ -234,6 +234,9 @@ inline skip_prepare(n) {
 #define MAY_PROMISE(r, n) (REACHES(r, n) && !round[r].fast && ALLOWS(r, n))
 #ifdef BUG_SKIP_OVERRIDES_PROMISE
 #define MAY_ACCEPT(r, n) (REACHES(r, n) && round[r].phase >= PROPOSING && (round[r].fast || ALLOWS(r, n)))
+#elif defined(BUG_SKIP_THE_SEAL_IF_ALIKE) /* a close in one round, which only replicas with the same reports accept */
+#define MAY_ACCEPT(r, n) (REACHES(r, n) && round[r].phase >= PROPOSING && ALLOWS(r, n) \
+    && (!round[r].fast || disk[n].rows == round[r].rows))
 #else
 #define MAY_ACCEPT(r, n) (REACHES(r, n) && round[r].phase >= PROPOSING && ALLOWS(r, n))
 #endif
@@ -445,6 +448,9 @@ inline erase(n, as) {
 
 inline restart(n) {
     restarts++;
+#ifdef BUG_SEAL_NOT_SYNCED /* a promise leaves before it is on disk */
+    disk[n].promised = disk[n].accepted;
+#endif
     change_map(members[latest], BIT(n));
     adopt(n, latest);
     process[n].saw_move = 0
