@@ -10,6 +10,7 @@ from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.tokens import team_key
+from clippool.protocol.linger import Linger
 from clippool.reducer import relay
 from clippool.reducer.peers import Peers
 from tests.reducer.staging import links_of, run, submit
@@ -21,7 +22,8 @@ JOBS = [f"job-{number}" for number in range(12)]
 @pytest.fixture(autouse=True)
 def asked(monkeypatch):
     """Makes every cluster count as large. Gives who was asked what, by kind of message."""
-    monkeypatch.setattr(relay, "RELAY_FROM_REDUCERS", 3)
+    monkeypatch.setattr(relay, "ARCS_FROM_REDUCERS", 3)
+    monkeypatch.setattr(Linger, "has_budget", lambda linger, now: linger._sent_at < now - 0.5)
     counts, ask = Counter(), Peers.ask
 
     def counted(peers, reducer, message, reply):
@@ -101,7 +103,25 @@ def test_reports_go_round_a_relay_that_falls_silent(asked):
     run(scenario, nodes=5)
 
 
-def test_every_promise_holds_through_faults(asked):
+def test_a_small_cluster_shares_one_relay_and_goes_round_it_when_it_is_silent(asked, monkeypatch):
+    monkeypatch.setattr(relay, "ARCS_FROM_REDUCERS", 25)
+
+    async def scenario(world):
+        await start(world, shards=10)
+        assert await report_all(world, "w", 1) == []
+        assert relays_in(asked) == {"n0/0"}
+        world.cuts.update(links_of(world, "n0"))
+        assert await report_all(world, "w", 2) == []
+        asked.clear()
+        assert await report_all(world, "w", 3) == []
+        assert relays_in(asked) == {"n1/0"}
+
+    run(scenario, nodes=5)
+
+
+@pytest.mark.parametrize("arcs_from", [3, 25])
+def test_every_promise_holds_through_faults(asked, monkeypatch, arcs_from):
+    monkeypatch.setattr(relay, "ARCS_FROM_REDUCERS", arcs_from)
     for seed in range(10):
         run_schedule(seed)
     assert len(relays_in(asked)) > 2

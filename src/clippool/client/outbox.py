@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 
 MAX_PENDING_REPORTS = 2_000_000  # of one metric: 112 MB
 MAX_BATCH_BYTES = 1_000_000  # nginx refuses a body over 1 MiB by default
+SMALL_BATCH_BYTES = 8_000
 
 _MAX_PENDING_BYTES = MAX_PENDING_REPORTS * record_bytes(())
 
@@ -132,6 +133,10 @@ class Outbox:
                 self.spool.append(source, job, records, self.added)
             idle, self._sending = not self._sending, True
             return idle
+
+    def is_worth_gathering(self) -> bool:
+        """Whether there are fresh reports, and so few that more could join their batch."""
+        return bool(self.fresh) and self._bytes < SMALL_BATCH_BYTES
 
     def take(self, queue: Batcher) -> Batch | None:
         """Put that queue's next batch in flight. With no fresh one, the sender counts as idle."""

@@ -28,6 +28,7 @@ from clippool.wire.stream import Answer, Records, Saved
 
 MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
 MAX_BATCHES_IN_FLIGHT = 64
+LINGER_S = 0.03  # between two small batches, unless a flush waits. A message costs more than its reports
 BATCH_GAP_S = 0.05  # the wait for an answer before the next batch goes too, for each batch in flight
 MAX_BATCH_GAP_S = 0.25
 FIRST_RETRY_S = 0.01
@@ -70,7 +71,8 @@ class Sender:
         self._requests: dict[Batch, Request] = {}
         self._newest: Batch | None = None  # the last fresh batch, while it is in flight
         self._retry_timer: asyncio.TimerHandle | None = None
-        self._retry_s = 0.0
+        self._retry_s = self._next_at = 0.0
+        self._linger: asyncio.TimerHandle | None = None
         self._unknown_since: dict[bytes, float] = {}  # by record, while its job is waited for
         self._error: ClippoolError | None = None  # why some reports are being sent again
         self._logged_at = -math.inf
@@ -82,9 +84,21 @@ class Sender:
 
     def send_next(self) -> None:
         if self._newest is None and not self._stopped:
+            now = time.monotonic()
+            if now < self._next_at and self.outbox.is_worth_gathering() and not self._changed:
+                loop = asyncio.get_running_loop()
+                self._linger = self._linger or loop.call_later(self._next_at - now, self._send_now)
+                return
             self._newest = batch = self.outbox.take(self.outbox.fresh)
             if batch is not None:
+                self._next_at = now + LINGER_S
                 self._send(batch)
+
+    def _send_now(self) -> None:
+        if self._linger:
+            self._linger.cancel()
+            self._linger, self._next_at = None, 0
+            self.send_next()
 
     def _send(self, batch: Batch) -> None:
         # A batch is never given up. The deadline only brings it back here, to be logged.
@@ -217,6 +231,7 @@ class Sender:
                     if self._stopped or isinstance(self._error, Unauthorized | Invalid):
                         break  # waiting will not help
                     self._changed = self._changed or asyncio.Event()
+                    self._send_now()
                     await self._changed.wait()
         self._raise_for_unsaved(position)
 

@@ -44,7 +44,6 @@ from clippool.reducer.tasks import Tasks, resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20  # past this, a replica takes no reports, and the others carry on
 MIN_TIMER_S = 0.001
-TRICKLE_WAIT_S = 0.002  # for other reducers' frames of the same round
 
 
 class Driver:
@@ -132,10 +131,7 @@ class Driver:
             reply(Nothing())
         else:
             self._frames.append((frame, reply))
-            if not frame.is_trickle:
-                self.flush_soon()
-            elif self._timer_at > (at := (now := self._now()) + TRICKLE_WAIT_S):
-                self._set_timer(at, now)
+            self.flush_soon()
 
     def _take_frames(self) -> None:
         if self._frames:

@@ -1,4 +1,7 @@
-"""Gathers clients' reports into batches, and answers each request once its replicas have voted."""
+"""Gathers clients' reports into batches, and answers each request once its replicas have voted.
+
+As a relay, a reducer does the same with other reducers' frames for its requests.
+"""
 
 import asyncio
 import math
@@ -9,34 +12,28 @@ from functools import partial
 
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.report import Receipt, Refusal, packed
-from clippool.protocol.batch import Batch, Routes
-from clippool.protocol.messages import Append
+from clippool.protocol.batch import RELAY_SILENT_S, VOTES, Batch, Routes
+from clippool.protocol.linger import SLOT_S, Linger, round_s
+from clippool.protocol.messages import Ack, Forward, Nothing, Vote
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.tally import Part
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S, backoff_s
-from clippool.reducer.peers import Peers
+from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Clock
+from clippool.reducer.relay import Relays
 from clippool.reducer.tasks import resolve
 
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
 WINDOW_BYTES = 2**21  # on their way at once, so that a replica's turn of the loop stays short
-# A batch costs each replica a frame and a sync. So a trickle (requests that keep coming with no lull) is
-# gathered for longer than a burst. The time grows with the number of reducers.
-MIN_GATHER_S, MIN_TIMER_S = 0.002, 0.001
-GATHER_S, GATHER_S_PER_REDUCER = 0.0145, 0.0005
-STRETCH_BELOW_IDLE_SHARES, STRETCH_SLACK = (
-    (0.6, 0.45, 0.35, 0.25),
-    0.1,
-)  # a busy loop takes several rounds as one
-MAX_ROUND_S = 0.1  # under the quiet that ends a job's drain
-LULL_SHARE, TRICKLE_AFTER_S = 0.5, 0.1
-TRICKLE_REQUESTS = 16  # in one batch, for `on_trickle`
+MIN_TIMER_S = 0.001
+RELAY_WAIT_SHARE = 0.2  # of a round: by then the other reducers' frames have come
 
 Done = Callable[[list[Refusal], list[int]], None]  # gets the `refused` and `conflicting` of a `Receipt`
+Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they were assigned
 
 
-@dataclass
+@dataclass(slots=True)
 class Gathered:
     chunks: list[bytes] = field(default_factory=list)
     names: list[str] = field(default_factory=list)
@@ -44,28 +41,45 @@ class Gathered:
     teams: list[int] = field(default_factory=list)  # for each name
     callbacks: list[Done] = field(default_factory=list)
     size_bytes: int = 0
+    is_forwarded: bool = False
+
+
+class Reporters:
+    """The sockets of clients that send reports, which need not be watched while a batch gathers."""
+
+    def pause(self) -> None:
+        """Their messages may wait for `read`."""
+
+    def read(self) -> None:
+        pass
+
+    def resume(self) -> None:
+        pass
 
 
 class Ingest:
     def __init__(self, peers: Peers, clock: Clock) -> None:
         self.backlog_bytes = self.reports_received = self.reports_refused = 0
         self._peers, self._clock, self._now, self._loop = peers, clock, clock.now, asyncio.get_running_loop()
+        self.reporters, self._linger, self._relays = Reporters(), Linger(), Relays(peers)
         self._routes: Routes | None = None
-        self._gathered: dict[tuple[tuple[str, ...], bool], Gathered] = {}
-        self._batches: dict[Batch, list[Done]] = {}
-        self._queued: deque[tuple[Batch, list[Done], bool]] = deque()
+        self._gathered: dict[Kind, Gathered] = {}
+        self._forwarded: dict[Kind, Gathered] = {}
+        self._batches: dict[Batch, Gathered] = {}
+        self._queued: deque[tuple[Batch, Gathered]] = deque()
         self._window: dict[Batch, float] = {}  # those that a live replica has yet to answer, and since when
         self._window_bytes = 0
         self._retrying: set[Batch] = set()
-        self._is_send_due = self._is_trickle = False
-        self._gather_s, self._stretch = GATHER_S, 1
-        self._sent_at = self._settled_at = self._busy_since = -math.inf
-        self.on_trickle: Callable[[float], None] = lambda lasts_s: None
+        self._is_gathering = self._is_relaying = False
+        self._sent_at = self._relayed_at = -math.inf
+        self._frames = 1  # of the last round
         self._stamp = 1
+        peers.handle(Forward, self._on_forward)
 
     def set_map(self, partition_map: PartitionMap) -> None:
         self._routes = Routes(partition_map)
-        self._gather_s = GATHER_S + GATHER_S_PER_REDUCER * len(partition_map.planned_for)
+        self._relays.set_map(partition_map)
+        self._linger.reducers = self._routes.reducer_count
 
     def submit(
         self,
@@ -80,15 +94,18 @@ class Ingest:
 
         `team` is the `team_key` of the caller's team.
         """
-        if not (gathered := self._gathered.get((metrics, assigned))):
-            gathered = self._gather(metrics, assigned)
+        if not (gathered := self._gathered.get(kind := (metrics, assigned))):
+            self._check_room()
+            gathered = self._gathered[kind] = Gathered()
+            if not self._is_gathering:
+                self._gather()
         gathered.chunks.append(rows)
         gathered.names.append(worker)
         gathered.teams.append(team)
         gathered.callbacks.append(done)
         gathered.size_bytes += len(rows)
         if gathered.size_bytes > MAX_BATCH_BYTES:
-            self._start(metrics, assigned)
+            self._start(kind, self._gathered.pop(kind))
 
     async def save(
         self, worker: str, rows: bytes, metrics: tuple[str, ...], assigned: bool = False, team: int = 0
@@ -98,69 +115,103 @@ class Ingest:
         refused, conflicting = await future
         return Receipt(len(rows) // packed(len(metrics) or 1).size - len(refused), refused, conflicting)
 
-    def _gather(self, metrics: tuple[str, ...], assigned: bool) -> Gathered:
+    def _check_room(self) -> None:
         if not self._routes:
             raise Unavailable("this node is waiting for the partition map")
         if self.backlog_bytes > MAX_BACKLOG_BYTES:
             raise Overloaded("too many reports wait for their replicas", 1)
-        if not self._is_send_due:
-            self._is_send_due = True
-            if (wait_s := self._wait_s()) > MIN_TIMER_S:
-                self._loop.call_later(wait_s, self._send_gathered)
-            else:
-                self._loop.call_soon(self._send_gathered)
-        return self._gathered.setdefault((metrics, assigned), Gathered())
 
-    @property
-    def _round_s(self) -> float:
-        return self._gather_s * min(self._stretch, max(MAX_ROUND_S // self._gather_s, 1))
+    # When to send
 
-    def _wait_s(self) -> float:
-        now = self._now()
-        if self._is_trickle:  # a stall is no lull, and clients that wait for receipts send nothing
-            is_lull = not self._batches and now - self._settled_at > self._gather_s
+    def _gather(self) -> None:
+        now, self._is_gathering = self._now(), True
+        wait_s = self._linger.wait_s(now, self._clock.wall_ns() / 1e9, self._frames)
+        if wait_s > MIN_TIMER_S:
+            self.reporters.pause()
+            self._wait_until(now + wait_s, is_round=not self._linger.has_budget(now))
         else:
-            is_lull = now - self._sent_at > self._gather_s * LULL_SHARE
-        if is_lull:
-            self._busy_since = now
-        self._is_trickle = now - self._busy_since > TRICKLE_AFTER_S or self._stretch > 1
-        if not self._is_trickle:
-            return self._sent_at + MIN_GATHER_S - now
-        # All reducers send at the same times of day, so that a replica takes their frames together.
-        wait_s = -self._clock.wall_ns() / 1e9 % self._round_s
-        return wait_s if now + wait_s > self._sent_at + MIN_GATHER_S else wait_s + self._round_s
+            self._loop.call_soon(self._send_gathered, not self._linger.has_budget(now))
 
-    def _send_gathered(self) -> None:
-        self._is_send_due, self._sent_at = False, self._now()
-        if self._is_trickle and sum(len(one.chunks) for one in self._gathered.values()) >= TRICKLE_REQUESTS:
-            self.on_trickle(2 * self._round_s)
-        for kind in list(self._gathered):
-            self._start(*kind, self._is_trickle)
+    def _wait_until(self, at: float, is_round: bool) -> None:
+        """A long round reads its sockets on the way, or clients would take the silence for a failure."""
+        if (wait_s := at - self._now()) > 1.5 * SLOT_S:
+            self.reporters.read()
+            self._loop.call_later(SLOT_S, self._wait_until, at, is_round)
+        else:
+            self._loop.call_later(wait_s, self._send_gathered, is_round)
 
-    def _start(self, metrics: tuple[str, ...], assigned: bool, is_trickle: bool = False) -> None:
-        gathered = self._gathered.pop((metrics, assigned))
-        self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
-        batch = Batch(
-            metrics,
-            assigned,
-            gathered.chunks,
-            gathered.names,
-            self._stamp,
+    def _send_gathered(self, is_round: bool) -> None:
+        self.reporters.read()
+        now, gathered, self._gathered, self._is_gathering = self._now(), self._gathered, {}, False
+        if gathered:
+            size_bytes = sum(one.size_bytes for one in gathered.values())
+            bytes_per_s = size_bytes / max(now - self._sent_at, SLOT_S)
+            relays = self._relays.routes(bytes_per_s, now) if is_round else None
+            frames = sum(self._start(kind, one, relays) for kind, one in gathered.items())
+            self._linger.spend(now, frames)
+            self._sent_at, self._frames = now, relays.reducer_count if relays else max(frames, 1)
+        if gathered and is_round and not self._is_gathering:
+            self._gather()  # more will come, and need not wake this process
+        elif not self._is_gathering:
+            self.reporters.resume()
+
+    def _on_forward(self, _sender: str, frame: Forward, reply: Reply) -> None:
+        try:
+            self._check_room()
+        except (Overloaded, Unavailable):
+            reply(Nothing())
+            return
+        if not (gathered := self._forwarded.get(kind := (frame.metrics, frame.assigned))):
+            gathered = self._forwarded[kind] = Gathered(is_forwarded=True)
+        gathered.chunks.append(frame.rows)
+        gathered.names += frame.names
+        gathered.teams += frame.teams or [0] * len(frame.names)
+        gathered.name_counts += frame.counts
+        gathered.callbacks.append(partial(_acknowledge, reply))
+        gathered.size_bytes += len(frame.rows)
+        if gathered.size_bytes > MAX_BATCH_BYTES:
+            self._start(kind, self._forwarded.pop(kind))
+        elif not self._is_relaying:
+            self._is_relaying, whole_s = True, round_s(self._relays.arcs or 1)
+            wait_s = max(RELAY_WAIT_SHARE * whole_s, self._relayed_at + whole_s / 2 - self._now())
+            self._loop.call_later(wait_s, self._send_forwarded)
+
+    def _send_forwarded(self) -> None:
+        forwarded, self._forwarded, self._is_relaying, self._relayed_at = (
+            self._forwarded,
+            {},
+            False,
             self._now(),
-            gathered.name_counts,
-            gathered.teams,
+        )
+        for kind, gathered in forwarded.items():
+            self._start(kind, gathered)
+
+    # Batches on their way
+
+    def _start(self, kind: Kind, gathered: Gathered, relays: Routes | None = None) -> int:
+        """Gives the number of frames that it has sent so far."""
+        self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
+        chunks, gathered.chunks = gathered.chunks, []
+        batch = Batch(
+            *kind, chunks, gathered.names, self._stamp, self._now(), gathered.name_counts, gathered.teams
         )
         self.backlog_bytes += batch.rows.nbytes
-        self.reports_received += len(batch.rows)
-        self._queued.append((batch, gathered.callbacks, is_trickle))
-        self._fill_window()
+        if not gathered.is_forwarded:
+            self.reports_received += len(batch.rows)
+        if relays:  # it takes its place in the relay's window
+            self._batches[batch] = gathered
+            self._send(batch, relays)
+        else:
+            self._queued.append((batch, gathered))
+            self._fill_window()
+        return len(batch.awaited)
 
     def _fill_window(self) -> None:
         while self._queued and self._window_bytes < WINDOW_BYTES:
-            batch, self._batches[batch], is_trickle = self._queued.popleft()
+            batch, self._batches[batch] = self._queued.popleft()
             self._window[batch] = batch.started_at = self._now()
             self._window_bytes += batch.rows.nbytes
-            self._send(batch, is_trickle)
+            self._send(batch, self._routes)
 
     def _leave_window(self, batch: Batch) -> None:
         if self._window.pop(batch, None) is not None:
@@ -171,16 +222,9 @@ class Ingest:
     def delay_s(self) -> float:
         return self._now() - self._queued[0][0].started_at if self._queued else 0
 
-    def _routes_for(self, is_trickle: bool) -> Routes | None:
-        return self._routes
-
-    def _send(self, batch: Batch, is_trickle: bool = False) -> None:
-        routes = self._routes_for(is_trickle)
+    def _send(self, batch: Batch, routes: Routes | None) -> None:
         frames = list(batch.frames(routes, self._now())) if routes and batch.unsent else []
-        for _, _, frame in frames:
-            if isinstance(frame, Append):
-                frame.is_trickle = is_trickle
-        batch.awaited.update(reducer for reducer, _, _ in frames)
+        batch.awaited.update([reducer for reducer, _, _ in frames])
         for reducer, parts, frame in frames:
             self._peers.ask(reducer, frame, partial(self._on_answer, batch, reducer, parts))
         if batch.tries > 1 or not frames:
@@ -202,33 +246,39 @@ class Ingest:
 
     def _review(self, batch: Batch) -> None:
         self._retrying.discard(batch)
-        if batch in self._batches:
+        if gathered := self._batches.get(batch):
             for reducer, doubt in batch.review(self._peers, self._now()):
                 self._peers.tell(reducer, doubt)
-            self._send(batch)
+            if gathered.is_forwarded:
+                batch.hand_back()
+            for reducer in batch.awaited if batch.unsent else ():
+                if self._peers.unheard_s(reducer) > RELAY_SILENT_S:
+                    self._relays.note_missed(reducer, self._now())
+            self._send(batch, self._routes)
 
-    def tick(self, idle_share: float) -> None:
+    def tick(self) -> None:
         """Requests whose replicas have voted must not wait for those of a slow or dead set."""
-        self._stretch = 1 + sum(
-            idle_share < share + STRETCH_SLACK * (self._stretch > step)
-            for step, share in enumerate(STRETCH_BELOW_IDLE_SHARES, 1)
-        )
         for batch, sent_at in list(self._window.items()):  # one sick replica must not set the pace
-            if self._now() - sent_at > FAILURE_TIMEOUT_S + 4 * max(
-                map(self._peers.lag_s, batch.awaited), default=0
-            ):
+            lag_s = max(map(self._peers.lag_s, batch.awaited), default=0)
+            if self._now() - sent_at > FAILURE_TIMEOUT_S + 4 * lag_s:
                 self._leave_window(batch)
         old = self._now() - TICK_S
         for batch in [one for one in self._batches if one.started_at < old and one not in self._retrying]:
             self._review(batch)
 
     def _answer(self, batch: Batch) -> None:
-        if (callbacks := self._batches.get(batch)) is None:
+        if not (gathered := self._batches.get(batch)):
             return
         if batch.is_settled:
             del self._batches[batch]
-            self._settled_at = self._now()
             self.backlog_bytes -= batch.rows.nbytes
+        callbacks = gathered.callbacks
         for number, refused, conflicting in batch.answers():
-            self.reports_refused += len(refused)
+            if refused and not gathered.is_forwarded:
+                self.reports_refused += len(refused)
             callbacks[number](refused, conflicting)
+
+
+def _acknowledge(reply: Reply, refused: list[Refusal], conflicting: list[int]) -> None:
+    votes = [VOTES.get(one.code, Vote.RETRY) for one in refused]
+    reply(Ack([one.index for one in refused], votes, [one.detail for one in refused], conflicting))

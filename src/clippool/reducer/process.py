@@ -21,6 +21,7 @@ from clippool.protocol.values import Entry, Reports
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
+from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
@@ -30,7 +31,6 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.reading import JobReader
 from clippool.reducer.rejoin import Rejoin
-from clippool.reducer.relay import RelayingIngest
 from clippool.reducer.tasks import Tasks
 from clippool.storage.repair import Repair
 
@@ -71,7 +71,7 @@ class Reducer:
         self.driver = driver = Driver(self.replica, peers, ports, tasks)
         self.admission = Admission(state, tuning, ports.processor.cores)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
-        self.ingest = RelayingIngest(peers, ports.clock)
+        self.ingest = Ingest(peers, ports.clock)
         self._quorum = Quorum(peers, maps, ports.clock)
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
         self.reading = JobReader(self.jobs, maps, peers, ports.offload)
@@ -220,7 +220,7 @@ class Reducer:
         self.replica.set_disk_works(not self.ports.log.problem)
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
-        self.ingest.tick(self._meter.idle_share)
+        self.ingest.tick()
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
         if self._lost - lost and self.replica.has_claimed:  # it may have missed whole jobs meanwhile
             self._mover.want_repair()

@@ -30,12 +30,12 @@ from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised, workers
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
-from clippool.server.coalescing import Coalescer
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
+from clippool.server.opening import ClientPort
+from clippool.server.polling import Poller
 from clippool.server.processor import SystemProcessor
 from clippool.server.routing import Router
-from clippool.server.stream import Opening
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
 from clippool.wire.sockets import tls_context
@@ -112,16 +112,16 @@ async def _serve(settings: ReducerSettings) -> None:
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
     reducer.maps.on_map.append(lambda latest: log.use_latest_format() if latest.known_format >= 3 else None)
     reducer.maps.on_membership = store.set_nodes
-    reducer.ingest.on_trickle = Coalescer().keep_on
+    reducer.ingest.reporters = poller = Poller()
     router = _router(reducer, settings)
     http = Http(router)
 
     await network.serve(node.listen_host, node.reducer_port(settings.index))
+    tls = tls_context(settings.tls, ssl.PROTOCOL_TLS_SERVER, mutual=False) if settings.tls else None
     clients = await loop.create_server(
-        lambda: Opening(reducer, router, http.protocol),
+        ClientPort(reducer, router, http.protocol, poller, tls),
         node.listen_host,
         node.port,
-        ssl=tls_context(settings.tls, ssl.PROTOCOL_TLS_SERVER, mutual=False) if settings.tls else None,
         reuse_port=True,
         backlog=LISTEN_BACKLOG,
     )

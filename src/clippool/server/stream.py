@@ -1,29 +1,23 @@
-"""The node's client port: the SDK's stream if a connection opens with its upgrade, else plain HTTP."""
+"""The node's end of the SDK's stream."""
 
 import asyncio
-import re
 from collections import deque
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from functools import partial
-from http import HTTPStatus
-from typing import cast
 
 import msgspec
 
 from clippool.model import limits
-from clippool.model.errors import ClippoolError, Forbidden, Overloaded, Unavailable
+from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.model.report import Refusal
 from clippool.reducer.process import Reducer
-from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
+from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.reports import check_records
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.stream import (
-    FORMAT_HEADER,
-    REQUEST_LINE,
-    SWITCHED,
     Answer,
     Call,
     Records,
@@ -33,68 +27,17 @@ from clippool.wire.stream import (
     encode,
 )
 
-OPENING_TIMEOUT_S = 30
-MAX_OPENING_BYTES = 16 * 1024
 MAX_CALLS_PER_STREAM = 10_000
-_UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped it
-_AUTHORIZATION = re.compile(rb"\r\nauthorization:([^\r]*)", re.IGNORECASE)
-
-
-class Opening(asyncio.Protocol):
-    """Reads just enough to choose the protocol, and hands the connection over."""
-
-    def __init__(self, reducer: Reducer, router: Router, http: Callable[[], asyncio.Protocol]) -> None:
-        self._reducer, self._router, self._http = reducer, router, http
-        self._data = b""
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._timer = asyncio.get_running_loop().call_later(OPENING_TIMEOUT_S, self._transport.abort)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._timer.cancel()
-
-    def data_received(self, data: bytes) -> None:
-        self._data += data
-        head, ended, rest = self._data.partition(b"\r\n\r\n")
-        if not ended and len(head) < MAX_OPENING_BYTES and head[:1].isupper():
-            return
-        if not ended or not head.startswith(REQUEST_LINE) or not _UPGRADE.search(head):
-            self._hand_over(self._http(), self._data)
-            return
-        header = _AUTHORIZATION.search(head)
-        credential = credential_in(header[1].decode("latin-1") if header else "")
-        try:
-            if FORMAT_HEADER[0].lower().encode() not in head.lower():  # it would retry after any other error
-                raise Forbidden("this cluster no longer serves the SDK of release 0.3: upgrade clippool")
-            self._router.auth.require(credential, ("read", "submit", "report"))
-        except ClippoolError as error:
-            self._refuse(problem(error))
-        else:
-            self._transport.write(SWITCHED)
-            self._hand_over(Stream(self._reducer, self._router, credential), rest)
-
-    def _hand_over(self, protocol: asyncio.Protocol, data: bytes) -> None:
-        self._timer.cancel()
-        self._transport.set_protocol(protocol)
-        protocol.connection_made(self._transport)
-        if data:
-            protocol.data_received(data)
-
-    def _refuse(self, response: Response) -> None:
-        head = (
-            f"HTTP/1.1 {response.status} {HTTPStatus(response.status).phrase}\r\nConnection: close\r\n"
-            f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n\r\n"
-        )
-        self._transport.write(head.encode() + cast(bytes, response.body))
-        self._transport.close()
 
 
 class Stream(Framed):
     max_frame_bytes = limits.MAX_BODY_BYTES + 2**16
 
-    def __init__(self, reducer: Reducer, router: Router, credential: bytes) -> None:
+    def __init__(
+        self, reducer: Reducer, router: Router, credential: bytes, poller: Poller, socket: asyncio.Transport
+    ) -> None:
         super().__init__()
+        self._poller, self._socket, self._is_polled = poller, socket, False
         self._reducer, self._router, self._credential = reducer, router, credential
         self._unsent: deque[Body] = deque()  # what the client has not made room for
         self._unsent_bytes = self._writing_bytes = 0
@@ -109,6 +52,7 @@ class Stream(Framed):
         self.transport.set_write_buffer_limits(SLICE_BYTES)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._set_polled(False)
         self._router.arriving.release(self._abort)
         self._router.unread.release(self._abort)
         self._unsent.clear()
@@ -121,6 +65,11 @@ class Stream(Framed):
         self.transport.abort()
         self.connection_lost(None)
 
+    def _set_polled(self, is_polled: bool) -> None:
+        """It is while it sends only small batches of reports, and reads its answers."""
+        self._is_polled = is_polled
+        (self._poller.add if is_polled else self._poller.remove)(self._socket)
+
     def _note_progress(self) -> None:
         if not self.transport.is_closing():
             self._router.unread.hold(self._abort, self._unsent_bytes + self._writing_bytes)
@@ -131,6 +80,8 @@ class Stream(Framed):
             self.frame_received(data[4:])
             return
         super().data_received(data)
+        if self.partial_bytes and self._is_polled:
+            self._set_polled(False)
         if (had_part or self.partial_bytes) and not self.transport.is_closing():
             self._router.arriving.hold(self._abort, self.partial_bytes)
         if self.partial_bytes > SLICE_BYTES and not self.transport.is_closing():
@@ -174,6 +125,7 @@ class Stream(Framed):
     def pause_writing(self) -> None:
         """A client that does not read is not listened to."""
         self._writable.clear()
+        self._set_polled(False)
         self.transport.pause_reading()
 
     def resume_writing(self) -> None:
@@ -201,7 +153,10 @@ class Stream(Framed):
                 check_records(request)
                 done = partial(self._saved, request.id)
                 self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done, False, team)
+                if not self._is_polled and len(frame) < READ_BYTES and self._writable.is_set():
+                    self._set_polled(True)
             elif isinstance(request, Call):
+                self._set_polled(False)
                 if len(self._calls) >= MAX_CALLS_PER_STREAM:
                     raise Overloaded(f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
                 self._calls.add(task := asyncio.create_task(self._serve(request)))
