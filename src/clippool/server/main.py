@@ -11,10 +11,9 @@ import signal
 import ssl
 import sys
 import time
-from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn
 
 import msgspec
 import uvloop
@@ -32,6 +31,7 @@ from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
+from clippool.server.offload import offload
 from clippool.server.opening import ClientPort
 from clippool.server.polling import Poller
 from clippool.server.processor import SystemProcessor
@@ -47,7 +47,6 @@ M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3  # glibc's names
 GC_THRESHOLDS = 10_000, 10, 100
 SWITCH_INTERVAL_S = 0.0002  # the log's thread must not wait long for a busy event loop
 
-T = TypeVar("T")
 logger = logging.getLogger("clippool.server")
 
 
@@ -59,10 +58,6 @@ class SystemClock:
     def busy_s() -> float:
         """A large answer fills the loop's idle time and gives way to all else, so it is no sign of load."""
         return time.thread_time() - LargeBody.making_s
-
-
-def _offload(work: Callable[[], T], /) -> Awaitable[T]:
-    return asyncio.get_running_loop().run_in_executor(None, work)
 
 
 def _die(code: int, message: str, error: BaseException | None) -> NoReturn:
@@ -107,7 +102,7 @@ async def _serve(settings: ReducerSettings) -> None:
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node)
     network = TcpNetwork(name, settings.secret, settings.tls)
     processor = SystemProcessor(node, settings.nodes)
-    ports = Ports(SystemClock(), network, log, archive, store, _offload, random.Random(), processor)
+    ports = Ports(SystemClock(), network, log, archive, store, offload, random.Random(), processor)
     prepare = partial(migrate, Path(settings.data_dir), settings.ledger_tls)
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
     reducer.maps.on_map.append(lambda latest: log.use_latest_format() if latest.known_format >= 3 else None)
