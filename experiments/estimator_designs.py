@@ -64,7 +64,7 @@ DESIGNS = {
     "Never precision": ours_with(precision, "CHANCE_GAIN", 1e9),
     "No skew correction": ours_with(precision, "SKEW_SLOPE", 0.0),
     "Values only, no workers": lambda x, p, n, workers: ours(x, p, n, None),
-    "No all-far test": ours_with(trust, "_all_far", trust._leaning),
+    "No all-far test": ours_with(trust.Judge, "trust", lambda judge, side: judge.leaning(side, False)),
     "No leaning test": ours_with(trust, "LEAN_DEVIATIONS", 1e9),
     "Ours": ours,
 }

@@ -69,7 +69,7 @@ def test_rare_passes_are_neither_cut_nor_flagged(pooled):
 def test_one_wild_report_is_cut_alike_on_either_side(pooled):
     above, below = (pooled([(0.5, 100, 20)] * 99 + [(wild, 100, 20)]) for wild in (1000, -1000))
     for result in (above, below):
-        assert flagged(result) == {"downweighted": [[99, 99]], "outlying": [[99, 99]]}
+        assert flagged(result) == {name: [[99, 99]] for name in ("downweighted", "outlying", "undecided")}
         assert abs(result["estimate"] - 0.5) <= result["clip_bound"] < 2 * result["stderr"] < 0.025
     assert above["estimate"] == below["estimate"] == 0.5
 

@@ -2,7 +2,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-import clippool
 from benchmarks.compare import final_job, graded
 from clippool.client.audit import verify
 from tests.client.test_compare import changed, with_metrics
@@ -24,8 +23,15 @@ def test_verify_accepts_a_true_result_and_names_what_is_wrong_with_another():
     assert "flags.downweighted" in wrong(forged(job, flags={}), reports)
     assert wrong(job, reports[1:]) >= {"estimate", "counted", "coverage"}
     assert wrong(job, reports + reports[:1]) == {"reports"}
-    with pytest.raises(clippool.Conflict, match="estimator version 999"):
-        verify(forged(job, estimator_version=999), reports)
+
+
+@pytest.mark.parametrize(("version", "release"), [(1, "0.3"), (2, "0.4"), (999, "version 999")])
+def test_verify_checks_the_reports_of_another_estimators_result_and_names_its_release(version, release):
+    job, reports = final_job(graded(np.random.default_rng(3), 50).a)
+    assert verify(job, reports).recompute_with is None
+    job = forged(job, estimator_version=version, estimate=7.0)
+    assert verify(job, reports).matches and release in verify(job, reports).recompute_with
+    assert wrong(job, reports[1:]) >= {"counted", "coverage", "reports"}
 
 
 def test_verify_checks_every_metric_and_group():

@@ -54,10 +54,11 @@ def declarations(rng, count):
         settings["groups"] = {f"g{one}": np.flatnonzero(group == one).tolist() for one in set(group.tolist())}
     if rng.random() < 0.4:
         settings["assignment"] = "random"
+    settings |= {"own_scores": rng.random() < 0.05, "equal_groups": rng.random() < 0.15}
     if rng.random() < 0.1:
         settings["weighting"] = "shards"
     if rng.random() < 0.15:
-        settings["metrics"] = {"first": {}, "second": {}}
+        settings["metrics"] = {"first": {}, "second": {"judge": rng.random() < 0.7}}
     return settings
 
 

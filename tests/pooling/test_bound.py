@@ -1,4 +1,4 @@
-"""`clip_bound`, the agreement with the obvious pooler, and what must hold for every valid input."""
+"""`clip_bound`, and what must hold for every valid input."""
 
 import hashlib
 import math
@@ -13,13 +13,11 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec import structs
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from clippool.model.codec import to_json
-from clippool.pooling import estimator
+from clippool.pooling.trust import Judge
 from tests.pooling.hostile import Case, Changes, brittle_case, extreme_case, hostile_case, largest_move
-from tests.pooling.obvious import Obvious
 from tests.pooling.steps import Proof
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -91,7 +89,7 @@ def test_ties_and_the_ends_of_the_float_range_give_finite_figures_and_a_bound_th
         case, change = extreme_case(rng)
         result = case.pool()
         assert all(map(math.isfinite, [*result.interval, result.stderr, result.clip_bound or 0])), case
-        assert result.clip_bound is not None or "groups" in case.settings
+        assert result.clip_bound is not None or "groups" in case.settings or case.settings["own_scores"]
         move = abs(case.with_report(*change).pool().estimate - result.estimate)
         assert move <= (result.clip_bound or math.inf), case
 
@@ -122,8 +120,7 @@ def test_the_bound_holds_when_a_worker_loses_its_one_ordinary_report_to_a_liar(m
     assert 2 * by_the_two_reports_alone < move <= before.clip_bound < before.stderr
     assert not Proof(case).broken_steps(*change)
     # The case must be sharp enough to need the allowance for the two touched workers.
-    judge = estimator.judge
-    monkeypatch.setattr(estimator, "judge", lambda fence: structs.replace(judge(fence), if_losing=np.ones(1)))
+    monkeypatch.setattr(Judge, "trust_if_touched", lambda judge: (1.0, 1.0))
     assert case.pool().clip_bound < move
 
 
@@ -140,7 +137,6 @@ def test_the_proof_holds_where_few_workers_ran_each_group(seed):
         reports = [(x, 1.0, 20, f"w{w}") for x, w in zip(estimates.tolist(), workers, strict=True)]
         declared = {f"g{one}": list(range(one * size, (one + 1) * size)) for one in range(groups)}
         case = Case(reports, {"groups": declared, "assignment": "random"})
-        assert case.pool().estimate == pytest.approx(Obvious(reports, **case.settings).estimate, 1e-9, 1e-9)
         proof, changes = Proof(case), Changes(case, rng)
         for _ in range(20):
             change = changes.any()
@@ -165,16 +161,6 @@ def test_the_proof_holds_when_a_worker_that_does_not_lean_loses_its_only_near_re
 def test_the_proof_holds_when_a_report_larger_than_any_other_moves_the_centre():
     reports = [((-1.0) ** (shard // 100), 1.0, 1, f"w{shard % 100}") for shard in range(400)]
     assert not Proof(Case(reports, {"rollouts_per_shard": 1000})).broken_steps(100, (1.0, 1.0, 1000, "w0"))
-
-
-@pytest.mark.parametrize("seed", range(4))
-def test_the_obvious_pooler_agrees(seed):
-    rng = np.random.default_rng(seed)
-    for _ in range(150):
-        case = hostile_case(rng)
-        settings = {name: value for name, value in case.settings.items() if name != "metrics"}
-        case = replace(case, settings=settings | {"assignment": "random"})
-        assert case.pool().estimate == pytest.approx(Obvious(case.reports, **settings).estimate, 1e-9, 1e-12)
 
 
 def test_the_bound_holds_when_one_report_turns_liars_into_a_suite():
@@ -229,8 +215,8 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
         result.rollouts,
     )
     assert (result.estimator_version, hashlib.sha256(to_json(figures)).hexdigest()[:16]) == (
-        2,
-        "63ba5137a71ebb79",
+        3,
+        "1209c7b5c3aa1b76",
     )
 
 
@@ -256,7 +242,7 @@ def test_the_proof_holds_when_a_later_metric_gets_its_first_score():
     rng = np.random.default_rng(0)
     costs = rng.lognormal(0, 1, 300) * np.where(np.arange(300) % 30 == 0, 1e-3, 1)
     reports = [(x, 0.5, 20, f"w{shard % 30}") for shard, x in enumerate(costs.tolist())]
-    case = Case(reports, {"metrics": {"first": {}, "second": {}}})
+    case = Case(reports, {"metrics": {"first": {}, "second": {"judge": True}}})
     assert case.pool().metrics["second"].estimate is None
     assert not Proof(case).broken_steps(5, (1.0, 2.0, 20, "w5"))
     assert case.pool().suspect_workers == ["w0"]

@@ -9,7 +9,7 @@ from statsmodels.stats.meta_analysis import combine_effects
 
 from benchmarks.calibration.trials import FAMILIES, Cell, attacked, honest
 from clippool import pool
-from clippool.pooling.chance import t_975
+from clippool.pooling import t_975
 
 WORKERS = np.arange(2000) % 600
 COVERAGE_TRIALS = 500

@@ -33,6 +33,9 @@ def verify(job_id: JobId, as_json: AsJson = False) -> None:
     reports = render.count(verdict.reports, "counted report")
     if as_json:
         render.print_json(verdict)
+    elif verdict.matches and verdict.recompute_with:
+        print(f"{job.id}: the {job.status} result's shards and coverage match its {reports}")
+        print(f"Another estimator pooled it. To recompute its figures, use {verdict.recompute_with}.")
     elif verdict.matches:
         print(f"{job.id}: the {job.status} result matches its {reports}")
     else:

@@ -32,6 +32,7 @@ _HISTORY = {
 # A job that is not final publishes no figure but these.
 _COUNTS = ("coverage", "counted", "missing")
 _FIGURES = ("estimate", "stderr", "interval")
+_RELEASES: dict[int | None, str] = {1: "clippool 0.3", 2: "clippool 0.4"}  # by estimator version
 
 
 class Mismatch(msgspec.Struct, frozen=True):
@@ -45,39 +46,45 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     matches: bool
     reports: int
     mismatches: list[Mismatch]
+    recompute_with: str | None = None  # the release whose estimator pooled it, if only counts were checked
 
 
 def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
-    """Recompute a closed job's result, with every metric and group, from its counted reports."""
+    """Recompute a closed job's result, with every metric and group, from its counted reports.
+
+    Of a result that another estimator pooled, only the counts and the status are checked.
+    """
     if job.result is None:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
-    if job.result.estimator_version not in (None, ESTIMATOR_VERSION):
-        raise Conflict(
-            f"job {job.id} was pooled by estimator version {job.result.estimator_version}, and this "
-            f"clippool has version {ESTIMATOR_VERSION}: verify it with a release that has the same"
-        )
+    version = job.result.estimator_version
+    is_current = version in (None, ESTIMATOR_VERSION)
     pooled = pool_reports(job.spec, reports)
-    if job.status == "final":
+    if job.status == "final" and is_current:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
     else:
         counts = [
             *_COUNTS,
-            *(["rollout_coverage", "unscored"] if job.result.rollout_coverage is not None else []),
+            *(() if job.result.rollout_coverage is None else ("rollout_coverage", "unscored")),
         ]
-        stored = {name: getattr(job.result, name) for name in (*counts, *_FIGURES)}
+        stored = {name: getattr(job.result, name) for name in (*counts, *(_FIGURES if is_current else ()))}
         recomputed = {name: getattr(pooled, name) for name in counts}
     stored["reports"], recomputed["reports"] = len(job.result.counted), len(reports)
     if job.status != "cancelled":
-        stored["status"] = job.status
-        recomputed["status"] = (
-            "final" if (pooled.rollout_coverage or 0) >= job.spec.min_coverage else "incomplete"
-        )
+        # Releases before 0.5 held only the first metric to `min_coverage`.
+        parts: list[Any] = [pooled, *(pooled.metrics.values() if is_current else ())]
+        is_covered = all((one.rollout_coverage or 0) >= job.spec.min_coverage for one in parts)
+        stored["status"], recomputed["status"] = job.status, "final" if is_covered else "incomplete"
     mismatches = [
         Mismatch(name, stored.get(name), recomputed.get(name))
         for name in stored | recomputed
         if not _same(stored.get(name), recomputed.get(name))
     ]
-    return Verdict(id=job.id, matches=not mismatches, reports=len(reports), mismatches=mismatches)
+    release = (
+        None if is_current else _RELEASES.get(version, f"a later release, with estimator version {version}")
+    )
+    return Verdict(
+        id=job.id, matches=not mismatches, reports=len(reports), mismatches=mismatches, recompute_with=release
+    )
 
 
 def values_of(spec: Spec, reports: Sequence[CountedReport]) -> NDArray[np.float64]:

@@ -13,9 +13,7 @@ from numpy.typing import NDArray
 
 from clippool.model.result import MetricResult, Result
 from clippool.model.spec import Spec
-from clippool.pooling import pool_counted
-from clippool.pooling.chance import t_975
-from clippool.pooling.doubt import CLEAR_DEVIATIONS
+from clippool.pooling import CLEAR_DEVIATIONS, pool_counted, t_975
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]

@@ -1,116 +1,109 @@
-"""The sampling error of a weighted mean. Shards are treated as a sample of tasks.
+"""The sampling error of a weighted mean. Shards are treated as a sample of tasks."""
 
-Past the sums over reports, a group is a few numbers. Plain floats work those ten times faster than arrays.
-"""
-
-from math import sqrt
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
-from msgspec.structs import astuple
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.mean import combined, group_means
-from clippool.pooling.precision import NO_CLAIM
-from clippool.pooling.spans import MID, Floats, total, with_job
+from clippool.pooling.mean import mean_of
+from clippool.pooling.precision import precision_cap
+from clippool.pooling.reports import TINY, Floats
+from clippool.pooling.survey import HERE
 
 Z_975 = 1.959963984540054
-UNSEEN_ROLLOUTS = 2.0  # where shards tie, the error of their total: 0 passes in 600 is not certainty
+UNSEEN_ROLLOUTS = 2.0  # where shards tie: 0 passes in 600 is not certainty
 
 
-class Reading(Struct, frozen=True):
+def t_975(freedom: Floats) -> Floats:
+    """Student's t quantile, to 0.1%."""
+    u = 1 / np.maximum(freedom, 1.0)
+    return 1.96 + u * (2.372 + u * (2.823 + u * (2.556 + u * (1.210 + u * 1.785))))
+
+
+class Reading(NamedTuple):
     """The figures under one set of weights. Each array has a value for every group, and then the job's."""
 
     mean: Floats
     stderr: Floats
     margin: Floats  # half of the 95% interval
-    terms: Floats  # each report's part in the error of its group's mean
-
-
-class Variance(Struct):
-    """Of one group's mean, or of the job's."""
-
-    seen: float  # from the scatter of the shards
-    claimed: float
-    tails: float  # a sum that one shard dominates is skewed,
-    unseen: float  # and one of rare events may have missed them all
-    freedom: float
-    rollout_freedom: float
-
-    def stderr(self, mean: float) -> float:
-        variance = max(self.seen, self.claimed)
-        return sqrt(self.unseen if variance <= (1e-13 * mean) * (1e-13 * mean) else variance)
-
-    def margin(self) -> float:
-        from_shards = t_975(self.freedom) * sqrt(self.seen + self.tails)
-        variance = max(max(self.seen, self.claimed) + self.tails, self.unseen)
-        return max(from_shards, t_975(max(self.rollout_freedom, self.freedom)) * sqrt(variance))
-
-
-def t_975(freedom: float) -> float:
-    """Student's t quantile, to 0.1%."""
-    u = 1 / max(freedom, 1.0)
-    return 1.96 + u * (2.372 + u * (2.823 + u * (2.556 + u * (1.210 + u * 1.785))))
+    unknown: Floats  # the share of the rollouts that are in groups with no report believed
+    planned: Floats  # each group's share of the job
+    parts: Floats  # each report's share of its group's weight
+    terms: Floats  # and its part in the error of its group's mean
 
 
 class Chance:
     """What all readings of a fit share."""
 
     def __init__(self, fit: Fit) -> None:
-        self.fit, fence, survey, groups = fit, fit.fence, fit.fence.survey, fit.fence.survey.reports.groups
-        self.error = np.minimum(survey.error, groups.each(fence.limit[MID])) / survey.heft
-        self.rollout_freedom = groups.sum(np.minimum(survey.reports.n, 1e6) - 1)
-        self.odd_pull = np.zeros(len(groups))
-        if fence.may_tie:
-            largest, unit = groups.max(survey.pull * (fit.kept.here > 0)), fence.unit[MID]
-            self.odd_pull = np.where(largest > survey.noise[MID], np.minimum(largest, unit), unit)
-            self.odd_pull *= UNSEEN_ROLLOUTS * fence.tied[MID]
+        self.fit, survey, reports = fit, fit.judge.survey, fit.judge.reports
+        self.error = (
+            np.minimum(survey.error, np.maximum(survey.distance, fit.judge.fence[HERE])) / survey.root
+        )
+        self.rollout_freedom = reports.groups.sum(np.minimum(reports.n, 1e6)) - reports.groups.counts
+        self.unit = 0.0  # what one odd rollout differs by
+        if reports.groups.several or survey.typical[HERE] <= survey.noise[HERE]:
+            self.unit = self._unit()
 
-    def read(self, weights: Floats) -> Reading:
-        fit, survey, groups = self.fit, self.fit.fence.survey, self.fit.fence.survey.reports.groups
-        means, weight = group_means(survey, weights)
-        job_mean, share = combined(means, fit.shares), fit.shares.of_job
-        mean, weight = with_job(means, job_mean), weight + (weight == 0)
-        part = weights / groups.each(weight)
-        terms = part * (survey.offset - groups.each(means - survey.centre[MID]))
-        if fit.fence.settings.weighting == "precision" and fit.high_claim.min() > NO_CLAIM:
-            fixed = 1 / (fit.high_claim * weight)  # the fixed-effect model, as asked for
-            stderr = np.sqrt(with_job(fixed, total(share * share * fixed)))
-            return Reading(mean, stderr, Z_975 * stderr, terms)
+    def _unit(self) -> Floats:
+        """0 for a group whose reports show a spread."""
+        survey, groups, ends = (
+            self.fit.judge.survey,
+            self.fit.judge.reports.groups,
+            self.fit.judge.reports.value_range,
+        )
+        counted, noise = self.fit.kept > 0, survey.noise[HERE]
+        least, most = (groups.reduce(end, survey.offset) for end in (np.minimum, np.maximum))
+        at_ends = (groups.sum(1.0 * (survey.offset == groups.each(end))) for end in (least, most))
+        ties = np.maximum(np.maximum(*at_ends), groups.sum(1.0 * (survey.distance <= noise)))
+        is_tied = (4 * ties >= 3 * groups.counts) & (2 * groups.sum(1.0 * survey.has_claim) < groups.counts)
+        odd = np.max(survey.root * survey.distance * counted)
+        unit = ends[1] - ends[0] if ends else abs(survey.centre) or 1.0
+        if groups.several and survey.typical[HERE] > noise:  # a group of a few equal shards ties by chance
+            is_tied &= groups.counts >= 8
+        return is_tied * (min(odd, unit) if odd > noise * survey.cap else unit)
 
-        squares, claimless = terms * terms, (means - job_mean) * (survey.claims == 0)
-        sums = map(groups.sum, (part * part, squares, np.square(part * self.error)))
-        columns = *sums, groups.max(squares), claimless, weight
-        by_group = np.array([*columns, self.odd_pull, self.rollout_freedom]).T.tolist()
-        variances = [_of_group(*figures) for figures in by_group]
-        variances.append(_of_job(variances, share))
-        stderr = np.array(list(map(Variance.stderr, variances, mean.tolist())))
-        return Reading(mean, stderr, np.array(list(map(Variance.margin, variances))), terms)
-
-
-def _of_group(
-    square_parts: float,
-    squares: float,
-    claimed: float,
-    largest_square: float,
-    claimless_gap: float,
-    weight: float,
-    odd_pull: float,
-    rollout_freedom: float,
-) -> Variance:
-    shards = 1 / max(square_parts, 1e-12)  # Kish's effective number
-    seen = squares * shards / max(shards - 1, 0.5)
-    if shards < 1.01:  # a group of one shard that claims no error can only be compared with the others
-        seen += claimless_gap * claimless_gap
-    tails, unseen = 2 * max(largest_square - 9 * seen / shards, 0.0), odd_pull / max(weight, 1)
-    return Variance(seen, claimed, tails, unseen * unseen, max(shards - 1, 1), rollout_freedom)
-
-
-def _of_job(groups: list[Variance], share: Floats) -> Variance:
-    if len(groups) == 1:
-        return groups[0]
-    figures = np.array(list(zip(*map(astuple, groups), strict=True)))
-    (seen, claimed, tails, unseen), (freedom, rollout_freedom) = share * share * figures[:4], figures[4:]
-    portion = seen / (total(seen) or 1.0)
-    of_job = 1 / (total(portion * portion / freedom) or 1 / total(freedom))  # Satterthwaite
-    return Variance(total(seen), total(claimed), tails.max(), unseen.max(), of_job, rollout_freedom.sum())
+    def read(self, kept: Floats, full: Floats) -> Reading:
+        survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
+        mean = mean_of(survey, kept, full)
+        parts = full * kept / groups.each(mean.weight)
+        terms = parts * (survey.offset - groups.each(mean.of_group))
+        squares, shards = terms * terms, 1 / np.maximum(groups.sum(parts * parts), 1e-12)  # Kish's number
+        seen = groups.sum(squares) * shards / np.maximum(shards - 1, 0.5)
+        claimed = groups.sum(np.square(parts * self.error))
+        # A sum that one shard dominates is skewed, and one of rare events may have missed them all.
+        tails = 2 * np.maximum(groups.max(squares) - 9 * seen / shards, 0.0)
+        unseen = np.square(
+            UNSEEN_ROLLOUTS * self.unit / (groups.sum(survey.size * kept) + 2 * UNSEEN_ROLLOUTS)
+        )
+        freedom, rollout_freedom = np.maximum(shards - 1, 1), self.rollout_freedom
+        if is_fixed := survey.settings.weighting == "precision" and precision_cap(self.fit.judge, HERE) > 0:
+            seen, claimed, tails, unseen = 0 * seen, (mean.known > 0) / mean.weight, 0 * seen, 0 * seen
+        planned, means, unknown = survey.planned / groups.total(survey.planned), mean.of_group, 1 - mean.known
+        if groups.several:
+            # A group of one shard that claims no error can only be compared with the others.
+            seen = seen + np.square(means - mean.of_job) * ((shards < 1.01) & (claimed == 0))
+            share = planned * mean.known / max(groups.total(planned * mean.known), TINY)
+            square = share * share
+            portion = square * seen / (groups.total(square * seen) or 1.0)
+            of_job = 1 / (
+                groups.total(portion * portion / freedom) or 1 / groups.total(freedom)
+            )  # Satterthwaite
+            freedom = np.append(freedom, of_job)
+            rollout_freedom = np.append(rollout_freedom, groups.total(rollout_freedom))
+            seen, claimed = (np.append(own, groups.total(square * own)) for own in (seen, claimed))
+            tails, unseen = (np.append(own, groups.most(square * own)) for own in (tails, unseen))
+            means, unknown = (
+                np.append(means, mean.of_job),
+                np.append(unknown, groups.total(planned * unknown)),
+            )
+        means, variance = survey.centre + means, np.maximum(seen, claimed)
+        stderr = np.sqrt(np.where(variance <= np.square(1e-13 * means), unseen, variance))
+        margin = np.maximum(
+            t_975(freedom) * np.sqrt(seen + tails),
+            t_975(np.maximum(rollout_freedom, freedom)) * np.sqrt(np.maximum(variance + tails, unseen)),
+        )
+        means, stderr, margin, unknown = np.array(
+            [means, stderr, Z_975 * stderr if is_fixed else margin, unknown]
+        ).reshape(4, -1)
+        return Reading(means, stderr, margin, unknown, planned, parts, terms)

@@ -11,19 +11,21 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from clippool.model.result import Doubt, GroupResult, MetricResult, Result
+from clippool.model.coverage import are_short, rollout_coverage, unscored_by_metric
+from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Spec, Weighting
-from clippool.pooling.doubt import Interval
-from clippool.pooling.estimator import Fit, clip_bound, fit
-from clippool.pooling.missing import rollout_coverage, widen
-from clippool.pooling.precision import CAP_HEADROOM, NO_CLAIM
-from clippool.pooling.reports import MAX_N, Range, Reports, Settings, Workers
-from clippool.pooling.spans import HI, HUGE, LO, MID, Floats, Ints, Mask, every, total
-from clippool.pooling.verdicts import accused, flags, verdicts
+from clippool.pooling.bound import clip_bound, limits_of_verdict
+from clippool.pooling.doubts import interval_of
+from clippool.pooling.estimator import Weighed, fit, judges_of, on_log_scale, verdict_of
+from clippool.pooling.flags import accused, flags
+from clippool.pooling.interval import Interval
+from clippool.pooling.precision import precision_cap
+from clippool.pooling.reports import Groups, Ints, Mask, Range, Reports, Settings, Workers, count, total
+from clippool.pooling.survey import HERE
 
 # Raise it with any change that alters a result's bits: `clippool verify` recomputes stored results.
-ESTIMATOR_VERSION = 2
+ESTIMATOR_VERSION = 3
 
 MAX_SUSPECTS = 1000
 _NONE = ShardSet()
@@ -35,6 +37,7 @@ class Plan(Struct, frozen=True):
     group_shards: Ints  # planned for each group. Any others are missing, and of no known group.
     metrics: Mapping[str, Range | None] | None
     value_range: Range | None
+    judged: Collection[str]  # the metrics that workers are tested on, beside the first
 
 
 def arguments_of(spec: Spec) -> dict[str, Any]:
@@ -50,6 +53,7 @@ def arguments_of(spec: Spec) -> dict[str, Any]:
         "weighting": spec.weighting,
         "assignment": spec.assignment,
         "own_scores": spec.own_scores,
+        "equal_groups": spec.equal_groups,
     }
 
 
@@ -69,19 +73,22 @@ def pool_counted(
     weighting: Weighting = "auto",
     assignment: Assignment = "unknown",
     own_scores: bool = False,
+    equal_groups: bool = False,
     judged: Collection[str] = (),
     conflicting: ShardSet = _NONE,
 ) -> Result:
     """Pool valid reports, sorted by shard and one per shard. Never raises.
 
-    `values` has the shape (reports, metrics, 3): estimate, precision and n, where an n of 0 is no score for a
-    metric after the first. Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
+    `values` has the shape (reports, metrics, 3): estimate, precision and n, where an n of 0 is no score.
+    Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
     """
     planned, of_report = np.array([total_shards]), None
     if group is not None and len(group_names):
         planned, of_report = np.bincount(group, minlength=len(group_names)), group[shard]
-    plan = Plan(total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range)
-    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, frozenset(judged))
+    plan = Plan(
+        total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
+    )
+    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups)
     return pool_planned(shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting)
 
 
@@ -97,119 +104,152 @@ def pool_planned(
     conflicting: ShardSet,
 ) -> Result:
     """As `pool_counted`, but `group` has one value for each report."""
-    counted, count = ShardSet.of_sorted(shard), len(shard)
+    counted = ShardSet.of_sorted(shard)
     missing = counted.complement(plan.total_shards)
-    if not count:
+    if not len(shard):
         return Result(coverage=0.0, rollout_coverage=0.0, counted=counted, missing=missing)
-
     shard, values = np.asarray(shard, np.int64), np.asarray(values, float)
-    lost = np.zeros(count) if unscored is None else np.asarray(unscored, float)
-    rows = np.arange(count) if group is None else group.argsort(kind="stable")
-    group = np.zeros(count, np.int64) if group is None else np.asarray(group, np.int64)
-    workers = Workers.number(np.ascontiguousarray(worker))
-    ranges: list[Range | None] = list(plan.metrics.values()) if plan.metrics else [None]
-    ranges[0] = ranges[0] or plan.value_range
-
-    def laid_out(rows: Ints, columns: Floats, ends: Range | None) -> Reports:
-        return Reports(rows, shard, columns, lost, group, plan.group_shards, workers, ends)
-
-    scored = {0: laid_out(rows, values[:, 0], ranges[0])}
-    for index in range(1, len(ranges)):
-        if len(own := rows[values[:, index, 2][rows] > 0]):
-            scored[index] = laid_out(own, values[:, index], ranges[index])
-    job = scored[0] if len(scored) == 1 else laid_out(rows, values.max(axis=1), None)
-
-    figures = [MetricResult(coverage=0.0, rollout_coverage=0.0)] * len(ranges)
-    named = np.zeros(len(workers.keys), bool)
+    unscored = np.zeros(len(shard)) if unscored is None else np.asarray(unscored, float)
+    workers = Workers(np.ascontiguousarray(worker))
     with np.errstate(over="ignore", under="ignore"):
-        fits = fit(list(scored.values()), settings, job, by_ratio=len(ranges) > 1)
-        for index, fitted in zip(scored, fits, strict=True):
-            if len(scored[index].present) < len(
-                job.present
-            ):  # a new report could give a group its first score
-                fitted.estimate[[LO, HI]] = -HUGE, HUGE
-            figures[index], of_liars = _figures(fitted, plan)
-            named[scored[index].worker[of_liars]] = True
-
+        figures, named = _pool_metrics(shard, values, unscored, group, workers, plan, settings)
     first = structs.asdict(figures[0])
-    first["flags"] = first["flags"] | {"conflicting": conflicting, "invalid": ShardSet()}
+    first["flags"] = first["flags"] | {"conflicting": conflicting, "invalid": _NONE}
+    first["coverage"] = len(shard) / plan.total_shards
     return Result(
         **first,
-        interval_with_missing=figures[0].interval if ranges[0] else None,
+        interval_with_missing=figures[0].interval if _ranges(plan)[0] else None,
         estimator_version=ESTIMATOR_VERSION,
         counted=counted,
         missing=missing,
+        short=ShardSet.of_sorted(shard[are_short(values[:, :, 2], unscored)]),
         suspect_workers=sorted(name_of(key) for key in workers.keys[named].tolist() if key)[:MAX_SUSPECTS],
-        unscored=int(min(lost.sum(), 2.0**62)),
+        unscored=int(min(total(unscored), 2.0**62)),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )
 
 
-def _figures(fit: Fit, plan: Plan) -> tuple[MetricResult, Mask]:
-    """And which reports' workers to name."""
-    survey, reports = fit.fence.survey, fit.fence.survey.reports
-    judged = verdicts(fit)
-    interval = Interval(fit, judged)
-    low, high, doubts = interval.low, interval.high, list(interval.doubts.values())
-    missing_range = basis = None
-    if widened := widen(interval, plan.total_shards - int(reports.planned.sum())):
-        low, high, missing_range, basis = widened
-        doubts.append(
-            Doubt("missing", float(interval.low[-1] - low[-1]), float(high[-1] - interval.high[-1]))
+def _ranges(plan: Plan) -> list[Range | None]:
+    first, *others = plan.metrics.values() if plan.metrics else [None]
+    return [first or plan.value_range, *others]
+
+
+def _pool_metrics(
+    shard: Ints,
+    values: Any,
+    unscored: Any,
+    group: Ints | None,
+    workers: Workers,
+    plan: Plan,
+    settings: Settings,
+) -> tuple[list[MetricResult], Mask]:
+    """Each metric's figures, and which workers to name."""
+    k, n = len(shard), values[:, :, 2]
+    order = slice(None) if group is None else group.argsort(kind="stable")
+    groups = Groups(None if group is None else group[order], plan.group_shards, k)
+    lacking = unscored[:, None] if n.shape[1] == 1 else unscored_by_metric(n, unscored)
+    is_tested = [at == 0 or name in plan.judged for at, name in enumerate(plan.metrics or [""])]
+
+    judges, weighed, tested = {}, {}, []
+    for at, ends in enumerate(_ranges(plan)):
+        rows, own = order, groups
+        if (scored := count(n[:, at])) < k:
+            if not scored:
+                continue
+            rows = np.arange(k)[order][n[:, at][order] > 0]
+            own = Groups(None if group is None else group[rows], plan.group_shards, scored)
+        reports = Reports(rows, shard, values[:, at], lacking[:, at], own, workers, ends)
+        judges[at] = judges_of(reports, settings, is_tested[at])
+        weighed[at] = Weighed(judges[at][0])
+        if is_tested[at]:
+            tested.append((judges[at], weighed[at]))
+        if is_tested[at] and at and not ends:
+            by_ratio = judges_of(on_log_scale(reports), settings, True)
+            tested.append((by_ratio, Weighed(by_ratio[0])))
+    verdict = verdict_of([own for _, own in tested], k)
+    limits = limits_of_verdict([own for own, _ in tested], k)
+
+    figures, named = [], np.zeros(len(workers.keys), bool)
+    for at in range(n.shape[1]):
+        found = MetricResult(
+            coverage=count(n[:, at]) / plan.total_shards,
+            rollout_coverage=rollout_coverage(n[:, at], lacking[:, at], plan.total_shards),
         )
-    ends = reports.value_range
-    if not ends and (low.min() < 0 or high.max() > 1) and every(reports.are_pass_rates()):
+        if at in weighed and (fitted := fit(weighed[at], verdict)):
+            reports, interval = fitted.judge.reports, interval_of(fitted)
+            is_whole = len(reports.groups.present) == len(groups.present)
+            bound = clip_bound(judges[at], limits, fitted.estimate, is_whole)
+            found = structs.replace(found, clip_bound=bound, **_figures(interval, plan))
+            named[reports.worker[accused(interval)]] = True
+        figures.append(found)
+    return figures, named
+
+
+def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    absent_shards = plan.total_shards - int(reports.groups.total(reports.groups.planned))
+    is_missing = interval.allow_for_missing(
+        absent_shards, len(plan.group_shards) - len(reports.groups.present)
+    )
+    low, high, ends = interval.low, interval.high, reports.value_range
+    if not ends and (low.min() < 0 or high.max() > 1) and reports.are_pass_rates()[~fit.false].all():
         ends = 0.0, 1.0
     if ends:
         low, high = np.maximum(low, ends[0]), np.minimum(high, ends[1])
 
     def shards_of(flagged: Mask) -> ShardSet:
+        if not count(flagged):
+            return _NONE
         shards = reports.shard[flagged]
         shards.sort()
         return ShardSet.of_sorted(shards)
 
-    flagged = flags(fit, judged) | {"undecided": interval.undecided}
-    claim, n = float(fit.high_claim.max()), np.minimum(reports.n + reports.unscored, 1e200)
-    n_cap = survey.size_cap
-    if fit.fence.settings.weighting == "shards":
-        n, n_cap = survey.size, MAX_N
-    figures = MetricResult(
-        estimate=float(fit.estimate[MID]),
-        stderr=float(interval.chance.stderr[-1]),
-        interval=(float(low[-1]), float(high[-1])),
-        other_reading=interval.other_reading,
-        doubts=sorted(doubts, key=lambda doubt: -doubt.below - doubt.above),
-        missing_range=missing_range,
-        missing_range_basis=basis,
-        clip_bound=clip_bound(fit),
-        plain_mean=float(total(n * reports.x) / total(n)),
-        precision_share=fit.precision_share,
-        precision_cap=CAP_HEADROOM * claim if claim > NO_CLAIM else None,
-        coverage=reports.count / plan.total_shards,
-        rollout_coverage=rollout_coverage(reports.n, reports.unscored, plan.total_shards),
-        rollouts=int(min(total(np.minimum(reports.n, n_cap)), 2.0**62)),
-        flags={name: shards_of(mask) for name, mask in flagged.items()},
-        by_group=_by_group(fit, plan, interval.chance.stderr, low, high) if plan.group_names else {},
-    )
-    workers_differ = "workers_differ" in interval.doubts or bool(interval.excused.any())
-    return figures, accused(fit, judged, workers_differ) | interval.outvoting
+    by_shard = survey.settings.weighting == "shards"
+    n = survey.size if by_shard else reports.rollouts
+    return {
+        "estimate": fit.estimate,
+        "stderr": float(interval.chance.stderr[-1]),
+        "interval": (min(float(low[-1]), fit.estimate), max(float(high[-1]), fit.estimate)),
+        "other_reading": interval.other_reading,
+        "doubts": sorted(interval.doubts.values(), key=lambda doubt: -doubt.below - doubt.above),
+        "missing_range": interval.possible[0] if is_missing else None,
+        "missing_range_basis": interval.possible[1] if is_missing else None,
+        "plain_mean": float(total(n * reports.x) / total(n)),
+        "precision_share": fit.precision_share,
+        "precision_cap": precision_cap(fit.judge, HERE) or None,
+        "rollouts": int(
+            min(total(reports.n if by_shard else np.minimum(reports.n, survey.max_size)), 2.0**62)
+        ),
+        "flags": {name: shards_of(mask) for name, mask in flags(interval).items()},
+        "by_group": _by_group(interval, plan, low, high) if plan.group_names else {},
+    }
 
 
-def _by_group(fit: Fit, plan: Plan, stderr: Floats, low: Floats, high: Floats) -> dict[str, GroupResult]:
-    reports, groups = fit.fence.survey.reports, fit.fence.survey.reports.groups
-    rollouts = plan.group_shards * (total(fit.shares.rollouts) / reports.planned.sum())
-    rollouts[reports.present] = fit.shares.rollouts
-    shares = (rollouts / total(rollouts)).tolist()
-    found = [GroupResult(coverage=0.0, rollout_coverage=0.0, share=share) for share in shares]
-    means = fit.means.clip(groups.min(reports.x), groups.max(reports.x))
-    for place, (index, own) in enumerate(zip(reports.present.tolist(), groups.slices, strict=True)):
-        planned = int(reports.planned[place])
-        found[index] = GroupResult(
-            estimate=float(means[place]),
-            stderr=float(stderr[place]),
-            interval=(float(low[place]), float(high[place])),
-            coverage=(own.stop - own.start) / planned,
-            rollout_coverage=rollout_coverage(reports.n[own], reports.unscored[own], planned),
-            share=shares[index],
+def _by_group(interval: Interval, plan: Plan, low: Any, high: Any) -> dict[str, GroupResult]:
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    groups, chance = reports.groups, interval.chance
+    own = slice(len(groups.present))
+    rollouts: Any = np.ones(len(plan.group_shards))
+    if not survey.settings.equal_groups:
+        rollouts = plan.group_shards * (groups.total(survey.planned) / groups.total(groups.planned))
+        rollouts[groups.present] = survey.planned
+    shares = rollouts / total(rollouts)
+    means = np.clip(fit.means, groups.reduce(np.minimum, reports.x), groups.max(reports.x))
+    scored = np.round(groups.sum(reports.n / (reports.n + reports.unscored)) / groups.planned, 12)
+    columns = (means, chance.stderr[own], np.minimum(low[own], means), np.maximum(high[own], means))
+    others = (groups.counts / groups.planned, scored, shares[groups.present], chance.unknown[own])
+    found = [GroupResult(coverage=0.0, rollout_coverage=0.0, share=share) for share in shares.tolist()]
+    table = np.array(np.broadcast_arrays(*columns, *others)).T.tolist()
+    for at, (mean, stderr, least, most, coverage, scored, share, unknown) in zip(
+        groups.present.tolist(), table, strict=True
+    ):
+        mean, stderr, ends = (None, None, None) if unknown == 1 else (mean, stderr, (least, most))
+        found[at] = GroupResult(
+            estimate=mean,
+            stderr=stderr,
+            interval=ends,
+            coverage=coverage,
+            rollout_coverage=scored,
+            share=share,
         )
     return dict(zip(plan.group_names, found, strict=True))

@@ -17,8 +17,7 @@ from clippool.model.rows import are_valid
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Metric, Weighting, check_value_range, key_of
 from clippool.pooling.counted import Plan, pool_planned
-from clippool.pooling.reports import Range, Settings
-from clippool.pooling.spans import Ints
+from clippool.pooling.reports import Ints, Range, Settings
 
 MAX_WHOLE = 2**53
 REMEMBERED_WORKERS = 4096
@@ -43,6 +42,7 @@ def pool(
     unscored: ArrayLike = 0,
     metrics: Mapping[str, Any] | None = None,
     own_scores: bool = False,
+    equal_groups: bool = False,
 ) -> Result:
     """Pool shard reports into an estimate of the mean score over all their rollouts.
 
@@ -54,8 +54,8 @@ def pool(
     report's source, which tells lying workers from hard tasks. `total_shards` is the planned number of
     shards, by default the largest id + 1. `groups` is one name for each report, or each group's shard ids.
 
-    For several metrics, give each of the first three arguments as a dict of columns. After the first metric,
-    an n of 0 or an estimate of NaN is no score. The other keywords mean what they do in a job's spec.
+    For several metrics, give each of the first three arguments as a dict of columns. An n of 0 or an
+    estimate of NaN is then no score for that metric. The other keywords mean what they do in a job's spec.
 
     Invalid reports are left out, and their shards are flagged "invalid". Raises `Invalid` if an argument
     is wrong or no report is valid.
@@ -98,9 +98,14 @@ def pool(
         conflicting = ShardSet.of_sorted(np.unique(ids[rows[differs]]))
 
     plan = Plan(
-        total_shards, names, np.array([total_shards]) if planned is None else planned, ranges, value_range
+        total_shards,
+        names,
+        np.array([total_shards]) if planned is None else planned,
+        ranges,
+        value_range,
+        _judged(metrics),
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, bool(own_scores), _judged(metrics))
+    settings = Settings(rollouts_per_shard, weighting, assignment, bool(own_scores), bool(equal_groups))
     columns = (
         ids[chosen],
         values[chosen],
@@ -155,7 +160,7 @@ def _values(estimates: Any, precisions: Any, ns: Any, metrics: Iterable[str] | N
         x = column("estimates", estimates, metric, len(columns[0][0]) if columns else None)
         p, n = column("precisions", precisions, metric, len(x)), column("ns", ns, metric, len(x))
         p = np.where(np.isnan(p), np.inf, p)  # pandas reads an empty cell, and None, as NaN
-        if columns:
+        if len(names) > 1:
             none = np.isnan(x) | (n == 0)
             x, p, n = np.where(none, 0.0, x), np.where(none, np.inf, p), np.where(none, 0.0, n)
         columns.append((x, p, n))
@@ -163,13 +168,14 @@ def _values(estimates: Any, precisions: Any, ns: Any, metrics: Iterable[str] | N
 
 
 def _are_valid(values: NDArray[np.float64], ranges: list[Range | None]) -> NDArray[np.bool_]:
+    """A report needs a score for some metric, and every score that it has must be valid."""
     by_metric = [
-        are_valid(x, p, n, *(ends or (-np.inf, np.inf))) | (n == 0) & (index > 0)
-        for index, ((x, p, n), ends) in enumerate(zip(values.transpose(1, 2, 0), ranges, strict=True))
+        are_valid(x, p, n, *(ends or (-np.inf, np.inf))) | (n == 0)
+        for (x, p, n), ends in zip(values.transpose(1, 2, 0), ranges, strict=True)
     ]
-    valid: NDArray[np.bool_] = np.all(by_metric, axis=0)
+    valid: NDArray[np.bool_] = np.all(by_metric, axis=0) & (values[:, :, 2] != 0).any(axis=1)
     if not valid.any():
-        index = next(index for index, own in enumerate(by_metric) if not own[0])
+        index = next((index for index, own in enumerate(by_metric) if not own[0]), 0)
         x, p, n = values[0, index]
         raise Invalid(f"no report is valid; in the first, {why_invalid(x, p, n, ranges[index])}")
     return valid

@@ -1,172 +1,107 @@
-"""Step 6: inverse-variance pooling with clipped precisions, and how far to follow it.
+"""Step 7: inverse-variance weights with clipped precisions, and how far to follow them.
 
 A shard's precision comes from the same rollouts as its mean, so the mean by precision, P, is biased if
-scores are skewed or if noisier tasks score differently. The mean by size, N, is not. The estimate moves from
-N toward P only as far as the gain in precision can justify, and comes back to N once they clearly disagree.
+scores are skewed or if noisier tasks score differently. The mean by size, N, is not. The estimate lies
+between the two, and the bound assumes no more than that, and that it is N where `may_help` is false.
 """
 
 import math
 
 import numpy as np
 
-from clippool.pooling.fence import FENCE_END, Fence
-from clippool.pooling.mean import Kept
-from clippool.pooling.reports import WITNESSES
-from clippool.pooling.spans import (
-    HI,
-    HUGE,
-    LO,
-    MID,
-    SIDES,
-    TINY,
-    Floats,
-    Span,
-    fade,
-    loosened,
-    magnitude,
-    quartile_rank,
-    some,
-    total,
-)
-from clippool.pooling.survey import Survey
+from clippool.pooling.reports import HUGE, TINY, WITNESSES, Floats, count, total
+from clippool.pooling.survey import Survey, fade, largest, ordered
+from clippool.pooling.trust import Judge
 
-CAP_HEADROOM = 3.0  # times the high claim
-NO_CLAIM = 1e-120
-FENCE_ERRORS, FORCED_FENCE_ERRORS = 3.5, 8.0
+HEADROOM = 3.0  # the cap, over the precision that 4% of the reports reach
+OWN_ERRORS = 4.0  # no report is believed to be more of its own errors from the centre
 MIN_REPORTS, ENOUGH_REPORTS, MAX_NO_SPREAD = 10, 200, 0.15
-CHANCE_GAIN = 1.1  # noise in the claims alone makes P look this much tighter
-CHANCE_SPREAD = 3.5  # and puts the sharpest claims this far above the noisiest
-GIVE_UP = 2.5  # leashes between P and N, past which the estimate is N
 NOISIEST, SHARPEST, SHARP_WEIGHT = 6, 4, 0.6  # percent of the reports, and the weight of the latter
+CHANCE_SPREAD, CHANCE_GAIN = 3.5, 1.1  # noise in the claims alone gives this ratio, and this tighter a P
+MAX_GAP = 4.5  # standard errors between P and N
 SKEW_CHANCE, SKEW_SLOPE, SKEW_CLEAR = 1.35, 1.75, 4.0
 MAX_STRIDE, PATTERN_CHANCE = 32, 0.3
 
 
-def high_claim(survey: Survey) -> Span:
-    """The precision per rollout that 4% of a group's reports reach, and an eighth of its workers."""
-    reports, count = survey.reports, survey.claims
-    high = reports.groups.at(survey.claims_ascending, np.minimum(WITNESSES + count // 24, count // 2 + 1))
-    high[HI] = np.where(count > 1, high[HI], 1e120)
-    votes = reports.cell_max(survey.claim)
-    voters = reports.cells.count(votes > 0) - 2 * SIDES
-    of_workers = reports.cells.nth(votes, np.minimum(WITNESSES + voters // 8, voters // 2 + 1), 2)
-    limited = reports.judged[::-1] & (voters > 0)
-    return np.maximum(np.where(limited, np.minimum(high, of_workers), high), NO_CLAIM)
+def _sharp(judge: Judge, side: int) -> float:
+    """The precision per rollout that 4% of the reports reach. Absurd ones go to the bottom."""
+    claims, found = judge.survey.claims, judge.absurd[side]
+    rank = min(WITNESSES + (claimed := count(claims)) // 24, claimed // 2 + 1) - side
+    return largest(claims, rank + (0 if found is None else count(found)))
 
 
-def precision_weights(survey: Survey, high: Span, forced: bool) -> tuple[Span, Floats]:
-    """What P multiplies each weight of N by, and the most that a report then pulls.
-
-    It is the clipped claim over the high claim, behind a fence of its own. No spread counts as the cap.
-    """
-    groups, claim = survey.reports.groups, np.where(survey.has_claim, survey.claim, np.inf)
-    relative = np.minimum(claim / groups.each(high[::-1]), CAP_HEADROOM)
-    stray = loosened(survey.stray, groups.each(survey.stray_slack))
-    seen = groups.nth(np.sqrt(relative) * stray, quartile_rank(groups.counts))
-    errors = FORCED_FENCE_ERRORS if forced else FENCE_ERRORS
-    limit = errors * math.sqrt(survey.cap) * np.maximum(seen, np.sqrt(1 / high[::-1]))
-    keep = fade(relative * np.sqrt(survey.heft) * stray, groups.each(limit), FENCE_END)
-    return relative * keep, limit[HI]
+def precision_cap(judge: Judge, side: int) -> float:
+    return HEADROOM * min(_sharp(judge, side), 1e100)
 
 
-def leash_and_shift(fence: Fence, kept: Kept, high: Span) -> tuple[Span, Span] | None:
-    """How far from N the estimate may go, and the correction of P for skew. None if it surely stays."""
-    survey, reports, groups = fence.survey, fence.survey.reports, fence.survey.reports.groups
-    count, no_spread = reports.count + SIDES, reports.count - survey.all_claims - SIDES
-    usable = (count >= MIN_REPORTS) & (no_spread <= MAX_NO_SPREAD * count)
-    if not some(usable):
-        return None
-    claims, ascending = survey.claims, survey.claims_ascending
-    noisy = groups.at(ascending, claims - claims * NOISIEST // 100)
-    sharp = groups.at(ascending, claims * SHARPEST // 100 + 1)
-    usable = usable & (sharp > CHANCE_SPREAD * noisy[::-1]).any(axis=1, keepdims=True)
-    if not some(usable):
-        return None
-    skew = _skew(survey, kept, noisy, sharp)
-    usable = usable * fade(magnitude(skew), np.array(SKEW_CLEAR), 1.5)
-    if not some(usable):
-        return None
+def clipped(judge: Judge, side: int) -> Floats:
+    """Each report's precision per rollout, as it is believed. No spread counts as the cap."""
+    survey, cap = judge.survey, max(precision_cap(judge, side), 1e-120)
+    claim = np.minimum(np.where(survey.has_claim, survey.claim, cap), cap)
+    if survey.settings.weighting == "precision":
+        return claim
+    return np.minimum(claim, np.square(OWN_ERRORS / np.maximum(survey.distance - side * survey.drift, TINY)))
 
-    def kept_norm(terms: Span, new: Floats) -> Span:
-        squares = terms * terms
-        slack = kept.slack(squares[HI]) + new.max() ** 2
-        return np.sqrt(loosened(total(squares * kept.here)[:, None], slack))
 
-    # The standard errors of N and P that the claims imply, times the job's size.
-    most = np.minimum(groups.nth(survey.error, 2 + groups.counts // 40), fence.limit)
-    error = np.minimum(survey.error, groups.each(most))
-    error_n, heft = kept_norm(error, most[HI]), loosened(groups.sum(survey.heft), survey.cap)
-    cap = CAP_HEADROOM * high
-    claim = np.minimum(np.where(survey.has_claim, survey.claim, np.inf), groups.each(cap))
-    precision = loosened(groups.sum(claim * survey.heft), cap[HI] * survey.cap) + NO_CLAIM
-    error_p = np.minimum(np.sqrt(total(heft * heft / precision[::-1]))[:, None], HUGE)
-    gain = np.maximum(1 - CHANCE_GAIN * error_p[::-1] / (error_n + TINY), 0.0)
-    usable = usable * fade(_noise_pattern(survey, kept, error, most), np.array(PATTERN_CHANCE), 2.0)
+def may_help(judge: Judge, side: int) -> bool:
+    """Whether nearly all reports make a claim, and the claims differ by more than chance."""
+    claims, k = judge.survey.claims, judge.reports.count + side
+    claimed = count(claims)
+    if k < MIN_REPORTS or judge.reports.count - claimed - side > MAX_NO_SPREAD * k:
+        return False
+    noisy = largest(claims, claimed - claimed * NOISIEST // 100 + side)
+    return _sharp(judge, side) > CHANCE_SPREAD * noisy
 
-    # Precisions that are all too low must not lengthen the leash, so N's error is at most what is seen.
-    pull = np.minimum(loosened(survey.pull, groups.each(survey.pull_slack)), groups.each(fence.limit))
-    size = np.maximum(survey.heft.sum() - SIDES * survey.cap, 1)
-    unit = np.minimum(error_n, 1.2 * kept_norm(pull, fence.limit[HI])) / size
-    unit *= np.sqrt(np.minimum(count / ENOUGH_REPORTS, 1))  # with fewer, skew would pass unseen
+
+def max_gap(judge: Judge, side: int) -> float:
+    """P is not used if it is farther than this from N."""
+    survey, fence = judge.survey, min(judge.fence[side], HUGE)
+    pulls = survey.root * np.minimum(survey.distance + side * survey.drift, fence)
+    squares = total(pulls * pulls) + side * survey.cap * fence * fence
+    return MAX_GAP * math.sqrt(squares) / max(total(survey.root * survey.root) - side * survey.cap, 1)
+
+
+def followed(survey: Survey, weights: Floats, claim: Floats, gap: float) -> float:
+    """The share of the way from N to P that the gain justifies. `gap` is P - N, and `weights` are N's."""
+    k, kept = survey.reports.count, weights / survey.size
+    errors = np.minimum(survey.error, largest(ordered(survey.error), 2 + k // 40))
+    size, seen = total(weights), math.sqrt(total(np.square(weights * survey.offset)))
+    error_n = math.sqrt(total(weights * errors * errors)) / size + TINY
+    error_p = min(1 / math.sqrt(total(weights * claim)), error_n)
+    gain, skew = max(1 - CHANCE_GAIN * error_p / error_n, 0.0), _skew(survey, kept)
+    # The claims must account for the scatter. Where tasks differ, the sharpest are no better a guide.
+    residual = survey.root * (survey.offset - total(weights * claim * survey.offset) / total(weights * claim))
+    scatter = total(kept * claim * residual * residual) / total(kept)
+    expected = total(
+        kept * claim * np.square(survey.error) * (1 + 2 / np.maximum(survey.reports.n - 3, 1))
+    ) / total(kept)
+    usable = fade(scatter, expected * (1.05 + 3 / math.sqrt(k)) + TINY, 1.15) * fade(
+        abs(skew), SKEW_CLEAR, 1.5
+    )
+    if not gain * usable * gap:
+        return 0.0
+    usable *= fade(_noise_pattern(errors > total(errors) / k), PATTERN_CHANCE, 2.0)
     # Two standard errors, so that the estimate stays in N's interval, unless the gain is small or very large.
-    leash = usable * unit * np.minimum(7 * gain, np.maximum(3.6 * gain, 2.0))
-    beyond_chance, error_p = skew - skew.clip(-SKEW_CHANCE, SKEW_CHANCE), np.minimum(error_p, error_n) / size
-    shift = SKEW_SLOPE * beyond_chance * np.where(beyond_chance > 0, error_p, error_p[::-1])
-    return leash[:, 0], shift[:, 0]
+    unit = min(error_n, 1.2 * seen / size) * math.sqrt(min(k / ENOUGH_REPORTS, 1))
+    limit = usable * unit * min(7 * gain, max(3.6 * gain, 2.0))
+    bias = SKEW_SLOPE * error_p * math.copysign(max(abs(skew) - SKEW_CHANCE, 0.0), skew)
+    corrected = abs(sorted((0.0, gap, gap + bias))[1])
+    return float(max(min(corrected, limit, 2.5 * limit - abs(gap)), 0.0) / abs(gap))
 
 
-def _skew(survey: Survey, kept: Kept, noisy_claim: Span, sharp_claim: Span) -> Span:
+def _skew(survey: Survey, kept: Floats) -> float:
     """A z-score. With skew, the noisiest shards lie to one side and the sharpest to the other."""
-    groups = survey.reports.groups
-    noisy = survey.has_claim & (survey.claim < groups.each(noisy_claim))
-    sharp = SHARP_WEIGHT * (survey.claim > groups.each(sharp_claim[::-1]))
-    sharpness = np.sqrt(survey.claim * survey.reports.n)
-    errors = np.minimum(np.abs(survey.offset) * sharpness, 2.0)
-    contrast = total(np.copysign(errors, survey.offset) * (noisy[MID] - sharp[MID]) * kept.here)
-
-    tested, moves = noisy + sharp, np.minimum(groups.each(survey.drift) * sharpness, 4.0)
-    slack = groups.sum(moves * tested[HI] + errors * (tested[HI] - tested[LO])).max() + 4
-    slack += kept.slack(np.minimum(errors + moves, 2.0) * tested[HI])
-    count = max(survey.all_claims, 2)
-    deviation = math.sqrt((NOISIEST + SHARP_WEIGHT * SHARP_WEIGHT * SHARPEST) / 100 * count)
-    z = (contrast + SIDES * (slack + (abs(contrast) + slack) / count)) / deviation
-    # Many liars drag the median, which would pass for skew.
-    cut = loosened(total(1 - kept.here), kept.slack(np.ones(1)) + 1) / (survey.reports.count - SIDES)
-    sound = fade(cut, np.array(0.02), 4.0)
-    return z * np.where(z > 0, sound, sound[::-1])
+    claim, claims, claimed = survey.claim, survey.claims, count(survey.claims)
+    noisy = survey.has_claim & (claim < largest(claims, claimed - claimed * NOISIEST // 100))
+    sharp = claim > largest(claims, claimed * SHARPEST // 100 + 1)
+    errors = np.copysign(np.minimum(survey.distance * np.sqrt(claim), 2.0), survey.offset)
+    deviation = math.sqrt((NOISIEST + SHARP_WEIGHT * SHARP_WEIGHT * SHARPEST) / 100 * claimed)
+    z = total(errors * (noisy - SHARP_WEIGHT * sharp) * kept) / deviation
+    return float(z * fade(1 - total(kept) / len(kept), 0.02, 4.0))  # many liars drag the median
 
 
-def _noise_pattern(survey: Survey, kept: Kept, error: Span, most: Span) -> Span:
-    """How well a noisy shard predicts another a few ids on. Near 1, they are a suite of their own."""
-    groups, count = survey.reports.groups, survey.reports.count
-    level = loosened(groups.sum(error), most[HI]) / np.maximum(groups.counts - SIDES, 1)
-    noisy = survey.error > groups.each(level[::-1])
-    here, strides = noisy[MID] & (kept.here > 0.5), range(1, MAX_STRIDE + 1)
-    pairs = max(np.count_nonzero(here[stride:] & here[:-stride]) for stride in strides)
-    unsure = np.count_nonzero(noisy[HI] & (kept.high > 0.5) & ~(noisy[LO] & (kept.low > 0.5))) + 1
-    lowest = kept.low - np.maximum(kept.losing, kept.gaining)
-    crosses = (kept.low > 0.5) & (lowest <= 0.5) | (kept.high <= 0.5) & (kept.high + kept.regained > 0.5)
-    unsure += 2 * np.bincount(survey.reports.worker, noisy[HI] & crosses).max()
-    members = np.maximum(np.count_nonzero(here) + SIDES * unsure, 1)
-    follows = np.maximum(pairs + SIDES * (2 * unsure + MAX_STRIDE + 2), 0) / members[::-1]
-    by_chance = np.minimum(members / np.maximum(count - SIDES, 1), 0.9)
-    return np.maximum(np.minimum(follows, 1) - by_chance[::-1], 0) / (1 - by_chance[::-1])
-
-
-def blend(by_size: Span, by_precision: Span, leash: Span, shift: Span) -> Span:
-    """The estimate. It rises with N, so its extremes are at N's."""
-
-    def moved(side: int) -> float:
-        start = by_size[side]
-        gap = by_precision[side] - start
-        corrected = sorted((0.0, gap, gap + shift[side]))[1]
-        # Away from the middle row, take the leash and the gap that carry the estimate farthest that way.
-        helps = (side - MID) * gap > 0
-        length = leash[side if side == MID else HI if helps else LO]
-        other = by_precision[2 * MID - side] - start
-        apart = abs(other) * ((other > 0) == (gap > 0)) if helps else abs(other)
-        return float(
-            start + math.copysign(max(min(abs(corrected), length, GIVE_UP * length - apart), 0), gap)
-        )
-
-    return np.array([moved(LO), moved(MID), moved(HI)])
+def _noise_pattern(noisy: Floats) -> float:
+    """How well a noisy shard predicts another a few ids on. Near 1, they are a suite with its own mean."""
+    pairs = max(count(noisy[stride:] & noisy[:-stride]) for stride in range(1, MAX_STRIDE + 1))
+    by_chance = min(count(noisy) / len(noisy), 0.9)
+    return (pairs / max(count(noisy), 1) - by_chance) / (1 - by_chance)

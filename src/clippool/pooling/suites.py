@@ -1,8 +1,7 @@
-"""Step 4: tell a suite from broken workers, by the ids of the doubtful shards.
+"""Step 5: tell a suite from broken workers, by declared groups or by the ids of the shards.
 
-Workers break without regard to the ids that they are dealt. So where the doubtful shards fill a block of ids,
-or a stride, that several workers share, a hard or costly suite is the likelier reading. The bound assumes
-nothing about this step: it allows for either answer on every report that could regain weight by it.
+This step can only give weight back, and never to an absurd report. The bound assumes nothing about its
+answers, so it is free to guess.
 """
 
 import math
@@ -10,9 +9,9 @@ from typing import Any
 
 import numpy as np
 
-from clippool.pooling.reports import WITNESSES
-from clippool.pooling.spans import MID, Floats, Ints, Mask, some
-from clippool.pooling.survey import Survey
+from clippool.pooling.reports import HUGE, WITNESSES, Floats, Ints, Mask, count
+from clippool.pooling.survey import HERE
+from clippool.pooling.trust import NEAR, Judge
 
 DOUBTED = 0.25  # the share of its weight that a worker stands to lose
 ENOUGH_WITNESSES = 8  # so many do not line up by chance, even if a tenth of the workers are broken
@@ -21,26 +20,48 @@ STRIDES_TRIED = MAX_BANDS = 8
 CONSTANT = 0.9  # the share of a worker's reports that are equal
 
 
-def in_suites(survey: Survey, lost: Floats) -> Mask:
-    """Which reports lie in a suite. `lost` is the share of its weight that each stands to lose."""
-    reports, sent = survey.reports, np.maximum(survey.reports.sent, 1)
+def in_groups(judge: Judge, lost: Floats) -> Mask:
+    """Which workers their groups account for. `lost` is the share of its weight that each report would lose.
+
+    The group's other workers lie at least half as far the same way, or scatter as far, or there are none.
+    """
+    survey, reports, fence = judge.survey, judge.reports, judge.fence[HERE]
+    own = np.copysign(np.minimum(judge.believable(HERE), fence), survey.offset)
+    others = reports.of_others(
+        np.ones(reports.count) if (found := judge.absurd[HERE]) is None else 1.0 - found
+    )
+    theirs, spread = (reports.of_others(values) / np.maximum(others, 1) for values in (own, np.abs(own)))
+    is_sole = (others < WITNESSES) & (reports.groups.each(reports.groups.counts) >= 2 * others + WITNESSES)
+    is_noisy = (others >= ENOUGH_WITNESSES) & (
+        spread > np.maximum(np.abs(own) / 2, NEAR * survey.typical[HERE])
+    )
+    lean, explained = (reports.worker_sum(lost * x) for x in (own, np.where(is_sole | is_noisy, own, theirs)))
+    return (lean != 0) & (2 * explained * np.sign(lean) >= np.abs(lean))
+
+
+def in_patterns(judge: Judge, lost: Floats) -> Mask:
+    """Which workers' doubted shards fill a block of ids, or a stride, that several workers share.
+
+    Workers break without regard to the ids that they are dealt, so a suite is then the likelier reading.
+    """
+    survey, reports = judge.survey, judge.reports
+    sent, named = np.maximum(reports.sent, 1), reports.workers.named
 
     def mean_of(values: Floats) -> Floats:
-        return np.bincount(reports.worker, values, reports.workers) / sent
+        return reports.worker_sum(values) / sent
 
-    mean, doubted = mean_of(survey.offset), (mean_of(lost) > DOUBTED) & reports.named
-    excused, may_witness = np.zeros(reports.workers, bool), reports.named
-    if some(busy := doubted & reports.busy[MID]):
+    doubted, excused = (mean_of(lost) > DOUBTED) & named, np.zeros(len(sent), bool)
+    mean, may_witness = mean_of(survey.offset), named
+    if survey.changes > 1 and count(busy := doubted & (mean_of(survey.reference) < 1)):
         # Volume alone makes no worker a liar. One that fails fast gives itself away by one score for all.
-        highest = reports.worker_max(reports.cell_max(reports.x), -np.inf).take(reports.worker)
-        lowest = -reports.worker_max(reports.cell_max(-reports.x), -np.inf).take(reports.worker)
-        constant = np.maximum(mean_of(reports.x == highest), mean_of(reports.x == lowest)) >= CONSTANT
-        excused = busy & ~constant & (2 * sent[busy & ~constant].sum() > reports.count)
-        may_witness = reports.named & ~(busy & constant)
+        ends = (x == reports.each(reports.worker_max(x, -HUGE)) for x in (reports.x, -reports.x))
+        is_constant = np.maximum(*map(mean_of, ends)) >= CONSTANT
+        excused = busy & ~is_constant & (2 * sent[busy & ~is_constant].sum() > reports.count)
+        may_witness = named & ~(busy & is_constant)
 
     for side, lean in ((1, mean), (-1, -mean)):
         accused, witnesses = doubted & (lean > 0), np.zeros(reports.count, np.int64)
-        if not some(accused):
+        if not count(accused):
             continue
         # Each accused worker needs witnesses that are a quarter to a half as far out as it is.
         nearest = lean[accused].min()
@@ -48,7 +69,7 @@ def in_suites(survey: Survey, lost: Floats) -> Mask:
         for power in sorted(set(band[accused].tolist()))[:MAX_BANDS]:
             level = math.ldexp(nearest, power - 2)
             alike = (lean > level) & may_witness
-            if np.count_nonzero(alike) >= WITNESSES:
+            if count(alike) >= WITNESSES:
                 of_alike, own = alike[reports.worker], (alike & accused & (band == power))[reports.worker]
                 fits = of_alike | (side * survey.offset > level)
                 for pattern in (*_blocks(of_alike, fits), *_strides(reports.shard, of_alike, fits)):
@@ -56,9 +77,9 @@ def in_suites(survey: Survey, lost: Floats) -> Mask:
                     witnesses = np.maximum(witnesses, own * found)
         if witnesses.max() >= WITNESSES:
             # Among many broken workers a few line up by chance, so each that none explains raises the bar.
-            unexplained = int(np.count_nonzero(accused & (mean_of(witnesses >= WITNESSES) < 0.5)))
+            unexplained = int(count(accused & (mean_of(witnesses >= WITNESSES) < 0.5)))
             excused |= mean_of(witnesses >= min(WITNESSES + 2 * unexplained, ENOUGH_WITNESSES)) >= 0.5
-    return excused[reports.worker]
+    return excused
 
 
 def _blocks(of_alike: Mask, fits: Mask) -> list[Ints]:
@@ -80,7 +101,7 @@ def _strides(shard: Ints, of_alike: Mask, fits: Mask) -> list[Ints]:
         remainder = shard - shard // stride * stride  # twice as fast as %
         members = np.bincount(remainder)
         pure = (np.bincount(remainder, fits) >= STRIDE_PURITY * members) & (members >= 2 * WITNESSES)
-        if some(pure):
+        if count(pure):
             patterns.append(np.where(pure[remainder], remainder, -1))
     return patterns
 

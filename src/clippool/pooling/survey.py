@@ -1,136 +1,175 @@
-"""Step 1: cap each report's n, and measure how far it lies from its group's median."""
+"""Step 1: what is usual in the job, and how far each report lies from it.
+
+A neighbour is the same job with one report removed or replaced. Every threshold takes a `side`: HERE is its
+value in this job, and no neighbour's is below STRICT or above LENIENT. Only `bound.py` asks for those two,
+so to learn what the estimator does, read `side` as 0.
+"""
 
 import math
+from collections.abc import Iterator
+from functools import cached_property
+from itertools import product
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from clippool.pooling.reports import MAX_N, MIN_WORKERS, WITNESSES, Reports, Settings
-from clippool.pooling.spans import (
-    HI,
-    HUGE,
-    LO,
-    MID,
-    SIDES,
-    TINY,
-    Floats,
-    Ints,
-    Segments,
-    Span,
-    loosened,
-    magnitude,
-    middle_rank,
-    quartile_rank,
-    some,
-)
+from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count
 
-WILD_N = 1000.0  # times the upper quartile: no number of witnesses makes it believed
-ABSURD_CLAIM = 1e5  # times the upper quartile of precision per rollout
-EXPLAINED_ERRORS = 4.0  # one wild rollout moves a shard's mean by about the error that the shard then claims
+HERE, LENIENT, STRICT = SIDES = 0, 1, -1  # in this order, a side also indexes a list of three values
+
+MIN_WORKERS = 5  # fewer cannot outvote a liar and still leave three witnesses
+ABSURD_N = 1000.0  # times the usual n: no number of witnesses makes it believed
 ROUNDING = 1e-13
 
 
-def size_caps(reports: Reports, settings: Settings) -> list[float]:
-    """The most that a report is believed to weigh: first here, then each other value on a neighbour.
+def largest(ascending: Floats, rank: int, past_end: float = 0.0) -> float:
+    """The value at a rank, where the largest has rank 1."""
+    return HUGE if rank < 1 else past_end if rank > len(ascending) else float(ascending[-rank])
 
-    It is a power of two, so that it seldom has other values. The fit is run once for each.
-    """
+
+def ordered(values: Floats) -> Floats:
+    values = values.copy()
+    values.sort()
+    return values
+
+
+def upper_quartile(values: int) -> int:
+    """Its rank. Never the largest, which one report could set."""
+    return max(values // 4 + 1, 2)
+
+
+def fade(value: Floats, start: Floats, end: float) -> Floats:
+    """1 up to `start`, 0 from `end` times `start`, and linear between."""
+    return np.maximum(1 - np.maximum(value - start, 0.0) / ((end - 1) * start), 0.0)
+
+
+class Layout(NamedTuple):
+    """Choices that take few values, so that the bound can try each one that a neighbour might make."""
+
+    cap: float  # the largest n that is believed
+    quota: float  # of each worker's reports that help to say what is usual
+    workers_vote: bool  # or else, with few workers that sent several reports, every report does
+
+
+def layouts(reports: Reports, settings: Settings, is_tested: bool) -> Iterator[Layout]:
+    """This job's first, and then every other that a neighbour could have."""
+    several, alone = count(reports.sent > 1), count(reports.sent == 1)
+    tests = [
+        is_tested and several + side >= MIN_WORKERS and 2 * alone - 5 * side < reports.count for side in SIDES
+    ]
+    options: tuple[list[Any], ...] = _caps(reports, settings), _quotas(reports, several + alone), tests
+    return map(Layout._make, product(*(dict.fromkeys(own) for own in options)))
+
+
+def _powers_of_two(here: float, most: float, least: float) -> list[float]:
+    """The next above `here`, and then the next above each value from `least` to `most`."""
+    first, last, own = (math.frexp(min(value, 2 * MAX_N))[1] for value in (least, most, here))
+    return [2.0**power for power in (own, *range(first, last + 1))]
+
+
+def _caps(reports: Reports, settings: Settings) -> list[float]:
     if settings.weighting == "shards":
         return [1.0]
-    n, count, declared = reports.rollouts, reports.count, settings.rollouts_per_shard or math.inf
-
-    def caps(*believed: float) -> list[float]:
-        lowest, here, highest = (math.frexp(1.5 * min(value, MAX_N))[1] for value in believed)
-        powers = [here, *range(lowest, highest + 1)] if count >= WITNESSES else [here]
-        return list(dict.fromkeys(min(2.0**power, declared) for power in powers))
-
-    least, most = float(n.min()), float(n.max())
-    if len(whatever_is_believed := caps(least, least, most)) == 1 and (count >= WITNESSES or least == most):
-        return whatever_is_believed
-    # The most of: the usual n, one that three workers show, and any group's median.
-    job, groups = reports.job, reports.groups
-    usual = job.nth(n, quartile_rank(count), past_end=1.0)
-    plausible = n * (n <= WILD_N * usual)
-    largest = reports.worker_max(np.array([reports.cell_max(row) for row in plausible]), 0.0)
-    rank = WITNESSES + (np.count_nonzero(reports.sent == 1) - 2 * SIDES) // 100
-    believed = np.maximum(usual, reports.fleet.nth(largest, rank))
-    if some(few_workers := np.count_nonzero(reports.sent) - SIDES < MIN_WORKERS):
-        believed = np.maximum(believed, job.nth(plausible, WITNESSES + count // 100) * few_workers)
-    if len(groups) > 1:
-        believed = np.maximum(believed, groups.nth(plausible, np.maximum(middle_rank(groups.counts), 2)))
-    return caps(*believed.max(axis=1).tolist())
+    n, declared = reports.rollouts, settings.rollouts_per_shard or math.inf
+    ascending, k = ordered(n), reports.count
+    if k < WITNESSES:  # too few to say, and there is no bound
+        return [min(_powers_of_two(*[1.25 * ascending[0]] * 3)[0], declared)]
+    believed = [largest(ascending, upper_quartile(k) - side, 1.0) for side in SIDES]
+    if largest(ascending, 1) > believed[STRICT] and believed[STRICT] < declared:
+        for side in SIDES:  # a larger n is believed if three workers show it, or with few workers, reports
+            plausible = n * (n <= ABSURD_N * believed[side])
+            rank = WITNESSES + max(count(reports.sent == 1) - 2 * side, 0) // 200
+            shown = largest(ordered(reports.worker_max(plausible)), rank - side)
+            if count(reports.sent) - side < MIN_WORKERS:
+                shown = max(shown, largest(ordered(plausible), WITNESSES + k // 100 - side))
+            believed[side] = max(believed[side], shown)
+    return [min(cap, declared) for cap in _powers_of_two(*(1.25 * value for value in believed))]
 
 
-def _among(span: Span, values: Floats, groups: Segments) -> Span:
-    """However the reference changes, one new report cannot carry its median past all the others."""
-    return np.where(groups.counts < WITNESSES, span, span.clip(groups.min(values), groups.max(values)))
+def _quotas(reports: Reports, workers: int) -> list[float]:
+    """A worker that fails fast can take most of a job, and must not outvote the rest by that."""
+    spare = 4 + reports.count / 400
+    if reports.most_sent < max(spare, 8) or workers < MIN_WORKERS - 2:
+        return [math.inf]
+    sent = ordered(reports.sent)
+    usual = [largest(sent, max((workers + 1 - side) // 2, 1)) + side for side in SIDES]
+    quotas = _powers_of_two(*(1.5 * max(usual[side], 1) + spare + side / 400 for side in SIDES))
+    quotas = [quota if quota <= reports.most_sent else math.inf for quota in quotas]
+    return [math.inf] * (workers < MIN_WORKERS - 1) + quotas + [math.inf] * (workers == MIN_WORKERS - 1)
 
 
 class Survey:
-    """Arrays have one value for each report, and spans one column for each group."""
+    """A report weighs `size`. Its `distance` from the median is per rollout, so all sizes compare."""
 
-    def __init__(
-        self, reports: Reports, settings: Settings, cap: float, tether: tuple[Span, Span] | None = None
-    ) -> None:
-        """A `tether` is an anchor for each group's centre, and the reach of that centre and its spread."""
-        self.reports, self.cap = reports, cap
-        groups, reference, changes = reports.groups, reports.reference, reports.changes
-        middle, quartile = middle_rank(reference.counts), quartile_rank(reference.counts)
+    def __init__(self, reports: Reports, settings: Settings, is_tested: bool, layout: Layout) -> None:
+        self.is_tested = is_tested  # whether this metric tests workers
+        self.reports, self.settings, (self.cap, quota, self.workers_vote) = reports, settings, layout
+        x, by_shard = reports.x, settings.weighting == "shards"
+        self.max_size = (
+            1.0 if by_shard else settings.rollouts_per_shard or (MAX_N if settings.own_scores else self.cap)
+        )
+        self.size = np.minimum(reports.rollouts, self.max_size)
+        groups = reports.groups  # a group's share is its planned shards times their mean size
+        self.planned = groups.planned * groups.sum(self.size) / groups.counts
+        if settings.equal_groups:
+            self.planned = np.ones_like(self.planned)
+        self.root = np.sqrt(self.size if self.max_size <= self.cap else np.minimum(self.size, self.cap))
 
-        def usual(values: Floats, rank: Ints, past_end: float = 0.0) -> Span:
-            span = reference.nth(values[reports.in_reference], rank, changes, past_end)
-            return _among(span, values, groups) if reference is not groups else span
+        # What is usual is read from the reference: each worker's first `quota` reports.
+        self.reference: Any = slice(None)
+        self.changes = 1  # how many of the reference's values a neighbour can differ in
+        if quota < math.inf:
+            turn, first = np.empty(reports.count, np.int64), reports.sent.cumsum() - reports.sent
+            turn[reports.worker.argsort(kind="stable")] = np.arange(reports.count) - first.repeat(
+                reports.sent
+            )
+            self.reference, self.changes = turn < quota, 2
+        self.ascending = ordered(x[self.reference])
+        k = len(self.ascending)
+        lower, upper = k // 2 + 1, (k + 1) // 2
+        self.centre = (largest(self.ascending, lower) + largest(self.ascending, upper)) / 2
+        least, most = (
+            largest(self.ascending, lower + self.changes, -HUGE),
+            largest(self.ascending, upper - self.changes),
+        )
+        self.shift = max(most - self.centre, self.centre - least) * (1 + 1e-6)  # of a neighbour's centre
+        self.drift = self.shift * float(self.root.max())  # of any distance on a neighbour
+        self.offset = x - self.centre
+        self.distance = self.root * np.abs(self.offset)
+        self.distances = ordered(self.distance)
 
-        # A report weighs `size`. It is judged by `heft`, so that a shard known to be large is not far for it.
-        self.size_cap = cap if settings.weighting == "shards" else float(settings.rollouts_per_shard or cap)
-        self.heft, self.size = np.minimum(reports.rollouts, cap), np.minimum(reports.rollouts, self.size_cap)
-        self.heaviest = groups.max(self.heft)
-        root = np.sqrt(self.heft)
+        # A precision too fine for a float to bear out says "no spread", as inf does, and is no claim.
+        sharpness = np.sqrt(reports.precision)
+        self.has_claim = sharpness * (ROUNDING * np.abs(x) + 1e-34) < 1
+        self.error = self.has_claim * self.root / sharpness  # the distance that its own noise accounts for
+        per = reports.n if by_shard else np.minimum(reports.n, self.max_size)
+        self.claim = np.where(self.has_claim, reports.precision / per, 0.0)
+        self.claims = ordered(self.claim)
 
-        ascending = reference.sorted(reports.x[reports.in_reference])
-        above = reference.at(ascending, middle, changes, -HUGE)
-        below = reference.at(ascending, reference.counts // 2 + 1, changes, -HUGE)
-        self.centre = np.array([below[LO], (below[MID] + above[MID]) / 2, above[HI]])
-        if reference is not groups:
-            self.centre = _among(self.centre, reports.x, groups)
-        if tether:
-            anchor, reach = tether
-            self.centre = np.minimum(np.maximum(self.centre, anchor - reach[::-1]), anchor + reach)
-        self.drift = np.abs(self.centre - self.centre[MID]).max(axis=0) * (1 + 1e-6)
-        self.noise = ROUNDING * cap * magnitude(self.centre) + cap * TINY
+        seen = self.distances if self.changes == 1 else ordered(self.distance[self.reference])
+        errors = ordered(self.error[self.reference])
+        noise = [
+            ROUNDING * math.sqrt(self.cap) * max(abs(self.centre) + side * self.shift, 0) + TINY
+            for side in SIDES
+        ]
+        self.noise = noise  # any less distance is rounding
+        self.typical = [
+            max(
+                largest(seen, upper_quartile(k) - side * self.changes) + side * self.drift,
+                largest(errors, max(upper, 2) - side * self.changes),
+                noise[side],
+            )
+            for side in SIDES
+        ]
 
-        self.offset = reports.x - groups.each(self.centre[MID])
-        self.stray = root * np.abs(self.offset)  # alike for small and large shards
-        self.pull = root * self.stray  # how hard the report pulls on the mean
-        self.stray_slack, self.pull_slack = np.sqrt(self.heaviest) * self.drift, self.heaviest * self.drift
+    def is_tied(self, rank: int, side: int) -> bool:
+        """Whether fewer than `rank` reports differ from the median."""
+        return largest(self.distances, rank + side) - side * self.drift <= self.noise[side]
 
-        # A precision too fine for a float to bear out says "no spread", as inf does.
-        precision = np.maximum(reports.precision, 1e-100)
-        sharpness = np.sqrt(precision)
-        self.has_claim = sharpness * (ROUNDING * np.abs(reports.x) + 1e-34) < 1
-        self.error = self.has_claim * self.heft / sharpness  # the pull that its own noise accounts for
-        self.claim = np.where(self.has_claim, precision / reports.n, 0.0)
-        self.claims, self.claims_ascending = groups.count(self.has_claim), groups.sorted(self.claim)
-        self.all_claims = reports.job.count(self.has_claim)
-        usual_claim = groups.at(self.claims_ascending, quartile_rank(self.claims))
-        self.absurd_claim = ABSURD_CLAIM * usual_claim
-        self.absurd_claim[self.claims - SIDES < 2] = np.inf
-
-        seen = loosened(usual(self.stray, quartile), self.stray_slack)
-        self.typical_stray = np.maximum(np.maximum(seen, usual(self.error / root, middle)), TINY)
-        self.usual_root = usual(root, quartile, 1.0)
-        if tether:
-            self.typical_stray = np.minimum(self.typical_stray, reach * self.usual_root)
-        self.typical = self.typical_stray * self.usual_root
-
-    def is_nil(self, pull: Span) -> Span:
-        return pull[::-1] <= self.noise
-
-    def unit(self) -> Span:
-        """How much one odd rollout is taken to differ, where the reports tie and so give no scale."""
-        if ends := self.reports.value_range:
-            return np.full_like(self.centre, ends[1] - ends[0])
-        unit = magnitude(self.centre)
-        unit[HI] = np.maximum(unit[HI], unit[LO] == 0)
-        unit[MID] += unit[MID] == 0
-        unit[LO] = np.where(self.drift == 0, unit[MID], np.minimum(unit[LO], 1.0))
-        return unit
+    @cached_property
+    def rank(self) -> Floats:
+        """From -1 to 1: the share of the reference that lies below each report, less the share above."""
+        order, ascending = self.reports.x.argsort(), self.ascending
+        x, rank = self.reports.x[order], np.empty(len(order))
+        rank[order] = ascending.searchsorted(x) + ascending.searchsorted(x, "right")
+        return rank / len(ascending) - 1

@@ -1,115 +1,161 @@
-"""Step 3: judge each worker across all its groups and metrics. Each report is compared with its own group."""
+"""Steps 3 and 4: down-weight reports that are farther out than honest ones get, and workers that stand apart.
+
+Honest extremes scatter, so they turn up at workers that also have an ordinary report. Each such worker votes
+for its farthest report, and the votes set the fence and the levels at which a worker is cut.
+"""
+
+import math
+from functools import cached_property
 
 import numpy as np
-from msgspec import Struct
-from msgspec.structs import astuple
 
-from clippool.pooling.fence import NEAR_TYPICALS, TOUCHED, Fence
-from clippool.pooling.lean import Lean
-from clippool.pooling.reports import WITNESSES
-from clippool.pooling.spans import (
-    HI,
-    HUGE,
-    LO,
-    MID,
-    SIDES,
-    Floats,
-    Span,
-    fade,
-    loosened,
-    middle_rank,
-    some,
-    total,
-)
+from clippool.pooling.proof import EXPLAINED_ERRORS, absurd
+from clippool.pooling.reports import HUGE, WITNESSES, Floats, count
+from clippool.pooling.survey import LENIENT, SIDES, STRICT, Survey, fade, largest, ordered
 
-LONE_TYPICALS, ALL_FAR_END = 2.5, 1.3
-LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_EVENTS, LEAN_END = 4.0, 5.0, 2.4, 1.35
-LEAST_TRUST = 1e-30  # so that a group whose workers are all cut still has a mean
+NEAR, LONE, FENCE = 1.55, 2.5, 7.0  # in typical distances
+VOTES = 2.5  # the fence, in vouched distances
+FENCE_END, TRUST_END = 2.0, 1.3
+CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
+TIED_ROLLOUTS, SMALL_JOB = 4.0, 1000
+LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_REPORTS = 4.2, 4.0, 8
 
 
-class Trust(Struct, frozen=True):
-    """From 0 to 1, for each worker."""
+class Judge:
+    """One metric's tests. Each list has a value for each side. A weight of 1.0 stands for all being 1."""
 
-    level: Span
-    in_suite: Span  # the most that it regains if its shards prove to be a suite
-    # For the two workers that a neighbour's change touches: the least for each, and the most for either.
-    if_losing: Floats
-    if_gaining: Floats
-    if_touched: Floats
+    def __init__(self, survey: Survey) -> None:
+        self.survey, self.reports = survey, survey.reports
+        self.absurd = [absurd(survey, side) for side in SIDES]
+        self._farthest: dict[int, Floats] = {}
+        self.liars = [0, 0, 0]
+        if survey.workers_vote:
+            self.nearest = -self.reports.worker_max(-survey.distance, -HUGE)
+            self.votes = [self._votes(side) for side in SIDES]
+        self.fence = [HUGE if survey.settings.own_scores else self._fence(side) for side in SIDES]
 
-    def least(self, other: "Trust") -> "Trust":
-        return Trust(*map(np.minimum, astuple(self), astuple(other)))
+    def believable(self, side: int) -> Floats:
+        """The distances, with 0 for absurd reports."""
+        found = self.absurd[side]
+        return self.survey.distance if found is None else self.survey.distance * ~found
 
+    def farthest(self, side: int) -> Floats:
+        """Each worker's largest believable distance."""
+        found = self.absurd[side]
+        key = 0 if found is None else count(found)  # each side's set holds the next one's
+        if key not in self._farthest:
+            self._farthest[key] = self.reports.worker_max(self.believable(side))
+        return self._farthest[key]
 
-def judge(fence: Fence) -> Trust:
-    reports = fence.survey.reports
-    if reports.most_sent == 1:
-        ones = np.ones((3, reports.workers))
-        return Trust(ones, ones, *ones)
-    trust = _all_far(fence).least(_leaning(fence))
-    return Trust(*(np.maximum(values, LEAST_TRUST) for values in astuple(trust)))
+    def _votes(self, side: int) -> Floats:
+        survey, several = self.survey, self.reports.sent > 1
+        typical, slack = survey.typical[side], side * survey.drift
+        all_far = count(several & (self.nearest > NEAR * typical + slack))
+        self.liars[side] = max(all_far - 2 * side - CHANCE_ALL_FAR, 0)
+        return ordered(self.farthest(side) * (several & (self.nearest <= typical + slack)))
 
+    def _vote(self, rank: int, side: int) -> float:
+        """A change can take two workers' votes away, but can raise only that of the new report's sender."""
+        return largest(self.votes[side], rank + (0, -1, 2)[side]) + side * self.survey.drift
 
-def _all_far(fence: Fence) -> Trust:
-    """Cut a worker whose every report is farther out than sound workers' often are. Few reports suffice."""
-    survey, reports = fence.survey, fence.survey.reports
-    cells, typical, count = reports.cells, survey.typical_stray, reports.groups.counts - SIDES
-    votes = cells.sorted(reports.cell_max(survey.stray) * fence.sound)
+    def _vouched(self, side: int) -> float:
+        survey = self.survey
+        if survey.workers_vote:  # some liars get a vote by luck, so the more there are, the more it takes
+            return self._vote(WITNESSES + self.liars[side] // 2, side)
 
-    def vote(rank: Span | int) -> Span:
-        return loosened(cells.at(votes, rank, TOUCHED), survey.stray_slack)
+        def at(ascending: Floats, rank: int) -> float:
+            return largest(ascending, rank - side) + side * survey.drift
 
-    # The fewer reports a worker has, the farther out they must all be.
-    several = np.maximum(vote(WITNESSES + count // 25), NEAR_TYPICALS * typical)
-    pair = np.maximum(vote(WITNESSES + count // 200), NEAR_TYPICALS * typical)
-    lone = np.full(pair.shape, HUGE)
-    if some(fence.has_liars):
-        among_liars = np.maximum(np.maximum(1.2 * vote(fence.quorum), LONE_TYPICALS * typical), pair)
-        lone = np.where(fence.has_liars[::-1], among_liars, HUGE)
-    levels = np.where(reports.judged[::-1], np.array([lone, pair, several]), HUGE)
+        # Every report votes. Liars can too, so a vote is held to what is common, or explained by its error.
+        distance, k = self.believable(side), self.reports.count
+        ascending = survey.distances if distance is survey.distance else ordered(distance)
+        third, common = at(ascending, WITNESSES), WITNESSES * at(ascending, WITNESSES + k // 100)
+        if third <= common:
+            return third
+        return max(common, at(ordered(np.minimum(distance, EXPLAINED_ERRORS * survey.error)), WITNESSES))
 
-    sent, nearest = reports.to_cells(reports.sent), -reports.cell_max(-survey.stray)
-    nearest = loosened(nearest, cells.each(survey.stray_slack))
-    for_lone, for_pair, for_several = cells.each(levels)
-    level = np.where(sent > 2, for_several, np.where(sent == 2, for_pair, for_lone))
-    trust = reports.worker_max(fade(nearest, level, ALL_FAR_END), 0.0)
-    trust[:, reports.sent == 0] = 1.0  # with no score for this metric
-    if_gaining = reports.worker_max(fade(nearest[HI:], for_several[:MID], ALL_FAR_END)[0], 0.0)
-    # A worker with two near reports keeps one, whichever it loses.
-    safe = np.where(cells.each(reports.judged[HI]), fence.near[LO], reports.cell_sent)
-    return Trust(trust, np.ones((3, 1)), 1.0 * (reports.worker_sum(safe) >= 2), if_gaining, np.ones(1))
+    def _fence(self, side: int) -> float:
+        survey, k, ends = self.survey, self.reports.count, self.reports.value_range
+        fence = max(FENCE * survey.typical[side], VOTES * self._vouched(side))
+        if not survey.is_tied((k + 1) // 2, side):
+            return fence
+        # Most shards tie, so the others are the finding, and only the scores' range says what is far.
+        size = max(abs(survey.centre) + side * survey.shift, 1.0)
+        is_small = not survey.workers_vote or k - side <= SMALL_JOB
+        if ends or (is_small and abs(survey.centre - 0.5) - side * survey.shift <= 0.5):
+            return max(fence, math.sqrt(survey.cap) * (ends[1] - ends[0] if ends else 1.0))
+        if survey.is_tied(2 * WITNESSES + 1, side):
+            return max(fence, TIED_ROLLOUTS * size / math.sqrt(survey.cap))
+        return fence
 
+    def suite_fence(self, side: int) -> float:
+        """For a report that proves to lie in a suite, any workers are witnesses."""
+        survey, groups, farthest = self.survey, self.reports.groups, self.farthest(side)
+        ascending = ordered(farthest if groups.several else farthest * self.reports.workers.named)
+        second, third = (largest(ascending, rank - side) + side * survey.drift for rank in (2, WITNESSES))
+        if VOTES * second > self.fence[side] and (groups.several or survey.changes > 1):
+            # Two suffice where they are busy, or most of a declared group.
+            common = largest(survey.distances, WITNESSES + self.reports.count // 100 - side)
+            if groups.several:
+                by_group = survey.distance[np.lexsort((survey.distance, groups.each(groups.present)))]
+                ranks = np.maximum(groups.counts // 2 + 1 - side, 1)
+                medians = np.where(ranks > groups.counts, 0, by_group[groups.counts.cumsum() - ranks])
+                common = max(common, medians.max(), HUGE * (side == LENIENT and groups.counts.min() < 2))
+            third = max(third, min(second, WITNESSES * (common + side * survey.drift)))
+        return max(self.fence[side], VOTES * third)
 
-def _leaning(fence: Fence) -> Trust:
-    """Cut a worker whose pulls add up to more than chance allows. With many reports, a small shift shows."""
-    survey, reports, lean = fence.survey, fence.survey.reports, Lean(fence)
-    fleet, sent = reports.fleet, reports.sent
-    # A worker with large shards counts as having its share of the rollouts' worth of reports.
-    per_heft = (reports.count + SIDES) / np.maximum(total(survey.heft) - SIDES * survey.cap, 1)
-    heft = reports.worker_sum(lean.hefts)
-    root = np.sqrt(np.maximum(np.maximum(sent, 1), heft * per_heft))
+    def within(self, fence: float, side: int) -> Floats:
+        """The share of its weight that each report keeps behind a fence."""
+        survey = self.survey
+        if largest(survey.distances, 1) <= fence + side * survey.drift:
+            return 1.0
+        return fade(survey.distance - side * survey.drift, fence, FENCE_END)
 
-    usual = fleet.nth(lean.excess / root[::-1], middle_rank(np.count_nonzero(sent)), 2)
-    deviations = np.maximum(LEAN_DEVIATIONS, LEAN_MEDIANS * usual)  # workers who all differ accuse nobody
-    room = LEAN_EVENTS * np.maximum(lean.event - 1.5, 1.0)  # for a few rare events at one worker
-    allowed = deviations * root + room
-    level = np.maximum(fade(lean.excess, allowed, LEAN_END), sent < WITNESSES)
-    if_gaining = fade(lean.excess[HI:] + lean.step, allowed[:MID], LEAN_END)[0]
+    def trust(self, side: int) -> Floats:
+        """From 0 to 1, for each worker."""
+        if not self.survey.workers_vote:
+            return self.leaning(side, is_touched=False)
+        levels = np.array([HUGE, *self._levels(side)]).take(self.reports.sent, mode="clip")
+        all_far = fade(self.nearest - side * self.survey.drift, levels, TRUST_END)
+        return np.minimum(all_far, self.leaning(side, is_touched=False))
 
-    def if_touched(side: int) -> Floats:
-        row, step = slice(side, side + 1), side - MID
-        root = np.sqrt(np.maximum(np.maximum(sent + step, 1), (heft + step * survey.cap) * per_heft[side]))
-        return fade(lean.if_touched(-step)[None], deviations[row] * root + room[row], LEAN_END)[0]
+    def trust_if_touched(self) -> tuple[Floats, Floats]:
+        """The least trust in a worker that loses the changed report, and in one that gains it."""
+        trust = self.leaning(STRICT, is_touched=True)
+        if not self.survey.workers_vote:
+            return trust, trust
+        # One report inside every level passes the all-far test.
+        inside = self.reports.worker_sum(self.survey.distance <= self._levels(STRICT)[-1] - self.survey.drift)
+        return trust * (inside >= 2), trust * (inside >= 1)
 
-    if level[MID].min() == 1:  # nobody is cut, so nobody has anything to regain
-        return Trust(level, level, if_touched(LO), if_gaining, level[HI])
-    if_losing, most = if_touched(LO), np.maximum(if_touched(HI), sent <= WITNESSES)
-    if fence.settings.assignment == "random":
-        return Trust(level, level, if_losing, if_gaining, most)
+    def _levels(self, side: int) -> tuple[float, float, float]:
+        """A worker is cut if all its reports lie past the level for one, two, or more reports."""
+        typical, k = self.survey.typical[side], self.reports.count - side
+        pair, several = (max(self._vote(WITNESSES + k // part, side), NEAR * typical) for part in (200, 25))
+        if not self.liars[side]:  # one far report convicts only among liars
+            return HUGE, pair, several
+        return max(1.2 * self._vouched(side), LONE * typical, pair), pair, several
 
-    # A suite takes three workers, so none of them leans more than twice as far as the third, but by volume.
-    third = fleet.nth(np.array([*lean.excess[:HI], lean.if_touched(1)]), WITNESSES, TOUCHED) + 1e-9
-    in_suite = np.maximum(np.maximum(fade(lean.excess, 2 * third, LEAN_END), level), reports.busy)
-    most = np.maximum(most, fade(lean.if_touched(-1)[None], 2 * third[HI:], LEAN_END)[0])
-    most = np.maximum(most, reports.busy[HI])
-    return Trust(level, in_suite, if_losing, if_gaining, most)
+    @cached_property
+    def _lean(self) -> Floats:
+        return np.abs(self.reports.worker_sum(self.survey.rank)) / np.maximum(self.reports.sent, 1)
+
+    def leaning(self, side: int, is_touched: bool) -> Floats:
+        """A rank-sum test, which holds for any scores. With many reports, a small shift shows."""
+        survey, sent, workers = self.survey, self.reports.sent, count(self.reports.sent)
+        if not survey.is_tested or self.reports.most_sent + is_touched < LEAN_REPORTS:
+            return 1.0
+        reference = len(survey.ascending)
+        slack = 2 * survey.changes / max(reference - survey.changes, 1)  # of any rank on a neighbour
+
+        def deviations(way: int, touched: int) -> Floats:
+            own = np.maximum(sent + way * touched, 1)
+            lean = self._lean + way * (slack + 2 * touched / np.maximum(sent, 1))
+            return lean * np.sqrt(3 / (1 / own + 1 / max(reference + way * survey.changes, 1)))
+
+        z = deviations(-side, is_touched) * (sent - side * is_touched >= LEAN_REPORTS)
+        if z.max() <= LEAN_DEVIATIONS:
+            return 1.0
+        # Workers that all differ accuse nobody.
+        usual = largest(ordered(deviations(side, 0) * (sent > 0)), workers // 2 + 1 - 2 * side)
+        return fade(z, max(LEAN_DEVIATIONS, LEAN_MEDIANS * usual), TRUST_END)

@@ -1,0 +1,189 @@
+"""The readings that the interval holds: one believes every report not proved false, and others no suspect."""
+
+import math
+
+import numpy as np
+
+from clippool.pooling.chance import Z_975, Reading
+from clippool.pooling.estimator import Fit
+from clippool.pooling.interval import Interval
+from clippool.pooling.proof import EXPLAINED_ERRORS
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, Reports, count, total
+from clippool.pooling.suites import ENOUGH_WITNESSES
+from clippool.pooling.survey import ABSURD_N, HERE, ordered
+from clippool.pooling.trust import NEAR
+
+CLEAR_DEVIATIONS = 4.0
+STANDS_OUT = 7.0  # times the median worker's distance from the median worker
+FAR = 3.0  # typical distances
+LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
+
+
+def interval_of(fit: Fit) -> Interval:
+    interval, settings = Interval(fit), fit.judge.survey.settings
+    if fit.precision_share:  # no test rules out a bias in P about as large as N's error
+        estimates = np.append(fit.means, fit.estimate)[-len(interval.low) :]
+        interval.hold("precision", estimates, estimates)
+    _if_size_follows_score(interval)
+    if settings.own_scores:
+        return interval
+    _if_cut_are_honest(interval)
+    if fit.judge.survey.is_tested:
+        _if_excused_are_broken(interval)
+        _if_sole_sources_are_broken(interval)
+        _if_workers_differ(interval)
+        _if_far_set_lies(interval)
+    return interval
+
+
+def _if_cut_are_honest(interval: Interval) -> None:
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    unproved = ~fit.false
+    if survey.settings.assignment == "random":  # a fair deal cannot have given a worker the hard shards
+        unproved &= fit.trust >= 0.5
+    if count(cut := unproved & (fit.kept < 1)):
+        lost = (1 - fit.kept) * survey.distance * cut
+        interval.consider(
+            "workers_cut" if 2 * total(lost * (fit.trust < 1)) > total(lost) else "far_cut", cut, 1.0
+        )
+    if survey.settings.rollouts_per_shard or survey.settings.weighting == "shards":
+        return
+    large = (reports.rollouts > survey.size) & unproved
+    if count(large) and count(large := large & (reports.rollouts <= ABSURD_N * survey.cap)):
+        full = fit.full * np.where(large, reports.rollouts / survey.size, 1.0)
+        if survey.settings.weighting == "precision":
+            full = np.where(large & survey.has_claim, np.minimum(reports.precision, full), full)
+        interval.undecided |= large
+        interval.hold_reading("n_clipped", interval.read(np.where(large, 1.0, fit.kept), full))
+
+
+def _if_size_follows_score(interval: Interval) -> None:
+    """Where quick passes earn a shard more rollouts, the mean by rollout is not the mean by task."""
+    fit, survey, chance = interval.fit, interval.fit.judge.survey, interval.chance
+    if survey.settings.weighting == "auto" and count((survey.size != survey.size[0]) & (fit.kept > 0)):
+        alike = interval.read(fit.kept, 1.0)
+        terms = survey.reports.groups.each(chance.planned) * (alike.terms - chance.terms)
+        error = CLEAR_DEVIATIONS * math.sqrt(total(terms * terms)) + 1e-12 * abs(alike.mean[-1])
+        if abs(alike.mean[-1] - chance.mean[-1]) > error:
+            interval.hold_reading("sizes", alike)
+
+
+def _if_excused_are_broken(interval: Interval) -> None:
+    """Shard ids prove nothing. A group does, unless few workers bear it out or there are liars about."""
+    fit, judge, reports = interval.fit, interval.fit.judge, interval.fit.judge.reports
+    if fit.kept is fit.kept_alone and not judge.liars[HERE]:
+        return
+    survey, suspects, convicted = judge.survey, fit.kept > fit.kept_by_group, fit.trust < 0.25
+    by_group = fit.kept_by_group > fit.kept_alone
+    kept = fit.kept_alone
+    if count(by_group):
+        unvouched = reports.each(reports.worker_sum(by_group & interval.alone) > 0)
+        suspects, kept = suspects | unvouched, kept * ~unvouched
+    if count(reports.worker_sum(convicted)) >= WITNESSES:
+        # Where several workers are cut, others with only far reports on that side may be lying too.
+        same_side = survey.offset * np.sign(total(np.sign(survey.offset) * convicted)) > 0
+        if count(by_group):
+            in_group = reports.groups.each(reports.groups.sum(1 / np.bincount(reports.cell)[reports.cell]))
+            suspects |= by_group & same_side & (in_group < ENOUGH_WITNESSES)
+        if judge.liars[HERE]:
+            all_far = same_side & reports.each(judge.nearest > NEAR * survey.typical[HERE]) & ~by_group
+            suspects, kept = suspects | all_far & (fit.kept > 0), kept * ~all_far
+    interval.consider("workers_counted", suspects, kept)
+
+
+def _if_sole_sources_are_broken(interval: Interval) -> None:
+    """A group that one worker ran is that worker's word. The one that would matter most may be wrong."""
+    reports = interval.fit.judge.reports
+    if not reports.groups.several or count(reports.sent) < WITNESSES or reports.most_sent < WITNESSES:
+        return
+    alone = interval.alone & reports.groups.each(reports.groups.counts >= WITNESSES)
+    if count(alone):
+        share = alone * interval.chance.parts * reports.groups.each(interval.chance.planned)
+        weights = reports.worker_sum(share)
+        apart = _stand_out(reports.worker_sum(share * reports.x), weights)
+        interval.consider("workers_counted", reports.each(apart), 0.0)
+        for end in interval.possible[0]:
+            worst = reports.worker_sum(share * np.abs(reports.x - end)).argmax()
+            interval.consider("workers_counted", alone & (reports.worker == worst), 0.0)
+
+
+def _stand_out(sums: Floats, weights: Floats) -> Mask:
+    """Which workers' means lie far from the median worker's, beside the differences among the rest."""
+    means, present = sums / (weights + TINY), weights > 0
+    apart = np.abs(means - np.median(means[present])) * np.sqrt(weights)
+    return apart > STANDS_OUT * np.median(apart[present])
+
+
+def _if_workers_differ(interval: Interval) -> None:
+    """Shifts that no test cut a worker for still show in the workers' totals."""
+    fit, reports = interval.fit, interval.fit.judge.reports
+    if reports.most_sent in (1, reports.count):
+        return
+    # A suite that shard ids show is known to differ, and has a reading of its own.
+    kept = fit.kept_by_group
+    rest = interval.chance if fit.kept is kept else interval.read(kept, fit.full)
+    if (margin := _margin_by_worker(reports, rest)) is None:
+        return
+    # Workers that stand out from the rest's differences, or one that ran much of the job, may be broken.
+    share = reports.groups.each(rest.planned)
+    is_apart = _stand_out(*(reports.worker_sum(share * own) for own in (rest.terms, rest.parts)))
+    is_apart = reports.each(is_apart) & (kept > 0)
+    is_busy = (
+        (reports.worker == reports.sent.argmax()) & (kept > 0) & (3 * reports.most_sent >= reports.count)
+    )
+    if count(suspects := is_busy if count(is_busy) else is_apart) and count(kept * ~suspects):
+        interval.consider("outvoted" if count(is_busy) else "workers_counted", suspects, 0.0)
+        if not count(is_busy):
+            rest = interval.read(kept * ~suspects, fit.full)
+            margin = _margin_by_worker(reports, rest)
+    if margin is not None:
+        interval.hold("workers_differ", rest.mean - margin, rest.mean + margin)
+
+
+def _margin_by_worker(reports: Reports, reading: Reading) -> Floats | None:
+    """A margin that allows for differences between workers. None if they differ only by chance."""
+    share = reports.groups.each(reading.planned)
+    terms = share * reading.terms
+    terms /= (unit := math.sqrt(total(terms * terms)) + TINY)  # so that their fourth powers stay in range
+    sums, squares = reports.worker_sum(terms), reports.worker_sum(terms * terms)
+    excess = total(sums * sums) - total(squares)  # as in a one-way analysis of variance
+    if excess <= CLEAR_DEVIATIONS * math.sqrt(total(squares * squares)) + 1e-9:
+        return None
+    parts, workers = share * reading.parts, count(reports.sent)
+    own = total(parts * parts)
+    variance = excess / max(total(np.square(reports.worker_sum(parts))) - own, own)
+    # Were a tenth of the workers shifted, their variance would be 9 times the squared bias.
+    shift = math.sqrt(variance * LYING_SHARE / (1 - LYING_SHARE)) * unit
+    spread = Z_975 * math.sqrt(total(sums * sums) * workers / (workers - 1))
+    by_group = np.maximum(reading.stderr / (reading.stderr[-1] + TINY), 1.0)
+    return np.maximum(spread * unit * by_group + shift, reading.margin)
+
+
+def _if_far_set_lies(interval: Interval) -> None:
+    """With no workers to test, counted reports past a gap on one side could be hard tasks or lies.
+
+    A heavy tail has no gap: more of it lies from L/2 to L than beyond L.
+    """
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    if survey.workers_vote or survey.distances[-1] <= FAR * survey.typical[HERE]:
+        return
+    distance = survey.distance
+    far = unexplained(fit) & (fit.kept > 0.5)
+    if survey.is_tied((reports.count + 1) // 2, HERE):  # then any score within the range is the finding
+        far &= ~reports.are_pass_rates() & (reports.value_range is None)
+    far &= distance > FAR * survey.typical[HERE]
+    if reports.groups.several:  # a far set that is a group of its own is no surprise
+        far &= 2 * np.abs(reports.x - reports.groups.each(interval.reference)) > np.abs(survey.offset)
+    for side in (survey.offset > 0, survey.offset < 0):
+        if WITNESSES <= count(far & side) <= MAX_FAR_SHARE * reports.count:
+            levels, ascending = ordered(distance[far & side])[::-1], ordered(distance[side])
+            in_gap = ascending.searchsorted(levels) - ascending.searchsorted(levels / 2)
+            apart = (3 * in_gap <= np.arange(len(levels))).nonzero()[0]
+            if len(apart) and apart[-1] + 1 >= WITNESSES:
+                interval.consider("far_counted", side & (distance > levels[apart[-1]] / 2), 0.0)
+
+
+def unexplained(fit: Fit) -> Mask:
+    """The reports that are farther out than their own error accounts for."""
+    survey = fit.judge.survey
+    return survey.distance > EXPLAINED_ERRORS * survey.error + survey.noise[HERE]

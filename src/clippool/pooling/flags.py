@@ -1,0 +1,63 @@
+"""Which shards a result flags, and which workers it names."""
+
+import numpy as np
+
+from clippool.pooling.doubts import unexplained
+from clippool.pooling.interval import Interval
+from clippool.pooling.precision import precision_cap
+from clippool.pooling.reports import WITNESSES, Mask, count
+from clippool.pooling.survey import ABSURD_N, HERE
+from clippool.pooling.trust import FENCE, LEAN_REPORTS
+
+OUTLYING = 4.5  # typical distances, for a report that its own error does not explain
+
+
+def flags(interval: Interval) -> dict[str, Mask]:
+    fit, judge = interval.fit, interval.fit.judge
+    survey, reports, typical = judge.survey, judge.reports, judge.survey.typical[HERE]
+    downweighted, outlying = fit.kept < 1, survey.distance > OUTLYING * typical
+    if typical <= survey.noise[HERE]:  # every event is far from shards that tie
+        outlying = unexplained(fit) & (reports.n > 1) | (survey.distance > judge.fence[HERE])
+    elif count(outlying):
+        outlying &= unexplained(fit) | (survey.distance > FENCE * typical)
+
+    certain = ~survey.has_claim
+    if survey.settings.weighting != "precision" and count(certain):
+        # No spread is routine in a single rollout, at an end of the range, or where many shards have none.
+        low, high = reports.value_range or (0.0, 1.0)
+        unusual = certain & (reports.n > 1) & ((reports.x != low) & (reports.x != high) | outlying)
+        is_rare = count(unusual) < WITNESSES + reports.count // 200
+        certain &= downweighted | unusual & is_rare & (survey.distance > survey.noise[HERE])
+    return {
+        "precision_clipped": certain | (survey.claim > precision_cap(judge, HERE)),
+        "n_clipped": reports.rollouts
+        > (np.inf if survey.settings.weighting == "shards" else survey.max_size),
+        "downweighted": downweighted,
+        "outlying": outlying,
+        "undecided": interval.undecided,
+    }
+
+
+def accused(interval: Interval) -> Mask:
+    """The reports whose workers to name. Thin evidence is enough only with several liars about."""
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    if survey.settings.own_scores:
+        return fit.false
+    named, convicted = fit.false, fit.trust < 0.25
+    if survey.settings.weighting != "shards":
+        named = named | (reports.rollouts > ABSURD_N * survey.max_size)
+    if 2 * reports.most_sent > reports.count and count(reports.sent) > 2:  # one worker outvoted the rest
+        is_doubted = (fit.kept > fit.kept_by_group) | ("outvoted" in interval.doubts)
+        named = named | is_doubted & (reports.worker == reports.sent.argmax())
+    if not count(convicted):
+        return named
+    sent = reports.each(reports.sent)
+    if count(reports.worker_sum(convicted & (sent > 1))) < WITNESSES:
+        convicted &= (sent > 2) | (sent == 2) & (survey.distance > OUTLYING * survey.typical[HERE])
+        if "workers_differ" in interval.doubts and survey.settings.assignment == "unknown":
+            convicted &= (sent >= LEAN_REPORTS) | (survey.distance > fit.judge.fence[HERE])
+    if count(fit.kept > fit.kept_alone) > 2 * count(
+        convicted
+    ):  # a few of a suite's workers may have missed its pattern
+        convicted &= (sent >= LEAN_REPORTS) | (survey.distance > fit.judge.suite_fence(HERE))
+    return named | convicted
