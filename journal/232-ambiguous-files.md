@@ -21,3 +21,9 @@ equal length whose ids restart. The second has the right mean.
 scores are stale after an edit. Both show as a difference between the stored reduction and one recomputed from the epochs. A score's
 history, or another sample with the same scores that agrees, marks an edit; any other difference is taken for options. I expected
 an edit to be stale under every reducer, but summaries are rewritten, so only stored reductions are.
+
+**Cost.** On a million CSV rows (8 reserved cores, data in memory, three alternating runs), a file with a `model` column and 0/1 scores
+first went from 3.4 to 4.3 s (one run), for turning every cell of that column into text. Skipping a constant column, and summarizing
+pass/fail shards once for each count of passes, gave 3.7 to 4.0 s against 0.4.0's 4.1 to 4.5; the two were not timed apart.
+Graded scores in 500,000 tasks take 7.8 to 8.4 s against 6.6 to 8.0. Nearly half of that is `summarize`, once a shard, which is kept
+because a file must give the same bits as the SDK.
