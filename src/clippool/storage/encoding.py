@@ -19,6 +19,7 @@ MAX_PLAIN_RESULT_BYTES = 4000  # below this, a decompressor costs more to set up
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 RESULT_LEVEL = 1
 REPORTS_LEVEL = -5  # the fastest that still finds the repeats
+LOG_LEVEL = -20  # the log is soon dropped, so it spends fewer cycles and more bytes: see journal/291
 
 _encode = msgspec.msgpack.encode
 _decode_closed = msgspec.msgpack.Decoder(Closed).decode
@@ -29,7 +30,9 @@ class _Compressors(threading.local):
     """Making one costs as much as compressing a result with it."""
 
     def __init__(self) -> None:
-        self.by_level = {level: zstd.ZstdCompressor(level) for level in (RESULT_LEVEL, REPORTS_LEVEL)}
+        self.by_level = {
+            level: zstd.ZstdCompressor(level) for level in (RESULT_LEVEL, REPORTS_LEVEL, LOG_LEVEL)
+        }
 
     def compress(self, data: bytes, level: int) -> bytes:
         return self.by_level[level].compress(data, zstd.ZstdCompressor.FLUSH_FRAME)
@@ -39,7 +42,7 @@ _compress = _Compressors().compress
 
 
 def compress_quickly(data: bytes) -> bytes:
-    return _compress(data, REPORTS_LEVEL)
+    return _compress(data, LOG_LEVEL)
 
 
 def decompress(data: bytes) -> bytes:
