@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from clippool.client.audit import pool_reports, values_of, worker_keys
 from clippool.client.errors import Incomplete
 from clippool.client.pairing import Match, Tasks, check_same_scale, headlines, match
-from clippool.client.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
 from clippool.model.coverage import rollouts_run
 from clippool.model.errors import Conflict
 from clippool.model.job import Job
@@ -20,6 +19,7 @@ from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.pooling import ESTIMATOR_VERSION
+from clippool.pooling.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
 
 Z_975 = 1.96
 MAX_CHANGED, PRINTED_CHANGES = 20, 5

@@ -13,7 +13,9 @@ from numpy.typing import NDArray
 
 from clippool.model.result import MetricResult, Result
 from clippool.model.spec import Spec
-from clippool.pooling import CLEAR_DEVIATIONS, pool_counted, t_975
+from clippool.pooling.chance import t_975
+from clippool.pooling.counted import pool_counted
+from clippool.pooling.doubts import CLEAR_DEVIATIONS
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
