@@ -107,6 +107,14 @@ def submit(
     own_scores: Annotated[
         bool, typer.Option("--own-scores", help="The scores come from your own harness, so none is cut.")
     ] = False,
+    stop_half_width: Annotated[
+        float | None, _option("Stop once the first metric's interval is this narrow.", "WIDTH")
+    ] = None,
+    stop_baseline: Annotated[
+        str | None,
+        _option("Stop once it is better or worse than this final job, or within the margin.", "JOB"),
+    ] = None,
+    stop_margin: Annotated[float | None, _option("A difference too small to matter.", "MARGIN")] = None,
     task: Annotated[
         str | None, _option("The function that `clippool worker` runs.", "MODULE:FUNCTION")
     ] = None,
@@ -145,6 +153,7 @@ def submit(
     as_json: AsJson = False,
 ) -> None:
     """Submit a job. The same one again changes nothing while it runs, and fails once it has closed."""
+    goal = {"half_width": stop_half_width, "baseline": stop_baseline, "margin": stop_margin}
     given = {
         "shards": shards,
         "deadline_s": deadline_s,
@@ -163,6 +172,7 @@ def submit(
         "assignment": assignment,
         "metrics": metrics_in(metric) if metric else None,
         "own_scores": own_scores or None,
+        "stop": {name: value for name, value in goal.items() if value is not None} or None,
         "task_version": task_version,
         "priority": priority,
         "max_attempts": max_attempts,

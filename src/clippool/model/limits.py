@@ -9,6 +9,7 @@ MAX_SPEC_BYTES = 64 * 1024  # apart from its lists of shards
 MAX_SHARD_NAME_CHARS = 256
 MAX_SHARD_NAMES_BYTES = 2 * 1024 * 1024  # in all, since every read of the job carries them
 MAX_RANGES = 100_000  # in a request's lists of shards: any interleaving of that many shards fits
+MAX_BASELINE_SHARDS = 100_000  # since every read of a job carries its baseline's scores
 MAX_GROUPS = 1_000
 MAX_METRICS = 16
 MAX_NAME_CHARS = 128  # of a group or a metric

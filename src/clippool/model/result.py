@@ -5,8 +5,9 @@ from typing import Literal
 import msgspec
 
 from clippool.model.shardset import ShardSet
+from clippool.model.stop import Stop
 
-Cause = Literal["all_shards", "map_ended", "inferred", "deadline", "cancelled"]
+Cause = Literal["all_shards", "map_ended", "inferred", "deadline", "cancelled", "stopped"]
 DoubtCause = Literal[
     "workers_cut",  # workers unlike the rest were cut, but may have been dealt the hard shards
     "workers_counted",  # workers unlike the rest were counted, as a suite perhaps, but may be broken
@@ -18,6 +19,7 @@ DoubtCause = Literal[
     "sizes",  # n varies with the score, so the mean over shards differs from the mean over rollouts
     "precision",  # the mean by precision differs from the mean by n
     "missing",  # shards or rollouts gave no score
+    "stopped",  # the job stopped early, at one of several looks and before it had met every kind of task
 ]
 RangeBasis = Literal["declared", "evident", "seen"]
 
@@ -113,3 +115,6 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     task_code: dict[str, list[str]] = {}  # fingerprint -> workers, only where workers ran different code
     convicted_workers: list[str] = []  # by the scheduler, on the evidence of many jobs
     unvouched_workers: list[str] = []  # took more than their share before others vouched for their speed
+    stop: Stop | None = None  # for a final job with a goal, met or not
+    skipped: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and never reported
+    unused: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and kept for `from_job`

@@ -12,6 +12,7 @@ from msgspec import Meta
 from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ids_in
+from clippool.model.stop import Goal
 
 if TYPE_CHECKING:
     import numpy as np
@@ -105,6 +106,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     own_scores: bool = False
     equal_groups: bool = False  # each group has the same share of the job, whatever its size
     shard_names: list[ShardName] | None = None  # of the task that each shard runs, from shard 0 on
+    stop: Goal | None = None
 
 
 _NAMES = _Fields.__struct_fields__
@@ -180,6 +182,10 @@ class Spec(_Fields, frozen=True):
     def metric_ranges(self) -> dict[str, tuple[float, float] | None] | None:
         """In the declared order, whose first metric fills the result's top-level figures."""
         return {name: metric.value_range for name, metric in self.metrics.items()} if self.metrics else None
+
+    @property
+    def first_range(self) -> tuple[float, float] | None:
+        return next(iter(self.metrics.values())).value_range if self.metrics else self.value_range
 
     def name_of(self, shard: int) -> str | None:
         return self.shard_names[shard] if self.shard_names and shard < len(self.shard_names) else None

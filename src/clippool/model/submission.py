@@ -10,13 +10,18 @@ from clippool.model import limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Invalid, TooLarge
 from clippool.model.ranges import shard_set
-from clippool.model.spec import FORMAT, Metric, Name, Spec, check_value_range
+from clippool.model.spec import FORMAT, Metric, Name, Spec, check_job_id, check_value_range
+from clippool.model.stop import Goal
 
 # What a report means depends on these, so a job has those of the job whose reports it takes over.
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
 
 
 class MetricRequest(Metric, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class GoalRequest(Goal, frozen=True, forbid_unknown_fields=True):
     pass
 
 
@@ -27,6 +32,7 @@ class SpecRequest(Spec, frozen=True, forbid_unknown_fields=True):
     """A spec in a request, where an unknown field is most likely a slip."""
 
     metrics: _Metrics | None = None  # type: ignore[assignment]
+    stop: GoalRequest | None = None
 
 
 class Submission(NamedTuple):
@@ -38,6 +44,8 @@ class Submission(NamedTuple):
     @classmethod
     def parse(cls, body: bytes) -> "Submission":
         given = from_json(body, dict[str, Any])
+        if isinstance(given.get("stop"), dict):  # a copy of a job's spec has them, but only the service says
+            given["stop"].pop("baseline_scores", None)
         _check_size(given)
         _convert(given, SpecRequest)
         spec = _convert(given, Spec)
@@ -84,6 +92,8 @@ def _meaning(spec: Spec, field: str) -> object:
         return [names[place] for place in spec.group_index().tolist()]
     if field == "metrics" and value:
         return next(iter(value)), value
+    if field == "stop" and value:
+        return msgspec.structs.replace(value, baseline_scores=None)
     if field == "without_shards":
         return shard_set(value or [], spec.shards, field)
     return set(value or ()) if field == "without_workers" else value
@@ -138,3 +148,28 @@ def _check(spec: Spec) -> None:
         raise Invalid("without_workers and without_shards need from_job; an open job has redo")
     if spec.without_shards:
         shard_set(spec.without_shards, spec.shards, "without_shards")
+    if not spec.from_job:  # which may supply the metrics
+        check_goal(spec)
+
+
+def check_goal(spec: Spec) -> None:
+    """Refuses a job that could not stop safely."""
+    if not (goal := spec.stop):
+        return
+    if (goal.half_width is None) == (goal.baseline is None) or (goal.margin and goal.baseline is None):
+        raise Invalid('stop takes one goal: {"half_width": 0.03}, or {"baseline": "rc1", "margin": 0.02}')
+    if not spec.first_range:
+        raise Invalid(
+            "stop needs a value_range for the first metric: with none, one task that has not run could "
+            "outweigh all that have"
+        )
+    if spec.weighting == "precision":
+        raise Invalid(
+            'stop cannot go with weighting "precision", whose interval does not allow for tasks that differ'
+        )
+    if spec.policy.kind == "parity":
+        raise Invalid("stop cannot go with parity, which deals shards in blocks and not in the seed's order")
+    if goal.baseline is not None:
+        check_job_id(goal.baseline)
+        if spec.shards > limits.MAX_BASELINE_SHARDS:
+            raise TooLarge(f"stop: a job with a baseline may have {limits.MAX_BASELINE_SHARDS:,} shards")

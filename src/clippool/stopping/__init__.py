@@ -1,0 +1,7 @@
+"""Stop a job at the first planned look that meets its goal. `docs/stopping.md` has the method. No I/O."""
+
+from clippool.stopping.look import Scores
+from clippool.stopping.order import looks_of, order_of
+from clippool.stopping.rule import Advice, Rule
+
+__all__ = ["Advice", "Rule", "Scores", "looks_of", "order_of"]

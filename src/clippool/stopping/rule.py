@@ -1,0 +1,71 @@
+"""From a job's reports so far: whether its goal is met, and how far into the order to deal."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.coverage import metric_coverages
+from clippool.model.spec import Spec
+from clippool.stopping.look import Ints, Look, Scores
+from clippool.stopping.order import looks_of, order_of, z_of
+
+QUORUM = 0.9  # with less of a look in, nothing is read from it, since quick shards are unlike slow ones
+
+
+class Advice(NamedTuple):
+    is_met: bool  # these reports meet the goal, so the job will close
+    deal_to: int  # run the shards of `order[:deal_to]` that have no report. It can fall as well as rise.
+
+
+class Rule:
+    """Its answers depend only on their arguments. Keep one for a job: it pools a look only when that changes."""
+
+    def __init__(self, spec: Spec) -> None:
+        self.spec, self.order, self.looks, self.z = spec, order_of(spec), looks_of(spec), z_of(spec)
+        self.place = np.empty(spec.shards, np.int64)  # each shard's, in the order
+        self.place[self.order] = np.arange(spec.shards)
+        self._known: dict[tuple[int, bool], tuple[int, bool]] = {}
+
+    def advise(self, scores: Scores, lost: Collection[int] = ()) -> Advice:
+        """Deal past a look only once stopping there seems unlikely. No report is expected of a `lost` shard."""
+        if size := self.met_at(scores):
+            return Advice(True, size)
+        is_settled = np.zeros(self.spec.shards, bool)
+        is_settled[scores.shard] = is_settled[list(lost)] = True
+        for size in self.looks[:-1]:
+            settled = self.order[:size][is_settled[self.order[:size]]]
+            if len(settled) < QUORUM * size or (len(settled) < size and self._meets(size, settled, scores)):
+                return Advice(False, size)
+        return Advice(False, self.spec.shards)
+
+    def met_at(self, scores: Scores) -> int | None:
+        """The size of the first look, short of the whole job, at which these reports meet the goal."""
+        for size in self.readable(self.place[scores.shard]):
+            if self._meets(size, self.order[:size], scores):
+                return size
+        return None
+
+    def readable(self, places: NDArray[np.int64], spare: int = 0) -> list[int]:
+        """The looks, short of the whole job, that have enough reports, or would with `spare` more."""
+        sizes = np.array(self.looks[:-1], np.int64)
+        counts = np.bincount(sizes.searchsorted(places, "right"), minlength=len(self.looks)).cumsum()[:-1]
+        return list(sizes[(counts + spare) / sizes >= self._min_coverage].tolist())
+
+    @property
+    def _min_coverage(self) -> float:
+        return max(self.spec.min_coverage, QUORUM)
+
+    def _meets(self, size: int, shards: Ints, scores: Scores) -> bool:
+        """Whether these of that look's shards meet the goal, were they all that it had planned."""
+        own = scores.where(self.place[scores.shard] < size)
+        key, state = (size, len(shards) < size), hash((len(shards), *(column.tobytes() for column in own)))
+        if self._known.get(key, (None,))[0] != state:
+            coverage = min(metric_coverages(own.values[:, :, 2], own.unscored, len(shards)))
+            is_met = (
+                coverage >= self._min_coverage
+                and Look(self.spec, np.sort(shards), own, self.z).outcome != "unmet"
+            )
+            self._known[key] = state, is_met
+        return self._known[key][1]
