@@ -20,7 +20,7 @@ class Advice(NamedTuple):
 
 
 class Rule:
-    """Its answers depend only on their arguments. Keep one for a job: it pools a look only when that changes."""
+    """Each answer follows from its arguments. Keep one for a job, to pool only the looks that change."""
 
     def __init__(self, spec: Spec) -> None:
         self.spec, self.order, self.looks, self.z = spec, order_of(spec), looks_of(spec), z_of(spec)
@@ -29,7 +29,7 @@ class Rule:
         self._known: dict[tuple[int, bool], tuple[int, bool]] = {}
 
     def advise(self, scores: Scores, lost: Collection[int] = ()) -> Advice:
-        """Deal past a look only once stopping there seems unlikely. No report is expected of a `lost` shard."""
+        """Deal past a look only once stopping there seems unlikely. A `lost` shard will never report."""
         if size := self.met_at(scores):
             return Advice(True, size)
         is_settled = np.zeros(self.spec.shards, bool)
