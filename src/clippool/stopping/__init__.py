@@ -2,6 +2,7 @@
 
 from clippool.stopping.look import Scores
 from clippool.stopping.order import looks_of, order_of
+from clippool.stopping.result import pool_to_goal, with_baseline
 from clippool.stopping.rule import Advice, Rule
 
-__all__ = ["Advice", "Rule", "Scores", "looks_of", "order_of"]
+__all__ = ["Advice", "Rule", "Scores", "looks_of", "order_of", "pool_to_goal", "with_baseline"]

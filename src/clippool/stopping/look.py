@@ -1,17 +1,21 @@
 """One look: a prefix of the seed's order, pooled as if it were the whole job."""
 
 import math
+from collections.abc import Callable, Mapping
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.result import Result
+from clippool.model.coverage import metric_coverages
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.stop import Outcome
 from clippool.pooling import arguments_of, pool_counted
-from clippool.stopping.order import Z_95
+from clippool.pooling.pairs import Paired, Pairs, Side, Strata
+from clippool.stopping.baseline import side_of
+from clippool.stopping.order import QUORUM, Z_95
 
 Ints = NDArray[np.int64]
 Ends = tuple[float, float]
@@ -28,44 +32,111 @@ class Scores(NamedTuple):
     unscored: NDArray[Any]
 
     @classmethod
-    def of_rows(cls, spec: Spec, rows: Rows) -> "Scores":
+    def of_rows(cls, spec: Spec, rows: Rows | Mapping[str, NDArray[Any]]) -> "Scores":
         """From rows as replicas hold them, whose metrics are in the order of their names."""
         columns = [spec.metric_names.index(name) for name in spec.metrics or ()] or [0]
-        values = rows["values"][:, columns] if len(rows) else np.zeros((0, len(columns), 3))
+        values = rows["values"][:, columns] if len(rows["shard"]) else np.zeros((0, len(columns), 3))
         return cls(rows["shard"], values, rows["worker"], rows["unscored"])
 
     def where(self, kept: NDArray[np.bool_]) -> "Scores":
-        return Scores(*(column[kept] for column in self))
+        return Scores(self.shard[kept], self.values[kept], self.worker[kept], self.unscored[kept])
 
 
 class Look:
-    """`pooled` numbers the look's shards from 0, and `shards` has the job's id for each."""
+    """Shards that have not reported count as anywhere in the range, since the slow ones may be the failures.
 
-    def __init__(self, spec: Spec, shards: Ints, scores: Scores, z: float, name_of: Any = str) -> None:
-        assert spec.stop and spec.first_range
-        self.shards, self.z, self._goal, self._range = shards, z, spec.stop, spec.first_range
-        self.scores = scores = scores._replace(shard=shards.searchsorted(scores.shard))
-        arguments = arguments_of(spec) | {"total_shards": len(shards)}
-        if spec.groups:
-            arguments["group"] = arguments["group"][shards]
-        self.pooled: Result = pool_counted(*scores[:3], name_of, unscored=scores.unscored, **arguments)
-        self.interval = self.pooled.interval
-        if self.interval and self.pooled.estimate is not None and len(shards) < spec.shards:
-            self.interval = self.widened(
-                self.pooled.estimate, self.pooled.stderr or 0.0, self.interval, self._range
-            )
+    `pooled` numbers the look's shards from 0, and `shards` has the job's id for each.
+    """
 
-    def widened(self, mean: float, stderr: float, interval: Ends, ends: Ends) -> Ends:
-        """From 1.96 errors to `z`, and with room for a kind of task that the look has not met."""
-        below, above = (
-            math.hypot(self.z * stderr, room * UNSEEN_SHARDS / len(self.scores.shard)) - Z_95 * stderr
-            for room in (mean - ends[0], ends[1] - mean)
+    def __init__(
+        self,
+        spec: Spec,
+        shards: Ints,
+        scores: Scores,
+        z: float,
+        baseline: Side | None,
+        name_of: Callable[[int], str] = str,
+    ) -> None:
+        if not spec.stop or not spec.first_range:
+            raise ValueError("a look needs a goal and a range")
+        self.shards, self.scores = shards, scores._replace(shard=shards.searchsorted(scores.shard))
+        self._spec, self._goal, self._range, self._z, self._baseline = (
+            spec,
+            spec.stop,
+            spec.first_range,
+            z,
+            baseline,
         )
-        return max(interval[0] - below, ends[0]), min(interval[1] + above, ends[1])
+        arguments = arguments_of(spec)
+        group = arguments["group"] if spec.groups else np.zeros(spec.shards, np.int64)
+        self._group, planned = group[shards], np.bincount(group)
+        self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards
+        arguments.update(total_shards=len(shards), group=self._group)
+        shard, values, worker, unscored = self.scores
+        self.pooled = pool_counted(shard, values, worker, name_of, unscored=unscored, **arguments)
+
+    @property
+    def is_met(self) -> bool:
+        coverages = metric_coverages(self.scores.values[:, :, 2], self.scores.unscored, len(self.shards))
+        return min(coverages) >= max(self._spec.min_coverage, QUORUM) and self.outcome != "unmet"
 
     @property
     def outcome(self) -> Outcome:
-        half_width = self._goal.half_width
-        if self.interval and half_width and self.interval[1] - self.interval[0] <= 2 * half_width:
-            return "narrow"
-        return "unmet"
+        if self._goal.half_width and (own := self.interval):
+            return "narrow" if own[1] - own[0] <= 2 * self._goal.half_width else "unmet"
+        if not self.difference:
+            return "unmet"
+        low, high = self.difference.interval
+        if -self._goal.margin < low and high < self._goal.margin:
+            return "within"
+        return "better" if low > 0 else "worse" if high < 0 else "unmet"
+
+    @cached_property
+    def interval(self) -> Ends | None:
+        """Of the first metric's mean over all tasks."""
+        pooled = self.pooled
+        if pooled.interval is None or pooled.estimate is None or len(self.shards) == self._spec.shards:
+            return pooled.interval
+        # Whole shards cannot give each group its exact share, so hold the mean by the exact shares too.
+        shift = sum(
+            (share - group.share) * (group.estimate - pooled.estimate)
+            for share, group in zip(self._shares.tolist(), pooled.by_group.values(), strict=False)
+            if group.estimate is not None
+        )
+        held = pooled.interval[0] + min(shift, 0), pooled.interval[1] + max(shift, 0)
+        return self._widened(pooled.estimate, pooled.stderr or 0.0, held, self._range)
+
+    @cached_property
+    def difference(self) -> Paired | None:
+        """This job less the baseline, as `compare` pairs them."""
+        if not (whole := self._baseline) or self.pooled.estimate is None:
+            return None
+        before = Side._make(part[self.shards] if isinstance(part, np.ndarray) else part for part in whole)
+        after = side_of(self._spec, len(self.shards), self.pooled, *self.scores)
+        at, strata = (
+            np.arange(len(self.shards)),
+            Strata(self._group, (self._group, self._group), self._shares),
+        )
+        pairs = Pairs(before, after, (at, at), strata, self._spec.weighting == "shards")
+        if not (found := pairs.difference(range(len(self.sampled)))):
+            return None
+        width = self._range[1] - self._range[0]
+        interval = self._widened(found.difference, found.stderr, found.interval, (-width, width))
+        return found._replace(interval=interval)
+
+    @property
+    def _shares(self) -> NDArray[np.float64]:
+        """Each group's, in the whole job."""
+        shares = np.array([group.share for group in self.pooled.by_group.values()] or [1.0])
+        if not self._spec.equal_groups:
+            shares /= np.maximum(self.sampled, 1e-9)
+        return shares / float(shares.sum())
+
+    def _widened(self, mean: float, stderr: float, interval: Ends, ends: Ends) -> Ends:
+        """From 1.96 errors to `z`, and with room for a kind of task that the look has not met."""
+        unseen = UNSEEN_SHARDS / len(self.scores.shard) * (len(self.shards) < self._spec.shards)
+        below, above = (
+            math.hypot(self._z * stderr, room * unseen) - Z_95 * stderr
+            for room in (mean - ends[0], ends[1] - mean)
+        )
+        return max(interval[0] - below, ends[0]), min(interval[1] + above, ends[1])

@@ -7,6 +7,7 @@ from clippool.model.spec import Spec
 
 FIRST_LOOK, GROWTH = 100, 1.5
 MAX_LOOK = 20_000  # replicas read a look between their other work
+QUORUM = 0.9  # of a look. Nothing is read from less, whatever `min_coverage` allows
 Z_95 = 1.96
 # Pocock's z for 1, 2, ... looks: with no true difference, some look passes it in 5% of jobs. From 400,000
 # random walks each. The last look comes 1.11 to 1.67 times after the one before.

@@ -1,17 +1,17 @@
 """From a job's reports so far: whether its goal is met, and how far into the order to deal."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.coverage import metric_coverages
 from clippool.model.spec import Spec
+from clippool.pooling.pairs import Side
+from clippool.stopping.baseline import unpacked
 from clippool.stopping.look import Ints, Look, Scores
-from clippool.stopping.order import looks_of, order_of, z_of
-
-QUORUM = 0.9  # with less of a look in, nothing is read from it, since quick shards are unlike slow ones
+from clippool.stopping.order import QUORUM, looks_of, order_of, z_of
 
 
 class Advice(NamedTuple):
@@ -51,21 +51,23 @@ class Rule:
         """The looks, short of the whole job, that have enough reports, or would with `spare` more."""
         sizes = np.array(self.looks[:-1], np.int64)
         counts = np.bincount(sizes.searchsorted(places, "right"), minlength=len(self.looks)).cumsum()[:-1]
-        return list(sizes[(counts + spare) / sizes >= self._min_coverage].tolist())
+        return list(sizes[(counts + spare) / sizes >= max(self.spec.min_coverage, QUORUM)].tolist())
 
-    @property
-    def _min_coverage(self) -> float:
-        return max(self.spec.min_coverage, QUORUM)
+    def look(self, shards: Ints, scores: Scores, name_of: Callable[[int], str] = str) -> Look:
+        """At these shards alone."""
+        is_in = np.zeros(self.spec.shards, bool)
+        is_in[shards] = True
+        own = scores.where(is_in[scores.shard])
+        return Look(self.spec, is_in.nonzero()[0], own, self.z, self._baseline, name_of)
+
+    @cached_property
+    def _baseline(self) -> Side | None:
+        return unpacked(self.spec)
 
     def _meets(self, size: int, shards: Ints, scores: Scores) -> bool:
         """Whether these of that look's shards meet the goal, were they all that it had planned."""
         own = scores.where(self.place[scores.shard] < size)
-        key, state = (size, len(shards) < size), hash((len(shards), *(column.tobytes() for column in own)))
+        key, state = (size, len(shards) < size), hash((shards.tobytes(), *(part.tobytes() for part in own)))
         if self._known.get(key, (None,))[0] != state:
-            coverage = min(metric_coverages(own.values[:, :, 2], own.unscored, len(shards)))
-            is_met = (
-                coverage >= self._min_coverage
-                and Look(self.spec, np.sort(shards), own, self.z).outcome != "unmet"
-            )
-            self._known[key] = state, is_met
+            self._known[key] = state, self.look(shards, own).is_met
         return self._known[key][1]

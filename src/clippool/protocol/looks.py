@@ -1,0 +1,32 @@
+"""Whether a replica's reports meet its job's goal. A look is pooled on the event loop, so not too often."""
+
+import math
+
+from clippool.model.spec import Spec
+from clippool.protocol.tables import Table
+from clippool.stopping import Rule, Scores
+
+SOON_S = 0.05  # between readings, once a look has more reports
+LATER_S = 2.0  # otherwise. A report that replaces another changes no count, and wakes nobody
+
+
+class Looks:
+    def __init__(self, spec: Spec, table: Table) -> None:
+        self.rule, self._table = Rule(spec), table
+        self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
+
+    def due_at(self, now: float, is_sealed: bool) -> float:
+        """In the past only if the table meets the goal as it is now. Else it is when to ask again."""
+        table = self._table
+        if table.edit != self._edit:
+            places = self.rule.place[table.seen()]
+            if not (readable := self.rule.readable(places)):
+                return math.inf
+            count = int((places < readable[-1]).sum())
+            read_at = self._at + (LATER_S if count == self._count else SOON_S)
+            if read_at > now and not is_sealed and not self._is_met:
+                return read_at
+            self._edit, self._at, self._count = table.edit, now, count
+            rows = {name: table.column(name) for name in Scores._fields}
+            self._is_met = bool(self.rule.met_at(Scores.of_rows(self.rule.spec, rows)))
+        return -math.inf if self._is_met else now + LATER_S

@@ -1,0 +1,125 @@
+"""The result of a job that has a goal, and the spec that it starts from."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model.errors import Invalid
+from clippool.model.job import Job
+from clippool.model.result import Doubt, MetricResult, Result
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec
+from clippool.model.stop import Stop
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
+from clippool.stopping.baseline import check_baseline, packed, side_of
+from clippool.stopping.look import Look, Scores
+from clippool.stopping.rule import Rule
+
+# A later look has shards that this one lacks. Its estimate is taken to lie within so many half-widths of
+# this one's, which is four standard errors or more.
+LATER_HALF_WIDTHS = 2.0
+
+Figures = TypeVar("Figures", Result, MetricResult)
+
+
+def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
+    """`scores` are the reports that the baseline counted."""
+    judged, (low, high) = check_baseline(spec, baseline), spec.first_range or (0, 0)
+    estimate, _, n = scores.values[:, 0].T
+    if not spec.stop or (((estimate < low) | (estimate > high)) & (n > 0)).any():
+        raise Invalid(f"stop.baseline: job {baseline.id} has scores outside the value_range {[low, high]}")
+    if judged.estimator_version != ESTIMATOR_VERSION:  # its flags mean something else
+        shard, values, worker, unscored = scores
+        judged = pool_counted(shard, values, worker, str, unscored=unscored, **arguments_of(baseline.spec))
+    side = side_of(
+        replace(baseline.spec, metrics=None, value_range=(low, high)), spec.shards, judged, *scores
+    )
+    return replace(spec, stop=replace(spec.stop, baseline_scores=packed(side)))
+
+
+def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> Result:
+    """At the first look that meets the goal, with `closed_by` "stopped", or else over the whole job.
+
+    Reports past that look decide nothing but `unused`, so the result is the same whatever was in flight.
+    """
+    rule, looks = Rule(spec), []
+    for size in (*rule.readable(rule.place[scores.shard], spare=1), spec.shards):
+        looks.append(look := rule.look(rule.order[:size], scores, name_of))
+        if look.is_met:
+            break
+    is_early, paired = size < spec.shards, look.difference
+    stop = Stop(
+        outcome=look.outcome, shards=size, look=rule.looks.index(size) + 1, looks=len(rule.looks), z=rule.z
+    )
+    if paired:
+        stop = replace(stop, difference=paired.difference, stderr=paired.stderr, interval=paired.interval)
+
+    result, earlier = _widened(look), [one.pooled for one in looks[:-1]]
+    metrics = {
+        name: _bounded(
+            own if at else replace(own, interval=result.interval, doubts=result.doubts),
+            [one.metrics[name] for one in earlier],
+            is_early,
+        )
+        for at, (name, own) in enumerate(result.metrics.items())
+    }
+    result = replace(_bounded(result, earlier, is_early), stop=stop, metrics=metrics)
+    if not is_early:
+        return result
+    is_past, has_report = rule.place >= size, np.zeros(spec.shards, bool)
+    has_report[scores.shard] = True
+    return replace(
+        _of_job(result, look, spec),
+        metrics={name: _of_job(own, look, spec) for name, own in metrics.items()},
+        counted=_ids(result.counted, look),
+        missing=_ids(result.missing, look),
+        short=_ids(result.short, look),
+        skipped=ShardSet.of_sorted((is_past & ~has_report).nonzero()[0]),
+        unused=ShardSet.of_sorted((is_past & has_report).nonzero()[0]),
+        closed_by="stopped",
+    )
+
+
+def _widened(look: Look) -> Result:
+    pooled, interval = look.pooled, look.interval
+    if not interval or not pooled.interval or interval == pooled.interval:
+        return pooled
+    doubt = Doubt("stopped", pooled.interval[0] - interval[0], interval[1] - pooled.interval[1])
+    doubts = sorted([*pooled.doubts, doubt], key=lambda one: -one.below - one.above)
+    return replace(pooled, interval=interval, interval_with_missing=interval, doubts=doubts)
+
+
+def _bounded(own: Figures, earlier: list[Figures], is_early: bool) -> Figures:
+    """One report can also change the look at which a job stops, and so move its estimate to that look's."""
+    if own.estimate is None or own.interval is None or own.clip_bound is None:
+        return own
+    reach = max(own.estimate - own.interval[0], own.interval[1] - own.estimate)
+    bound = own.clip_bound + LATER_HALF_WIDTHS * reach * is_early
+    for other in earlier:
+        if other.estimate is not None:
+            if other.clip_bound is None:
+                return replace(own, clip_bound=None)
+            bound = max(bound, abs(other.estimate - own.estimate) + other.clip_bound)
+    return replace(own, clip_bound=bound)
+
+
+def _ids(places: ShardSet, look: Look) -> ShardSet:
+    return ShardSet.of_sorted(look.shards[list(places)])
+
+
+def _of_job(own: Figures, look: Look, spec: Spec) -> Figures:
+    """With the job's shard ids in place of the look's, and coverage of the whole plan."""
+    size, sampled = len(look.shards), look.sampled.tolist()
+    by_group = {
+        name: replace(one, coverage=one.coverage * share, rollout_coverage=one.rollout_coverage * share)
+        for (name, one), share in zip(own.by_group.items(), sampled, strict=False)
+    }
+    return replace(
+        own,
+        coverage=round(own.coverage * size) / spec.shards,
+        rollout_coverage=round((own.rollout_coverage or 0) * size, 8) / spec.shards,
+        flags={name: _ids(flagged, look) for name, flagged in own.flags.items()},
+        by_group=by_group,
+    )
