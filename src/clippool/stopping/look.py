@@ -127,7 +127,9 @@ class Look:
     @property
     def _shares(self) -> NDArray[np.float64]:
         """Each group's, in the whole job."""
-        shares = np.array([group.share for group in self.pooled.by_group.values()] or [1.0])
+        shares: NDArray[np.float64] = np.array(
+            [group.share for group in self.pooled.by_group.values()] or [1.0]
+        )
         if not self._spec.equal_groups:
             shares /= np.maximum(self.sampled, 1e-9)
         return shares / float(shares.sum())
