@@ -24,13 +24,16 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
             return first
         # Shards that come meanwhile are left out, so that the reports agree with the rest of the answer.
         seen = np.unpackbits(np.bitwise_or.reduce([np.frombuffer(one.seen, np.uint8) for one in first]))
-        rows, names, page = io.BytesIO(), dict[int, str](), first
+        row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
+        rows = io.BytesIO(bytes(np.count_nonzero(seen) * row_bytes))  # growing it would copy it
+        names, page = dict[int, str](), first
         while page[0].step == first[0].step:  # after a redo, it starts again
             end = min((one.next for one in page if one.next), default=len(seen))
             part = _merged_before(page, end, seen.view(bool))
             rows.write(part.rows)
             names |= part.names
             if end == len(seen):
+                rows.truncate()
                 whole = Reports(rows.getvalue(), names, part.metrics)
                 return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
             if isinstance(more := await ask("more_short" if detail == "progress" else "more", end), Closed):
