@@ -34,9 +34,15 @@ T = TypeVar("T")
 
 
 class EtcdStore:
-    """Build it inside a running loop. It asks the member on the node `prefer` first."""
+    """Build it inside a running loop. It asks the member on the node `prefer` first.
 
-    def __init__(self, nodes: list[Node], tls: Tls, prefer: str = "") -> None:
+    A call costs both ends milliseconds, and several parts of a reducer poll keys that seldom change. So
+    for `trust_s` after a scan has shown that nothing changed, a scan of one key gives what it gave before.
+    """
+
+    def __init__(self, nodes: list[Node], tls: Tls, prefer: str = "", trust_s: float = 0) -> None:
+        self._trust_s, self._trusted_until, self._scanned_revision = trust_s, 0.0, 0
+        self._scanned: dict[bytes, list[Stored]] = {}  # single keys, as of that revision
         self.give_up_after_s = GIVE_UP_AFTER_S
         self.members: list[Member] = []
         self._tls, self._prefer = tls, prefer
@@ -85,15 +91,23 @@ class EtcdStore:
         self, start: bytes, end: bytes, *, limit: int = 0, keys_only: bool = False
     ) -> list[Stored]:
         found: list[Stored] = []
+        now, is_one_key = asyncio.get_running_loop().time(), end == start + b"\0" and not keys_only
+        is_trusted = now < self._trusted_until and self._scanned_revision >= self._seen_revision
+        if is_one_key and is_trusted and start in self._scanned:
+            return self._scanned[start][:]
         while True:
             wanted = min(SCAN_PAGE_KEYS, limit - len(found)) if limit else SCAN_PAGE_KEYS
             request = rpc.RangeRequest(
                 key=start, range_end=end, limit=wanted, keys_only=keys_only, serializable=True
             )
-            page, _ = await self._agreed(
+            page, revision = await self._agreed(
                 request, lambda page: list(map(_stored, page.kvs)), self._seen_revision
             )
             found += page
+            if is_one_key:
+                if revision != self._scanned_revision:
+                    self._scanned, self._scanned_revision = {}, revision
+                self._scanned[start], self._trusted_until = page, now + self._trust_s
             if len(page) < wanted or len(found) == limit:
                 return found
             start = found[-1].key + b"\0"

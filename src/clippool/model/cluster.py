@@ -77,7 +77,7 @@ class Tuning(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     max_open_shards_per_reducer: int = 20_000_000
     min_free_disk_bytes: int = 512 * 2**20
     ledger_quota_bytes: int = 8 * 2**30
-    ledger_election_ms: Annotated[int, msgspec.Meta(ge=100, le=10_000)] = 300
+    ledger_election_ms: Annotated[int, msgspec.Meta(ge=100, le=10_000)] = 500
     keep_reports_s: float = 90 * 86_400
     replace_after_s: float = 30
 

@@ -20,7 +20,7 @@ from clippool.node.etcd_versions import Version
 
 log = logging.getLogger(__name__)
 
-HEARTBEATS_PER_ELECTION = 10
+HEARTBEATS_PER_ELECTION = 5  # the fewest that etcd allows: they are most of what an idle member does
 VERSION_TIMEOUT_S = 20
 HOW_TO_INSTALL = "Put one on PATH: a release from https://etcd.io, or `apt install etcd-server`"
 _LEDGER_VERSION = re.compile(rb"clusterVersion(3)\.(\d+)\.0")  # a key and its value, in etcd's database
@@ -98,7 +98,8 @@ def choose(programs: list[Etcd], ledger: Version | None, last_run: Version | Non
 
 def environment() -> dict[str, str]:
     """etcd would take flags from `ETCD_*`, and send its peers' traffic through a proxy."""
-    return {
+    one_thread = {"GOMAXPROCS": "1"}  # it has little to do, and more threads only wake each other
+    return one_thread | {
         k: v for k, v in os.environ.items() if not (k.startswith("ETCD_") or k.lower().endswith("_proxy"))
     }
 

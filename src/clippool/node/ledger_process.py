@@ -237,7 +237,7 @@ class LedgerProcess:
         return code < 0 and is_whole
 
     async def _watch(self, member: Member) -> None:
-        caught_up, started_at = False, time.monotonic()
+        caught_up, started_at, maintained_at = False, time.monotonic(), -1
         while True:
             # etcd answers only once a write of its own has committed and been applied here.
             if status := await member.status():
@@ -246,7 +246,9 @@ class LedgerProcess:
                 if time.monotonic() - started_at > SETTLED_AFTER_S:
                     self._failed_runs = 0
                 with contextlib.suppress(Unavailable):
-                    await self._maintain(member, status)
+                    if status.raftAppliedIndex != maintained_at or status.isLearner or status.errors:
+                        await self._maintain(member, status)
+                        maintained_at = status.raftAppliedIndex
                     if not caught_up and not status.isLearner:
                         caught_up = True
                         self._folder.remember(etcd=self._etcd.version)

@@ -64,7 +64,7 @@ class Reducer:
         self.started_at = self._now()
         history, misfits = replay(state, map(decode_record, records), self.started_at)
         self._history = history
-        self.tasks = tasks = Tasks()
+        self.tasks = tasks = Tasks(ports.clock.wall_ns)
         self.peers = peers = Peers(name, ports, tasks)
         self.maps = maps = Maps(nodes, peers, ports)
         self.replica = Replica(name, state)

@@ -6,10 +6,14 @@ from contextlib import suppress
 from typing import Any
 
 from clippool.model.errors import Unavailable
+from clippool.protocol.timing import TICK_S
+
+MAX_DRIFT_S = TICK_S / 15
 
 
 class Tasks:
-    def __init__(self) -> None:
+    def __init__(self, wall_ns: Callable[[], int] = lambda: 0) -> None:
+        self._wall_ns = wall_ns
         self._running: dict[object, asyncio.Task[Any]] = {}
         self.failed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -25,11 +29,14 @@ class Tasks:
             self.spawn(work(*args), name)
 
     def every(self, period_s: float, work: Callable[[], Awaitable[None]]) -> None:
+        """Waking costs more than most periodic work, so all of it drifts to the same times of day."""
+
         async def repeat() -> None:
             while True:
                 with suppress(Unavailable):
                     await work()
-                await asyncio.sleep(period_s)
+                late_s = (self._wall_ns() / 1e9 + TICK_S / 2) % TICK_S - TICK_S / 2
+                await asyncio.sleep(period_s - min(max(late_s, -MAX_DRIFT_S), MAX_DRIFT_S))
 
         self.spawn(repeat())
 

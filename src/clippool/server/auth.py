@@ -10,7 +10,7 @@ from clippool.model.cluster import Role
 from clippool.model.errors import Forbidden, Unauthorized, Unavailable
 from clippool.model.tokens import Caller, digest
 
-FOLLOW_EVERY_S = 1.0
+FOLLOW_EVERY_S = 0.25  # most of these reads are answered by the store itself
 RETRY_S = 0.1
 NOBODY = Caller(frozenset())
 

@@ -41,6 +41,7 @@ from clippool.storage.log import FileLog
 from clippool.wire.sockets import tls_context
 
 SHUTDOWN_GRACE_S = 1.0
+TRUST_LEDGER_S = 0.9
 LISTEN_BACKLOG = 4096
 WARM_HEAP_BYTES = 32 * 2**20
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD = -1, -3  # glibc's names
@@ -99,7 +100,7 @@ async def _serve(settings: ReducerSettings) -> None:
         Path(settings.data_dir, "wal"), lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error)
     )
     archive = DiskArchive(Path(settings.data_dir, "archive"), lambda: _die(1, "the archive is damaged", None))
-    store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node)
+    store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, TRUST_LEDGER_S)
     network = TcpNetwork(name, settings.secret, settings.tls)
     processor = SystemProcessor(node, settings.nodes)
     ports = Ports(SystemClock(), network, log, archive, store, offload, random.Random(), processor)
