@@ -2,6 +2,7 @@
 
 from clippool.protocol.messages import Accept, Copy, Prepare, Promise
 from clippool.protocol.notes import Note, RedoRequest
+from clippool.protocol.values import Reports
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
 
@@ -59,3 +60,27 @@ def test_a_replica_whose_promise_comes_after_the_proposal_gets_only_what_it_lack
     cluster.run([A, C])
     assert list(cluster.result(C).counted) == list(range(11))
     assert (moved(cluster, Copy), moved(cluster, Accept)) == ([10], [])
+
+
+def test_replicas_with_the_proposers_checksum_keep_its_reports_without_computing_their_digest(monkeypatch):
+    cluster, hashed, digest = with_reports(), [], Reports.digest
+    monkeypatch.setattr(Reports, "digest", lambda reports: hashed.append(1) or digest(reports))
+    cluster.note(NAMES, Note(cancelled=True))
+    cluster.run()
+    assert len(hashed) == 1
+    for replica in cluster.replicas.values():
+        [kept] = replica.state.unarchived.values()
+        assert digest(kept.reports) == kept.closed.digest
+
+
+def test_a_replica_whose_table_changed_after_its_promise_does_not_go_by_the_checksum():
+    cluster = with_reports()
+    cluster.note([A, B], Note(cancelled=True))
+    cluster.busy = {A}
+    cluster.run([A, B])
+    cluster.report([C], 10)
+    cluster.replicas[B].on_copy(cluster.job(C).copy(cluster.replicas[C].state.names, 0), 0)
+    cluster.busy = set()
+    cluster.run([A, B])
+    [kept] = cluster.replicas[B].state.unarchived.values()
+    assert kept.reports.digest() == kept.closed.digest and len(kept.reports.array) == 10

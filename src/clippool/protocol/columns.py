@@ -39,6 +39,13 @@ class Column:
                 self.array[start:end].view(np.uint8)[::HUGE_PAGE_BYTES].any()
                 self._pages.madvise(mmap.MADV_HUGEPAGE)
 
+    def touch(self, start: int, end: int) -> None:
+        """Get a small table its pages now. Their first use costs more than its reports do, and they may all
+        come at once."""
+        if (end - start) * self.array.itemsize < RETURN_PAGES_FROM_BYTES:
+            cells = self.array[start:end].view(np.uint8)
+            cells[:: mmap.PAGESIZE] = cells[-1] = 0
+
     def give_back(self, start: int, end: int) -> tuple[int, int]:
         """Return the whole pages among these cells to the system, and say which cells are now surely zero."""
         size = self.array.itemsize

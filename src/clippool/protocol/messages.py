@@ -128,6 +128,7 @@ class Accept(Message, tag=7):
     ballot: Ballot
     value: Decision
     reports: Reports | None = None
+    checksum: bytes = b""  # of the same reports as that digest, which saves computing it
 
 
 class Accepted(Message, tag=8):

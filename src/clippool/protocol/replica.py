@@ -181,6 +181,8 @@ class Replica:
 
     def _accept(self, accept: Accept, now: float) -> Message:
         known = self.state.jobs.get(accept.key) or JobReplica(accept.key, now)
+        if known.entry and isinstance(accept.value, Closed) and known.table.still_has(accept.checksum):
+            known.table.chosen(self.state.names, accept.value.digest)
         if not (proposal := self.state.proposal_in(known, accept)):
             return Reject(accept.key, accept.step, accept.ballot, "lacks_reports", NO_BALLOT)
         job = self.state.job(accept.key, now)

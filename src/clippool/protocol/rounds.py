@@ -51,8 +51,8 @@ class Round:
         self._epoch = replica.epochs[job.partition]
         self._reason: Reason | None = None
         self._request: Prepare | Accept
-        self._have = b""  # the bitmap in its `Prepare`
-        self._prepared_edit = -1  # of the table, when it had those shards
+        self._checksum = self._have = b""  # as in its `Prepare`
+        self._prepared_edit = -1  # of the table, when it had those
         self._asked_twice: set[str] = (
             set()
         )  # to accept: before they were sent the reports they lacked, and after
@@ -108,14 +108,16 @@ class Round:
     # Sealing
 
     def prepare(self, wish: Proposal | None, now: float) -> None:
-        job, replica, checksum = self.job, self._replica, b""
+        job, replica = self.job, self._replica
         if job.entry and (due := job.due(now))[0] <= now:
             self._reason = due[1]
         if job.entry and self._reason != "redo":  # a redo has to see each replica's own reports
-            checksum, self._have = job.table.checksum(), to_bitmap(job.table.seen())
+            self._checksum, self._have = job.table.checksum(), to_bitmap(job.table.seen())
             self._prepared_edit = job.table.edit
         wish = job.register.wish or wish or (None if job.entry else job.register.accepted)
-        prepare = Prepare(replica.map.version, job.key, job.step, self.ballot, checksum, wish, self._have)
+        prepare = Prepare(
+            replica.map.version, job.key, job.step, self.ballot, self._checksum, wish, self._have
+        )
         self._ask_all(prepare, replica.on_prepare(prepare, now), now)
 
     def pool_ahead(self) -> None:
@@ -221,24 +223,25 @@ class Round:
 
     def propose_if_pooled(self, now: float) -> None:
         if self.phase is Phase.POOLING and self._sealed and (closed := self._result()):
-            self.propose(Proposal(closed, self._sealed.reports), now)
+            is_unchanged = self.job.table.edit == self._prepared_edit
+            self.propose(Proposal(closed, self._sealed.reports), now, self._checksum if is_unchanged else b"")
 
     # Accepting
 
-    def propose(self, proposal: Proposal, now: float) -> None:
+    def propose(self, proposal: Proposal, now: float, checksum: bytes = b"") -> None:
         self.phase, self._proposal = Phase.ACCEPTING, proposal
-        accept = self._accept(with_reports=not self.job.entry)
+        accept = self._accept(with_reports=not self.job.entry, checksum=checksum)
         vote = self._replica.on_accept(accept, now)
         if isinstance(vote, Reject) and vote.why == "lacks_reports":
             vote = self._replica.on_accept(self._accept(with_reports=True), now)
         self._ask_all(accept, vote, now)
         self._out.changed[self.job.key] = self.job
 
-    def _accept(self, *, with_reports: bool) -> Accept:
+    def _accept(self, *, with_reports: bool, checksum: bytes = b"") -> Accept:
         value, reports = self._proposal.value, self._proposal.reports
         # A job from a backup may have no reports to go with its digest. Replicas must not wait for them.
         sent = reports if with_reports and (reports.rows or isinstance(value, Closed)) else None
-        return Accept(self._replica.map.version, self.job.key, self.step, self.ballot, value, sent)
+        return Accept(self._replica.map.version, self.job.key, self.step, self.ballot, value, sent, checksum)
 
     def on_accepted(self, sender: str, now: float) -> None:
         if self.phase is Phase.ACCEPTING:

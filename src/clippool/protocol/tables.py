@@ -28,7 +28,7 @@ Cells = NDArray[np.void]  # with no fields, since numpy copies such items far fa
 NEVER = 2**62
 WHOLE = slice(None)
 _NOT_CHOSEN = -1, Reports(), b""
-MAX_RIVALS = 1_000  # of one job
+MAX_RIVALS = 2_000  # that wait to be judged
 BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 
@@ -59,7 +59,9 @@ class Tables:
         self.cell_dtype = np.dtype([("row", self.dtype), ("stamp", "<u8")])  # one cache line, for one metric
         self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
         self._seen = Column(np.dtype(bool), FIRST_CELLS)
-        self._rivals: dict[int, list[bytes]] = {}  # by handle: cells that met another in their place
+        self._rivals: list[bytes] = []  # cells that met another in their place
+        self._rival_bases: list[int] = []  # of each one's table
+        self._contested: set[int] = set()  # the handles of those tables
         self._floors = Column(np.dtype("<u4"), FIRST_CELLS)  # the least generation that is not void
         self._free = [(0, FIRST_CELLS)]
         self._edit = 0
@@ -87,6 +89,7 @@ class Tables:
             self._add_handle()
         handle, base = self._spare_handles.pop(), self._allocate(shards)
         self._cells.use_small_pages(base, base + shards)
+        self._cells.touch(base, base + shards)
         at, jobs = bisect.bisect(self.keys, key), len(self.keys)
         self.keys.insert(at, key)
         self._shift(at, jobs, at + 1)
@@ -97,13 +100,13 @@ class Tables:
         return table
 
     def close(self, table: "Table") -> None:
+        table._settle()
         at, handle, start = bisect.bisect_left(self.keys, table.key), table.handle, table.base
         self._shift(at + 1, len(self.keys), at)
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
         del self.by_handle[handle]
         self._spare_handles.append(handle)
-        self._rivals.pop(handle, None)
         self._cells.clear(start, start + table.shards, needs_zeros=False)
         self._seen.clear(start, start + table.shards)
         if table.generation:
@@ -178,11 +181,35 @@ class Tables:
         )
         size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
         for at, handle in zip(rivals[::2], rivals[1::2], strict=True):
-            waiting = self._rivals.setdefault(handle, [])
-            waiting.append(workers[8 * at : 8 * at + 8] + rows[size * at + 8 : size * at + size] + tail)
-            if len(waiting) > MAX_RIVALS:
-                self.by_handle[handle]._settle()
+            self._rivals.append(workers[8 * at : 8 * at + 8] + rows[size * at + 8 : size * at + size] + tail)
+            self._rival_bases.append(self.by_handle[handle].base)
+            self._contested.add(handle)
+        if len(self._rivals) > MAX_RIVALS:
+            self._settle()
         return left, conflicting
+
+    def _settle(self) -> None:
+        """Rivals wait until a table with one is read. Then those of all jobs are judged at once."""
+        rivals, bases = b"".join(self._rivals), np.array(self._rival_bases)
+        self._rivals, self._rival_bases, self._contested = [], [], set()
+        self._contest(np.frombuffer(rivals, self._cells.array.dtype), bases)
+
+    def _contest(self, rivals: Cells, bases: NDArray[np.int64] | int) -> None:
+        """For shards that already have a report, in the tables that start at those cells."""
+        held, dtype = self._cells.array, self.cell_dtype
+        wanted = rivals.view(dtype)["row"]["shard"].astype(np.int64) + bases
+        contested = distinct(wanted)
+        cells, places = np.concatenate([held.take(contested), rivals]), np.concatenate([contested, wanted])
+        rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
+        order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), places))
+        cells, places = cells.take(order), places.take(order)
+        rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)
+        winners = cells.take(starts)
+        beaten_by = winners.take(contested.searchsorted(places)).view(dtype)["row"]
+        differs = (rows["values"] != beaten_by["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
+        differs |= rows["unscored"] != beaten_by["unscored"]
+        winners.view(dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
+        held[contested] = winners
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have reached their `wake_at_count`, which is then spent."""
@@ -290,31 +317,15 @@ class Table:
         is_new = ~is_rival
         seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
         if is_rival.any():
-            self._contest(cells[is_rival])
+            tables._contest(cells[is_rival], self.base)
         tables._edit += 1
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
 
     def _settle(self) -> None:
-        """Call before reading or emptying a cell. Rivals wait until then, so that many are judged at once."""
-        if rivals := self.tables._rivals.pop(self.handle, None):
-            self._contest(np.frombuffer(b"".join(rivals), self.tables._cells.array.dtype))
-
-    def _contest(self, rivals: Cells) -> None:
-        """For shards that already have a report."""
-        held, dtype = self._own(self.tables._cells), self.tables.cell_dtype
-        shards = distinct(rivals.view(dtype)["row"]["shard"])
-        cells = np.concatenate([held.take(shards), rivals])
-        rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
-        cells = cells.take(np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), rows["shard"])))
-        rows = cells.view(dtype)["row"]
-        starts = rows["shard"].searchsorted(shards)
-        winners = cells.take(starts)
-        beaten_by = winners.take(shards.searchsorted(rows["shard"])).view(dtype)["row"]
-        differs = (rows["values"] != beaten_by["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
-        differs |= rows["unscored"] != beaten_by["unscored"]
-        winners.view(dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
-        held[shards] = winners
+        """Call before reading or emptying a cell."""
+        if self.handle in self.tables._contested:
+            self.tables._settle()
 
     def redo(self, ranges: list[tuple[int, int]], now: float) -> None:
         tables = self.tables
@@ -359,12 +370,16 @@ class Table:
     def is_quick_to_choose(self) -> bool:
         return self._chosen[0] == self.edit or self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
 
-    def chosen(self, names: Names) -> tuple[Reports, bytes]:
-        """The set that a result would count now, and its digest."""
+    def chosen(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
+        """The set that a result would count now, and its digest, which the caller may know already."""
         if self._chosen[0] != self.edit:
             reports = reports_of(self._rows_in(self._cells()), names)
-            self._chosen = self.edit, reports, reports.digest()
+            self._chosen = self.edit, reports, digest or reports.digest()
         return self._chosen[1:]
+
+    def still_has(self, checksum: bytes) -> bool:
+        """Whether that was its last checksum, and it has not changed since."""
+        return self._summed == (self.edit, checksum)
 
     def choosing(self, names: Names) -> Iterator[None]:
         """Does the work of `chosen` ahead, and yields after each slice. It gives up if the table changes."""
