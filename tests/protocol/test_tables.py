@@ -112,3 +112,21 @@ sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", {str(Path(__file__).with_n
     env = os.environ | {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
     done = subprocess.run([sys.executable, "-c", program], env=env, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_rivals_of_several_jobs_are_judged_together_and_a_closed_job_leaves_none_behind(seed):
+    rng, tables = random.Random(seed), Tables(1)
+
+    def fill(key):
+        table, runs = tables.open(key, SHARDS, 0, [(0, 1)], 0, 0), random_runs(rng)
+        table.open_from(0)
+        for report in [report for run in runs for report in run]:
+            row = reports_of([report]).rows
+            assert not tables.place(key.to_bytes(8, "little") + row[8:], row[:8], report[2], (0, 0, 1), 0)[0]
+        return table, runs
+
+    first, *others = map(fill, (1, 2, 3))
+    tables.close(first[0])
+    for table, runs in [*others, fill(4), fill(5)]:
+        assert table.chosen(Names(NAMES))[0].rows == obvious(runs)
