@@ -58,7 +58,9 @@ class Migration:
         self._change = partial(change_state, reducer.ports.store)
         self._disk: OldDisk | None = None
         # By open job, its age when release 0.3 stopped. These are from a start that was interrupted.
-        self._ages_s = {key: reducer.started_at - job.opened_at for key, job in reducer.state.jobs.items()}
+        self._ages_s = {
+            key: reducer.started_at - job.opened_at for key, job in reducer.state.jobs.items() if job.entry
+        }
 
     async def run(self) -> None:
         self._reducer.peers.handle_extension(EXTENSION, self._answer)
