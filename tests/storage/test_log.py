@@ -18,6 +18,7 @@ RECORDS = [record for block in BLOCKS for record in block]
 @pytest.fixture(autouse=True)
 def small_segments(monkeypatch):
     monkeypatch.setattr(log_writer, "SEGMENT_BYTES", 4096)
+    monkeypatch.setattr(log_writer, "LEAST_FILL", 1)
     monkeypatch.setattr(log_module, "IDLE_AFTER_S", 3600)  # an earlier run's thread lives on here
 
 
@@ -254,3 +255,18 @@ def test_a_disk_with_larger_sectors_is_written_through_the_page_cache(tmp_path, 
     monkeypatch.setattr(os, "pwrite", pwrite)
     write(tmp_path, BLOCKS)
     assert replay(tmp_path) == (RECORDS, True)
+
+
+def test_replicas_with_the_same_records_do_not_all_start_a_new_file_together(tmp_path, monkeypatch, format):
+    monkeypatch.setattr(log_writer, "SEGMENT_BYTES", 2**16)
+    monkeypatch.setattr(log_writer, "LEAST_FILL", 0.8)
+    monkeypatch.setattr(log_writer, "random", random.Random(1))
+    blocks_in_first = set()
+    for replica in "abc":
+        (tmp_path / replica).mkdir()
+        writer, count = log_writer.LogWriter(tmp_path / replica, 1, {}), 0
+        while writer.segment == 1:
+            writer.write(noise(400), 1, format)
+            count += 1
+        blocks_in_first.add(count)
+    assert len(blocks_in_first) == 3

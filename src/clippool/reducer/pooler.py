@@ -13,13 +13,11 @@ from clippool.reducer.tasks import Tasks
 
 # A turn of pooling lasts as long as other work has had since the last, but must not delay heartbeats.
 MIN_TURN_S, MAX_TURN_S = 0.005, 0.05
-MIN_LONG_S = (
-    0.5  # jobs that take longer have a thread of their own, so that the others need not wait for them
-)
+MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 
 
 class Pooler:
-    """Light jobs are pooled on the event loop. Two threads pool the others, each one job at a time."""
+    """Light jobs are pooled on the event loop. The others wait in two queues, for work beside it."""
 
     def __init__(self, on_pooled: Callable[[int, Sealed, Closed], None], ports: Ports, tasks: Tasks) -> None:
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks

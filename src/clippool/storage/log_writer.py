@@ -7,6 +7,7 @@ are used again, and a new one is filled with zeros a little ahead of its blocks,
 import errno
 import mmap
 import os
+import random
 import time
 from collections import deque
 from contextlib import suppress
@@ -17,6 +18,9 @@ from clippool.storage import blocks
 from clippool.storage.blocks import SECTOR_BYTES, Contents, Framer
 
 SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are compressed
+# Replicas log the same records. Each ends a segment at a random share of its size, from this one up, so that
+# a quorum does not wait for new files at the same moment.
+LEAST_FILL = 0.8
 MAX_SPARE_FILES = 8
 ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
 BUFFER_BYTES = 2**18  # a larger block gets a buffer of its own
@@ -35,7 +39,7 @@ class LogWriter:
         self.full: str | None = None  # why it waits for room
         self._folder, self._unended = folder, unended
         self._descriptor, self._format = -1, 0
-        self._at = self._size = self._record_bytes = 0
+        self._at = self._size = self._record_bytes = self._end_from = 0
         self._written: dict[int, int] = {}  # how much of each file that may be used again was ever written
         self._spares: deque[tuple[Path, int]] = deque()
         self._is_direct = True
@@ -45,7 +49,8 @@ class LogWriter:
     def write(self, records: bytes, oldest: int, format: int) -> None:
         payload = blocks.payload_of(records, format)
         room = blocks.block_bytes(len(payload), format) + blocks.block_bytes(0, format)
-        if self._at + room > self._size or self._record_bytes >= SEGMENT_BYTES or format != self._format:
+        is_long = max(self._at, self._record_bytes) >= self._end_from
+        if is_long or self._at + room > self._size or format != self._format:
             self._next_segment(max(SEGMENT_BYTES, room), format)
         self._write_at(self._at, block := self._framer.block(self._at, oldest, payload))
         self._at, self._record_bytes = self._at + len(block), self._record_bytes + len(records)
@@ -98,6 +103,7 @@ class LogWriter:
             self.segment += 1
         self._at = self._filled = self._record_bytes = 0
         self._size, self._format = size, format
+        self._end_from = int(SEGMENT_BYTES * random.uniform(LEAST_FILL, 1))
         self._framer = Framer(self.segment, format, BUFFER_BYTES)
         while not self._has_new_file():
             time.sleep(RETRY_FULL_DISK_S)
