@@ -173,6 +173,7 @@ class Proposer:
 
     def on_pooled(self, key: int, sealed: Sealed, closed: Closed, now: float) -> None:
         """The round that asked for it may have given way to another."""
+        self._sealing.discard(key)
         if turn := self._turns.get(key):
             turn.pooled = sealed, closed
             if (own := turn.round) and own.is_current:
