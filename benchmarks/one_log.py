@@ -55,8 +55,8 @@ async def time_log(folder, rows, pause_s, for_s):
         if log.segment - log.oldest_segment > KEPT_SEGMENTS:
             log.drop_before(log.segment - KEPT_SEGMENTS)
 
-    for warm in frames_of(4000):  # past its first segments, as a reducer is after a few seconds
-        await commit(warm * 2)
+    for warm in list(frames_of(4000)) * 2:  # past its first segments, as a reducer is after a few seconds
+        await commit(warm)
     waits.clear()
     written, cpu_s, until = (
         psutil.Process().io_counters().write_bytes,

@@ -79,7 +79,7 @@ def spoil(folder, text):
 
 
 def test_records_come_back_across_runs_and_segments(tmp_path):
-    large = [[noise(3000, n)] for n in range(5)] + [[noise(10_000)], [b"x" * 10_000], [noise(2**21)]]
+    large = [[noise(3000, n)] for n in range(5)] + [[noise(10_000)], [b"x" * 10_000], [noise(9 * 2**20)]]
     write(tmp_path, BLOCKS)
     write(tmp_path, large)
     assert replay(tmp_path) == (RECORDS + [block[0] for block in large], True)
@@ -270,3 +270,12 @@ def test_replicas_with_the_same_records_do_not_all_start_a_new_file_together(tmp
             count += 1
         blocks_in_first.add(count)
     assert len(blocks_in_first) == 3
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_large_blocks_are_compressed_only_for_a_slow_disk(tmp_path, monkeypatch, is_slow, format):
+    monkeypatch.setattr(log_writer, "SLOW_DISK_BYTES_PER_S", 1e15 if is_slow else 0)
+    write(tmp_path, [[record := b"x" * 2**20]] * 2)
+    sizes = [path.stat().st_size for path in sorted(tmp_path.glob("*.log"))]
+    assert (sum(sizes) < 2 * len(record)) == (is_slow and format == 3)
+    assert replay(tmp_path) == ([record] * 2, True)

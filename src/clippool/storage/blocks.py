@@ -64,12 +64,17 @@ def block_bytes(payload_bytes: int, format: int) -> int:
     return size + len(_END_OF_2) if format == 2 else -(-size // _ROOM_BYTES) * SECTOR_BYTES
 
 
-class Framer:
-    """Makes blocks in a buffer that is aligned for O_DIRECT, and whose stamps are in place already."""
+def aligned(size: int) -> memoryview:
+    """Zeros, placed as O_DIRECT needs."""
+    return memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
 
-    def __init__(self, segment: int, format: int, size: int) -> None:
+
+class Framer:
+    """Makes blocks in an `aligned` buffer, whose stamps are in place already."""
+
+    def __init__(self, segment: int, format: int, buffer: memoryview) -> None:
         self._segment, self._format = segment, format
-        self._buffer = memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
+        self._buffer = buffer
         if format > 2:
             sectors = np.frombuffer(self._buffer, _SECTOR)
             sectors["stamp"], self._rooms = _stamp(segment), sectors["room"]
@@ -77,7 +82,7 @@ class Framer:
     def block(self, at: int, oldest: int, payload: bytes, *, is_last: bool = False) -> bytes | memoryview:
         """It is valid until the next call."""
         if (length := block_bytes(len(payload), self._format)) > len(self._buffer):
-            return Framer(self._segment, self._format, length).block(at, oldest, payload)
+            return Framer(self._segment, self._format, aligned(length)).block(at, oldest, payload)
         fields = _FIELDS.pack(MAGIC, self._format, is_last, oldest, len(payload), crc32c(payload))
         end = _END_OF_2 if self._format == 2 else bytes(-(HEADER_BYTES + len(payload)) % _ROOM_BYTES)
         content = b"".join((fields, _check(fields, self._segment, at), payload, end))

@@ -5,7 +5,6 @@ are used again, and a new one is filled with zeros a little ahead of its blocks,
 """
 
 import errno
-import mmap
 import os
 import random
 import time
@@ -15,7 +14,7 @@ from pathlib import Path
 
 from clippool.model.files import sync_folder
 from clippool.storage import blocks
-from clippool.storage.blocks import SECTOR_BYTES, Contents, Framer
+from clippool.storage.blocks import SECTOR_BYTES, Contents, Framer, aligned
 
 SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are compressed
 # Replicas log the same records. Each ends a segment at a random share of its size, from this one up, so that
@@ -23,7 +22,9 @@ SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are comp
 LEAST_FILL = 0.8
 MAX_SPARE_FILES = 8
 ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
-BUFFER_BYTES = 2**18  # a larger block gets a buffer of its own
+BUFFER_BYTES = 8 * 2**20  # a larger block gets a buffer of its own
+# A burst's receipts wait for its large blocks. Only on a slow disk does compressing them save time.
+LARGE_BLOCK_BYTES, SLOW_DISK_BYTES_PER_S = 2**19, 200e6
 RETRY_FULL_DISK_S = 0.5
 
 
@@ -43,16 +44,21 @@ class LogWriter:
         self._written: dict[int, int] = {}  # how much of each file that may be used again was ever written
         self._spares: deque[tuple[Path, int]] = deque()
         self._is_direct = True
-        self._zeros = memoryview(mmap.mmap(-1, ZEROS_BYTES, flags=mmap.MAP_PRIVATE))  # aligned, for O_DIRECT
+        self._is_disk_slow = False  # at the last large block
+        self._zeros, self._buffer = aligned(ZEROS_BYTES), aligned(BUFFER_BYTES)
         self._filled = 0  # the active file is written up to here, with blocks or zeros or an earlier segment
 
     def write(self, records: bytes, oldest: int, format: int) -> None:
-        payload = blocks.payload_of(records, format)
+        is_large = len(records) >= LARGE_BLOCK_BYTES
+        payload = records if is_large and not self._is_disk_slow else blocks.payload_of(records, format)
         room = blocks.block_bytes(len(payload), format) + blocks.block_bytes(0, format)
         is_long = max(self._at, self._record_bytes) >= self._end_from
         if is_long or self._at + room > self._size or format != self._format:
             self._next_segment(max(SEGMENT_BYTES, room), format)
-        self._write_at(self._at, block := self._framer.block(self._at, oldest, payload))
+        block, started_at = self._framer.block(self._at, oldest, payload), time.monotonic()
+        self._write_at(self._at, block)
+        if is_large:
+            self._is_disk_slow = len(block) < (time.monotonic() - started_at) * SLOW_DISK_BYTES_PER_S
         self._at, self._record_bytes = self._at + len(block), self._record_bytes + len(records)
         self._filled = max(self._filled, self._at)
 
@@ -104,7 +110,7 @@ class LogWriter:
         self._at = self._filled = self._record_bytes = 0
         self._size, self._format = size, format
         self._end_from = int(SEGMENT_BYTES * random.uniform(LEAST_FILL, 1))
-        self._framer = Framer(self.segment, format, BUFFER_BYTES)
+        self._framer = Framer(self.segment, format, self._buffer)
         while not self._has_new_file():
             time.sleep(RETRY_FULL_DISK_S)
         for segment, contents in self._unended.items():
@@ -129,9 +135,14 @@ class LogWriter:
 
     def _end_segment(self, segment: int, at: int, format: int) -> None:
         """This overwrites the start of a torn block, if there is one."""
-        descriptor = os.open(path_of(self._folder, segment), os.O_WRONLY | os.O_DSYNC)
+        is_direct = self._is_direct and segment in self._written  # then direct writes are known to work
+        descriptor = os.open(
+            path_of(self._folder, segment), os.O_WRONLY | os.O_DSYNC | os.O_DIRECT * is_direct
+        )
         try:
-            os.pwrite(descriptor, Framer(segment, format, SECTOR_BYTES).block(at, 0, b"", is_last=True), at)
+            os.pwrite(
+                descriptor, Framer(segment, format, aligned(SECTOR_BYTES)).block(at, 0, b"", is_last=True), at
+            )
         finally:
             os.close(descriptor)
 
