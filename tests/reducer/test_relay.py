@@ -10,7 +10,7 @@ from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.model.tokens import team_key
-from clippool.protocol.linger import Linger
+from clippool.protocol import linger
 from clippool.reducer import relay
 from clippool.reducer.peers import Peers
 from tests.reducer.staging import links_of, run, submit
@@ -23,7 +23,8 @@ JOBS = [f"job-{number}" for number in range(12)]
 def asked(monkeypatch):
     """Makes every cluster count as large. Gives who was asked what, by kind of message."""
     monkeypatch.setattr(relay, "ARCS_FROM_REDUCERS", 3)
-    monkeypatch.setattr(Linger, "has_budget", lambda linger, now: linger._sent_at < now - 0.5)
+    monkeypatch.setattr(linger, "BUDGET_S", 0)  # so every batch after the first goes in a round
+    monkeypatch.setattr(linger.Linger, "end_rounds", lambda _: None)
     counts, ask = Counter(), Peers.ask
 
     def counted(peers, reducer, message, reply):

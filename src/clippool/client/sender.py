@@ -28,7 +28,7 @@ from clippool.wire.stream import Answer, Records, Saved
 
 MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
 MAX_BATCHES_IN_FLIGHT = 64
-LINGER_S = 0.03  # between two small batches, unless a flush waits. A message costs more than its reports
+MAX_LINGER_S = 0.05  # whatever a node advises
 BATCH_GAP_S = 0.05  # the wait for an answer before the next batch goes too, for each batch in flight
 MAX_BATCH_GAP_S = 0.25
 FIRST_RETRY_S = 0.01
@@ -91,7 +91,6 @@ class Sender:
                 return
             self._newest = batch = self.outbox.take(self.outbox.fresh)
             if batch is not None:
-                self._next_at = now + LINGER_S
                 self._send(batch)
 
     def _send_now(self) -> None:

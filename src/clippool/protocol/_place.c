@@ -1,6 +1,6 @@
 /* Copies a frame's rows into their cells. `tables.Tables.place` says what the arguments are.
 
-   It decides nothing: a row that does not match its job's gate, or whose cell is taken, goes back to Python. */
+   It decides nothing: a row that does not match its job's gate, or might change a taken cell, goes back to Python. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
@@ -28,13 +28,14 @@ typedef struct {
 
 enum { KEYS, GATES, CELLS, SEEN, FLOORS, COUNT, EDITS, CHANGED_AT, ROWS, WORKERS, TEAMS, BUFFERS };
 
-static Py_ssize_t find(const uint64_t *keys, Py_ssize_t size, uint64_t key) {
-    const uint64_t *first = keys;
+/* Binary searches side by side, since each step of one waits for the step before. */
+static void find(const uint64_t *keys, Py_ssize_t size, const uint64_t *wanted, Py_ssize_t *found, Py_ssize_t count) {
+    memset(found, 0, count * sizeof *found);
     for (Py_ssize_t half; size > 1; size -= half) {
         half = size / 2;
-        first += (first[half] <= key) * half;
+        for (Py_ssize_t at = 0; at < count; at++)
+            found[at] += half & -(Py_ssize_t)(keys[found[at] + half] <= wanted[at]);
     }
-    return first - keys;
 }
 
 static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, int64_t spare, int64_t version) {
@@ -58,6 +59,13 @@ static int is_allowed(const Gate *gate, const Py_buffer *teams, Py_ssize_t at) {
 
 static int differs(const Row *row, const Row *held, int metrics) {
     return row->unscored != held->unscored || memcmp(row + 1, held + 1, 24 * metrics);
+}
+
+/* A plain repeat, which came after the report that it repeats. Merging it would leave the cell as it is. */
+static int repeats(const Row *row, uint64_t stamp, const Row *held, int metrics) {
+    uint64_t held_stamp;
+    memcpy(&held_stamp, held->values + metrics, 8);
+    return row->attempt == held->attempt && stamp >= held_stamp && !differs(row, held, metrics);
 }
 
 static int append(PyObject *list, Py_ssize_t number) {
@@ -88,12 +96,25 @@ static PyObject *place(PyObject *module, PyObject *args) {
     for (Py_ssize_t start = 0; start < rows && !failed; start += BLOCK) {
         const Gate *gates[BLOCK];
         Py_ssize_t size = Py_MIN(BLOCK, rows - start);
+        uint64_t wanted[BLOCK];
+        Py_ssize_t found[BLOCK];
+        for (Py_ssize_t at = 0; at < size; at++)
+            wanted[at] = ((const Row *)((char *)b[ROWS].buf + (start + at) * row_size))->job;
+        find(b[KEYS].buf, jobs, wanted, found, size);
+        for (Py_ssize_t at = 0; at < size; at++) {
+            gates[at] = (const Gate *)((char *)b[GATES].buf + found[at] * gate_size);
+            __builtin_prefetch(gates[at]);
+            __builtin_prefetch(gates[at]->range + 1);
+        }
         for (Py_ssize_t at = 0; at < size; at++) {
             const Row *row = (const Row *)((char *)b[ROWS].buf + (start + at) * row_size);
-            const Gate *gate = (const Gate *)((char *)b[GATES].buf + find(b[KEYS].buf, jobs, row->job) * gate_size);
+            const Gate *gate = gates[at];
             int fits = jobs && matches(row, gate, metrics, kind, spare, version);
             gates[at] = fits && is_allowed(gate, b + TEAMS, start + at) ? gate : NULL;
             if (gates[at]) {
+                __builtin_prefetch((int64_t *)b[COUNT].buf + gate->handle, 1);
+                __builtin_prefetch((int64_t *)b[EDITS].buf + gate->handle, 1);
+                __builtin_prefetch((double *)b[CHANGED_AT].buf + gate->handle, 1);
                 __builtin_prefetch(seen + gate->base + row->shard, 1);
                 __builtin_prefetch(cells + (gate->base + row->shard) * (row_size + 8), 1);
             }
@@ -110,6 +131,8 @@ static PyObject *place(PyObject *module, PyObject *args) {
             ((double *)b[CHANGED_AT].buf)[gate->handle] = now;
             char *cell = cells + where * (row_size + 8);
             if (seen[where]) {
+                if (repeats(row, stamp, (const Row *)cell, metrics))
+                    continue;
                 failed = append(rivals, start + at) || append(rivals, gate->handle) ||
                          (differs(row, (const Row *)cell, metrics) && append(conflicting, start + at));
                 continue;

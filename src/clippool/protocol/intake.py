@@ -12,6 +12,7 @@ from clippool.protocol.job import JobReplica
 from clippool.protocol.judging import ABSTAIN, NO_SCORE, Judge, Numbers, Verdict, take_rows
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
+from clippool.protocol.names import distinct
 from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of
@@ -86,7 +87,7 @@ def _keep(
         if job:
             alike[job.spec.metric_names, isinstance(job, JobReplica)].append(number)
     conflicting: list[int] = []
-    all_places = np.array(left)
+    all_places = np.fromiter(left, np.int64, len(left))
     for (metrics, is_open), wanted in alike.items():
         if numbers is None:
             places, own_numbers = all_places.take(wanted), np.array(wanted)
@@ -106,7 +107,7 @@ def _keep(
         closed_ms = [job.closed_ms if isinstance(job, Outline) else 0 for _, _, job in verdicts]
         jobs, times = rows["job"].tobytes(), np.array(closed_ms, np.uint64).take(own_numbers).tobytes()
         rows["job"], by_key = workers, replica.state.names.by_key
-        names = {key: by_key[key] for key in set(workers.tolist())}
+        names = {key: by_key[key] for key in distinct(workers).tolist()}
         replica.keep_late(LateRows(jobs, times, rows.tobytes(), names, len(metrics) or 1))
     return conflicting
 

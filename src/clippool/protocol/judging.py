@@ -56,7 +56,7 @@ class Judge:
         """The distinct verdicts, and which one each row has. None if each has its own."""
         if len(places) < GROUP_FROM_ROWS:
             return list(map(self.verdict, places)), None
-        order, is_first = self._sorted_in_groups(np.array(places))
+        order, is_first = self._sorted_in_groups(np.fromiter(places, np.int64, len(places)))
         verdicts: list[Verdict] = []
         for first in order[is_first].tolist():
             verdict = self.verdict(place := places[first])
@@ -146,10 +146,16 @@ class Judge:
         columns: list[NDArray[Any]] = [np.arange(len(jobs)).repeat(counts)]
         if not all(isinstance(job, Verdict) for job in jobs):
             shards = rows["shard"][by_job]
-            fates = np.zeros(len(keys), np.int64)
+            fates = np.zeros(len(keys), np.int64)  # differs wherever a job treats two shards differently
             for job, (start, end) in zip(jobs, pairwise([*starts, len(keys)]), strict=True):
-                if end - start > 1 and not isinstance(job, Verdict):
-                    fates[start:end] = _fates(job, shards[start:end])
+                if end - start > 1 and isinstance(job, Outline):
+                    fates[start:end] = job.are_missing(shards[start:end])
+                    if job.redone:
+                        fates[start:end] += 2 * job.floors(shards[start:end])
+                elif end - start > 1 and isinstance(job, JobReplica):
+                    fates[start:end] = job.table.floors(shards[start:end])
+            sizes = np.array([0 if isinstance(job, Verdict) else job.spec.shards for job in jobs])
+            fates[shards >= sizes.repeat(counts)] = -1
             columns += fates, rows["generation"][by_job], self._flaws(jobs, counts, rows["values"][by_job])
             if frame.teams:
                 columns.append(np.frombuffer(frame.teams, np.uint64).take(places.take(by_job)))
@@ -176,16 +182,6 @@ class Judge:
 def take_rows(frame: Append, places: Numbers | list[int]) -> Rows:
     dtype = report_dtype(len(frame.metrics) or 1)  # numpy copies items with no fields far faster
     return np.frombuffer(frame.rows, (np.void, dtype.itemsize)).take(places).view(dtype)
-
-
-def _fates(job: Job, shards: NDArray[np.uint32]) -> Numbers:
-    """A number that differs between two shards wherever the job treats them differently."""
-    fates: Any
-    if isinstance(job, Outline):
-        fates = job.are_missing(shards) + 2 * job.floors(shards) if job.redone else job.are_missing(shards)
-    else:
-        fates = job.table.floors(shards)
-    return np.where(shards < job.spec.shards, fates, -1)
 
 
 def _bounds(spec: Spec | None, metrics: tuple[str, ...]) -> list[tuple[float, float]]:

@@ -1,44 +1,44 @@
 """How long a reducer gathers reports before it sends the next batch.
 
-A frame costs far more than the reports in it, so frames are paid from a budget that refills with time. While
-there is some to spare, as when a burst begins, a batch goes at once. Reports that keep coming use it up, and
-then go in rounds. Rounds start at the same times of day on every reducer, so that a relay or a replica gets
+A frame costs far more than the reports in it. So a batch goes as soon as reports pause, but its frames are
+paid from a budget that refills with time. Reports that keep coming use that up, and then go in rounds, until
+a round finds none. Rounds start at the same times of day on every reducer, so that a relay or a replica gets
 their frames together. Clocks that differ cost only that.
 """
 
 import math
 
-SLOT_S = 0.01  # what up to `FRAMES_PER_SLOT` frames cost
-FRAMES_PER_SLOT = 4
-MAX_ROUND_S = 4 * SLOT_S
-MIN_GAP_S = 0.002
-SAVED_BATCHES = 5  # the budget holds enough for so many batches to every reducer
+PAUSE_S = 0.001  # with no new report, after which a batch goes
+MAX_GATHER_S = 0.004  # outside rounds
+MIN_WAIT_S = 0.002  # for a round, since a timer may fire a little early
+
+BUDGET_S = 0.3
+COST_S, FRAMES_PER_COST = 0.0125, 4  # so a reducer may send 80 narrow batches a second, or 27 to 12 reducers
+SENDING_SHARE = 1 / 3  # of a round, at its end: the time that clients are left to send for the next
 
 
-def cost_s(frames: int) -> float:
-    return SLOT_S * math.ceil(frames / FRAMES_PER_SLOT)
-
-
-def round_s(frames: int) -> float:
-    return min(cost_s(frames), MAX_ROUND_S)
+def round_s(reducers: int) -> float:
+    """Longer rounds cost less, and delay receipts: journal/271 has both for 20 to 40 ms."""
+    return 0.025 if reducers <= 24 else 0.04
 
 
 class Linger:
     def __init__(self) -> None:
-        self.reducers = 1
-        self._sent_at = self._paid_until = -math.inf
+        self.round_s, self.is_in_rounds = round_s(1), False
+        self._paid_until = -math.inf
 
-    def has_budget(self, now: float) -> bool:
-        return now - self._paid_until >= cost_s(self.reducers)
+    def until_round_s(self, wall_s: float) -> float:
+        return -(wall_s + MIN_WAIT_S) % self.round_s + MIN_WAIT_S
 
-    def wait_s(self, now: float, wall_s: float, frames: int) -> float:
-        """Until the next batch, which will have about so many frames if it has to wait for a round."""
-        gap_s = self._sent_at + MIN_GAP_S - now
-        if self.has_budget(now):
-            return gap_s
-        wait_s = -wall_s % round_s(frames)
-        return wait_s if wait_s > gap_s else wait_s + round_s(frames)
+    def advice_s(self, wall_s: float) -> float:
+        """How long a client that is answered now may gather, and still be in time for the next batch."""
+        return max(-wall_s % self.round_s - SENDING_SHARE * self.round_s, 0) if self.is_in_rounds else 0
 
     def spend(self, now: float, frames: int) -> None:
-        earliest = now - SAVED_BATCHES * cost_s(self.reducers)
-        self._sent_at, self._paid_until = now, min(max(self._paid_until, earliest) + cost_s(frames), now)
+        self._paid_until = max(self._paid_until, now - BUDGET_S) + COST_S * math.ceil(
+            frames / FRAMES_PER_COST
+        )
+        self.is_in_rounds |= self._paid_until > now
+
+    def end_rounds(self) -> None:
+        self.is_in_rounds, self._paid_until = False, -math.inf

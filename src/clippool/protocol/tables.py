@@ -58,7 +58,7 @@ class Tables:
         self.metrics, self.dtype = metrics, row_dtype(metrics)
         self.cell_dtype = np.dtype([("row", self.dtype), ("stamp", "<u8")])  # one cache line, for one metric
         self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
-        self._seen = Column(np.dtype(bool), FIRST_CELLS)
+        self._seen = Column(np.dtype(bool), FIRST_CELLS, huge_pages=True)
         self._rivals: list[bytes] = []  # cells that met another in their place
         self._rival_bases: list[int] = []  # of each one's table
         self._contested: set[int] = set()  # the handles of those tables

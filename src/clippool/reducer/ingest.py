@@ -13,7 +13,7 @@ from functools import partial
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.protocol.batch import RELAY_SILENT_S, VOTES, Batch, Routes
-from clippool.protocol.linger import SLOT_S, Linger, round_s
+from clippool.protocol.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
 from clippool.protocol.messages import Ack, Forward, Nothing, Vote
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.tally import Part
@@ -26,8 +26,9 @@ from clippool.reducer.tasks import resolve
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
 WINDOW_BYTES = 2**21  # on their way at once, so that a replica's turn of the loop stays short
-MIN_TIMER_S = 0.001
-RELAY_WAIT_SHARE = 0.2  # of a round: by then the other reducers' frames have come
+MAX_ROUND_S = 0.07  # with one more round, under the quiet that ends a job's drain
+BUSY_LAG_S = 0.005
+RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
 
 Done = Callable[[list[Refusal], list[int]], None]  # gets the `refused` and `conflicting` of a `Receipt`
 Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they were assigned
@@ -70,16 +71,19 @@ class Ingest:
         self._window: dict[Batch, float] = {}  # those that a live replica has yet to answer, and since when
         self._window_bytes = 0
         self._retrying: set[Batch] = set()
-        self._is_gathering = self._is_relaying = False
-        self._sent_at = self._relayed_at = -math.inf
-        self._frames = 1  # of the last round
+        self._is_gathering, self._sent_at = False, -math.inf
+        self._last_batch: Batch | None = None
+        self._forwarded_at: dict[str, float] = {}  # by sender
+        self._awaited: set[str] = set()  # those that sent in the last round, and have yet to in this one
+        self._relay_timer: asyncio.TimerHandle | None = None
+        self.linger_s = 0.0  # to tell the clients that are being answered
         self._stamp = 1
         peers.handle(Forward, self._on_forward)
 
     def set_map(self, partition_map: PartitionMap) -> None:
         self._routes = Routes(partition_map)
         self._relays.set_map(partition_map)
-        self._linger.reducers = self._routes.reducer_count
+        self._linger.round_s = round_s(self._routes.reducer_count)
 
     def submit(
         self,
@@ -124,38 +128,51 @@ class Ingest:
     # When to send
 
     def _gather(self) -> None:
-        now, self._is_gathering = self._now(), True
-        wait_s = self._linger.wait_s(now, self._clock.wall_ns() / 1e9, self._frames)
-        if wait_s > MIN_TIMER_S:
+        self._is_gathering = True
+        if self._peers.lag_s(self._peers.name) < BUSY_LAG_S:
             self.reporters.pause()
-            self._wait_until(now + wait_s, is_round=not self._linger.has_budget(now))
+        else:  # it does not sleep anyway, and a ping must not wait for a round as well
+            self.reporters.resume()
+        if self._linger.is_in_rounds:
+            self._loop.call_later(self._linger.until_round_s(self._clock.wall_ns() / 1e9), self._on_round)
         else:
-            self._loop.call_soon(self._send_gathered, not self._linger.has_budget(now))
+            self._loop.call_later(PAUSE_S, self._on_pause, 1, self._now())
 
-    def _wait_until(self, at: float, is_round: bool) -> None:
-        """A long round reads its sockets on the way, or clients would take the silence for a failure."""
-        if (wait_s := at - self._now()) > 1.5 * SLOT_S:
-            self.reporters.read()
-            self._loop.call_later(SLOT_S, self._wait_until, at, is_round)
-        else:
-            self._loop.call_later(wait_s, self._send_gathered, is_round)
-
-    def _send_gathered(self, is_round: bool) -> None:
+    def _on_pause(self, requests: int, since: float) -> None:
         self.reporters.read()
-        now, gathered, self._gathered, self._is_gathering = self._now(), self._gathered, {}, False
-        if gathered:
-            size_bytes = sum(one.size_bytes for one in gathered.values())
-            bytes_per_s = size_bytes / max(now - self._sent_at, SLOT_S)
-            relays = self._relays.routes(bytes_per_s, now) if is_round else None
-            frames = sum(self._start(kind, one, relays) for kind, one in gathered.items())
-            self._linger.spend(now, frames)
-            self._sent_at, self._frames = now, relays.reducer_count if relays else max(frames, 1)
-        if gathered and is_round and not self._is_gathering:
-            self._gather()  # more will come, and need not wake this process
-        elif not self._is_gathering:
+        gathered = sum(len(one.chunks) for one in self._gathered.values())
+        if gathered > requests and self._now() - since < MAX_GATHER_S:
+            self._loop.call_later(PAUSE_S, self._on_pause, gathered, since)
+        else:
+            self._send_gathered(None)
+
+    def _on_round(self) -> None:
+        """A round is skipped while the last batch is on its way, so a busy cluster gets fewer frames."""
+        self.reporters.read()
+        now, last = self._now(), self._last_batch
+        if last and last in self._batches and last.tries <= 1 and now - self._sent_at < MAX_ROUND_S:
+            self._gather()
+            return
+        size_bytes = sum(one.size_bytes for one in self._gathered.values())
+        if not size_bytes and last not in self._batches:
+            self._linger.end_rounds()
+        self._send_gathered(
+            self._relays.routes(size_bytes / max(now - self._sent_at, self._linger.round_s), now)
+        )
+
+    def _send_gathered(self, relays: Routes | None) -> None:
+        gathered, self._gathered, self._is_gathering = self._gathered, {}, False
+        for kind, one in gathered.items():
+            self._sent_at, self._last_batch = self._now(), self._start(kind, one, relays)
+            self._linger.spend(self._sent_at, len(self._last_batch.awaited))
+        if self._is_gathering:  # a refusal's callback has sent more
+            return
+        if self._linger.is_in_rounds:
+            self._gather()
+        else:
             self.reporters.resume()
 
-    def _on_forward(self, _sender: str, frame: Forward, reply: Reply) -> None:
+    def _on_forward(self, sender: str, frame: Forward, reply: Reply) -> None:
         try:
             self._check_room()
         except (Overloaded, Unavailable):
@@ -171,25 +188,24 @@ class Ingest:
         gathered.size_bytes += len(frame.rows)
         if gathered.size_bytes > MAX_BATCH_BYTES:
             self._start(kind, self._forwarded.pop(kind))
-        elif not self._is_relaying:
-            self._is_relaying, whole_s = True, round_s(self._relays.arcs or 1)
-            wait_s = max(RELAY_WAIT_SHARE * whole_s, self._relayed_at + whole_s / 2 - self._now())
-            self._loop.call_later(wait_s, self._send_forwarded)
+        now, round_s = self._now(), self._linger.round_s
+        if not self._relay_timer:
+            self._awaited = {name for name, at in self._forwarded_at.items() if now - at < 1.5 * round_s}
+            self._relay_timer = self._loop.call_later(RELAY_WAIT_SHARE * round_s, self._send_forwarded)
+        self._forwarded_at[sender] = now
+        if self._awaited == {sender}:
+            self._relay_timer.cancel()
+            self._loop.call_soon(self._send_forwarded)
+        self._awaited.discard(sender)
 
     def _send_forwarded(self) -> None:
-        forwarded, self._forwarded, self._is_relaying, self._relayed_at = (
-            self._forwarded,
-            {},
-            False,
-            self._now(),
-        )
+        forwarded, self._forwarded, self._relay_timer = self._forwarded, {}, None
         for kind, gathered in forwarded.items():
             self._start(kind, gathered)
 
     # Batches on their way
 
-    def _start(self, kind: Kind, gathered: Gathered, relays: Routes | None = None) -> int:
-        """Gives the number of frames that it has sent so far."""
+    def _start(self, kind: Kind, gathered: Gathered, relays: Routes | None = None) -> Batch:
         self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
         chunks, gathered.chunks = gathered.chunks, []
         batch = Batch(
@@ -204,7 +220,7 @@ class Ingest:
         else:
             self._queued.append((batch, gathered))
             self._fill_window()
-        return len(batch.awaited)
+        return batch
 
     def _fill_window(self) -> None:
         while self._queued and self._window_bytes < WINDOW_BYTES:
@@ -272,7 +288,7 @@ class Ingest:
         if batch.is_settled:
             del self._batches[batch]
             self.backlog_bytes -= batch.rows.nbytes
-        callbacks = gathered.callbacks
+        callbacks, self.linger_s = gathered.callbacks, self._linger.advice_s(self._clock.wall_ns() / 1e9)
         for number, refused, conflicting in batch.answers():
             if refused and not gathered.is_forwarded:
                 self.reports_refused += len(refused)

@@ -34,10 +34,6 @@ class Relays:
                 usual = ring.index(name) % len(arc)
                 self._choices.append([*arc[usual:], *arc[:usual]])
 
-    @property
-    def arcs(self) -> int:
-        return len(self._choices)
-
     def note_missed(self, relay: str, now: float) -> None:
         """It is passed over until it is heard again."""
         self._missed_at[relay] = now

@@ -5,14 +5,14 @@ import re
 import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
-from http import HTTPStatus
 from typing import cast
 
 from clippool.model.errors import ClippoolError, Forbidden
 from clippool.reducer.process import Reducer
 from clippool.server.auth import credential_in
 from clippool.server.polling import Poller
-from clippool.server.routing import Response, Router, problem
+from clippool.server.posts import MAX_HEAD_BYTES, Posts, in_http, plain_head
+from clippool.server.routing import Router, problem
 from clippool.server.stream import Stream
 from clippool.wire.stream import FORMAT_HEADER, REQUEST_LINE, SWITCHED
 
@@ -76,6 +76,10 @@ class _Opening(asyncio.Protocol):
         head, ended, rest = self._data.partition(b"\r\n\r\n")
         if not ended and len(head) < MAX_OPENING_BYTES and head[:1].isupper():
             return
+        if ended and len(head) < MAX_HEAD_BYTES and plain_head(head):
+            posts = Posts(port.reducer.ingest, port.router, port.http, port.poller, self._socket)
+            self._hand_over(transport, posts, self._data)
+            return
         if not ended or not head.startswith(REQUEST_LINE) or not _UPGRADE.search(head):
             self._hand_over(transport, port.http(), self._data)
             return
@@ -86,7 +90,8 @@ class _Opening(asyncio.Protocol):
                 raise Forbidden("this cluster no longer serves the SDK of release 0.3: upgrade clippool")
             port.router.auth.require(credential, ("read", "submit", "report"))
         except ClippoolError as error:
-            _refuse(transport, problem(error))
+            transport.write(in_http(problem(error)).replace(b"\r\n", b"\r\nConnection: close\r\n", 1))
+            transport.close()
         else:
             transport.write(SWITCHED)
             stream = Stream(port.reducer, port.router, credential, port.poller, self._socket)
@@ -98,12 +103,3 @@ class _Opening(asyncio.Protocol):
         protocol.connection_made(transport)
         if data:
             protocol.data_received(data)
-
-
-def _refuse(transport: asyncio.Transport, response: Response) -> None:
-    head = (
-        f"HTTP/1.1 {response.status} {HTTPStatus(response.status).phrase}\r\nConnection: close\r\n"
-        f"Content-Type: {response.content_type}\r\nContent-Length: {len(response.body)}\r\n\r\n"
-    )
-    transport.write(head.encode() + cast(bytes, response.body))
-    transport.close()

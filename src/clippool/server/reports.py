@@ -5,6 +5,7 @@ import json
 import math
 import struct
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
@@ -12,7 +13,7 @@ from msgspec import UNSET, Meta, UnsetType
 
 from clippool.model import limits
 from clippool.model.codec import to_json
-from clippool.model.errors import Invalid, Malformed, TooLarge
+from clippool.model.errors import ClippoolError, Invalid, Malformed, TooLarge
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.reducer.ingest import Ingest
@@ -150,6 +151,22 @@ def _answer(receipt: Receipt) -> Response:
             document.saved, document.refused = receipt.saved, receipt.refused
             return Response(to_json(document), 503, "application/problem+json", retry_after_s=1)
     return Response(to_json(receipt))
+
+
+def submit_plain(ingest: Ingest, body: bytes, team: int, respond: Callable[[Response], None]) -> bool:
+    """The route's work for the usual batch, with no task. False, with nothing done, for any other."""
+
+    def done(refused: list[Refusal], conflicting: list[int]) -> None:
+        respond(_answer(Receipt(len(batch.reports) - len(refused), refused, conflicting)))
+
+    try:
+        batch = _decode_flawless(body)
+        check_count(len(batch.reports))
+        if rows := _pack_plain(batch.reports):
+            ingest.submit(batch.worker, rows, (), done, False, team)
+    except (ValueError, msgspec.DecodeError, RecursionError, ClippoolError):
+        return False
+    return bool(rows)
 
 
 def routes(ingest: Ingest, secret: str) -> list[Route]:
