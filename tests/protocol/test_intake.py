@@ -82,12 +82,15 @@ def test_exactly_the_reports_that_have_no_reason_to_be_refused_are_saved(value_r
     assert [refusal.index for refusal in refused] == wanted and len(wanted) < len(reports)
 
 
-def test_a_report_may_leave_out_any_metric_but_the_first():
-    cluster = Cluster.with_job(metrics={"pass": Metric(), "cost": Metric()})
+@pytest.mark.parametrize(("accepted_in_format", "votes"), [(2, [Vote.INVALID]), (3, [])])
+def test_a_report_may_leave_out_any_metric_but_the_first_of_an_older_job(accepted_in_format, votes):
+    cluster, entry = Cluster(), entry_of(metrics={"pass": Metric(), "cost": Metric()})
+    cluster.submit(A, replace(entry, stored=replace(entry.stored, format=accepted_in_format)))
+    cluster.run()
     row, worker = packed().pack(KEY, 0, 0, 0, 0, 0, 0.5, 1, 1), np.uint64(0).tobytes()
     frame = Append(cluster.map.version, 2, ("pass",), False, row, worker, [""])
     frames = frame, replace(frame, metrics=("cost",))
-    assert [take_frames(cluster.replicas[A], [one], 0)[0].votes for one in frames] == [[], [Vote.INVALID]]
+    assert [take_frames(cluster.replicas[A], [one], 0)[0].votes for one in frames] == [[], votes]
     assert cluster.job(A).table.column("values")[0, :, 2].tolist() == [0, 1]
 
 
