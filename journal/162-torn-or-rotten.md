@@ -20,3 +20,5 @@ zero bytes. Both pass for torn.
 The header has a checksum of its own, over its version too, so a flipped version is damage and a real later one is a refusal. Format
 1 noticed a missing segment only between two others. Now each block names the oldest one needed, and a segment is ended only once
 the next exists.
+
+Format 3 reuses files, and tells a missing sector by its stamp: see [291](291-writing-the-log-once.md).
