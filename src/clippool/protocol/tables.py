@@ -405,7 +405,7 @@ def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
 
 def merged(sets: Sequence[Reports]) -> Reports | None:
     """As a table would merge them. Between reports with no stamps, the earlier set's stands."""
-    sets = [reports for reports in sets if reports.rows]
+    sets = [one for at, one in enumerate(sets) if one.rows and one not in sets[:at]]  # replicas mostly agree
     if len(sets) < 2:
         return sets[0] if sets else None
     shards = max(int(reports.array["shard"][-1]) for reports in sets) + 1
