@@ -37,6 +37,9 @@ class Silence:
     def dried_up_at(self):
         return self.last + self.patience_s()
 
+    def start_drain(self):
+        pass
+
     def drained_at(self, map_ended_at):
         return min(max(self.last, map_ended_at) + 0.15, map_ended_at + 1)
 
@@ -206,11 +209,14 @@ def draw_maps(shape, jobs, seed):
 def close(rule, job, team_closes):
     """When the job closes, and with how many shards."""
     arrivals, counted, ends_at = rule(len(job.healthy), 0.0, job.min_shards), 0, math.inf
-    covered_at = math.inf
+    covered_at, is_draining = math.inf, False
     times, counts = np.unique(job.arrived_at, return_counts=True)
     for now, new_shards in zip(times.tolist(), counts.tolist(), strict=True):
         if ends_at < now:
             return ends_at, counted
+        if not is_draining and now > max(job.ended_at, covered_at):
+            arrivals.start_drain()
+            is_draining = True
         arrivals.add(now, new_shards)
         counted += new_shards
         if counted >= job.min_shards:

@@ -36,6 +36,12 @@ while the promises came, and 1.5 to be accepted. The rest of that job's 27 ms we
 | A promise that comes after the proposal gets the reports that it lacks | It was dropped, and the whole table followed | Not measurable: no traced run sent a whole table, before or after |
 | Log segments end at random lengths | All three replicas log the same bytes, so all waited for a new file at once: 120 ms in one trace | None. Its gain in latency was not timed |
 
+## A plain `close`
+
+Its p99 was 154 to 163 ms on 12 cores, with a median of 131. A job that waits for `close` notes its arrivals only then, all at once, and the
+drain took that for a fast pace. So any one shard in the next 120 ms, a straggler's too, prolonged it, though the manual says that a trickle does not.
+The drain now starts with no pace. Shortening its 120 ms would have met the target too, by losing reports that are on their way.
+
 ## Can a close do with one sync?
 
 No. Both shortcuts are now planted bugs in the Spin model, and both lose a saved report.

@@ -1,7 +1,9 @@
 from itertools import pairwise
 
+import pytest
 from msgspec.structs import replace
 
+from clippool.protocol.closing import DRAIN_QUIET_S
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.messages import (
     Accept,
@@ -264,3 +266,18 @@ def test_a_restored_job_whose_reports_had_expired_is_accepted_at_once():
     cluster.run(lose=[Decide])
     assert sum(isinstance(message, Accepted) for message in cluster.sent) >= 2
     assert cluster.replicas[A].state.closed(KEY) == closed
+
+
+@pytest.mark.parametrize(("arriving", "waits"), [(1, False), (5, True)])
+def test_a_drain_goes_on_for_shards_that_land_fast_and_not_for_one_straggler(arriving, waits):
+    cluster = Cluster.with_job(shards=2000)
+    for shard in range(1000):
+        cluster.report([A, B], shard)
+    cluster.note(NAMES, Note(map_ended=True))
+    cluster.run()
+    cluster.run(after_s=DRAIN_QUIET_S / 2)
+    for shard in range(arriving):
+        cluster.report([A, B], 1000 + shard)
+    cluster.run()
+    cluster.run(after_s=DRAIN_QUIET_S / 2 + 0.001)
+    assert (not cluster.result(A)) == waits

@@ -175,6 +175,10 @@ class Arrivals:
             self._doubt_s = min(self._doubt_s, doubt_s)
             self._dry_at = min(self._dry_at, now + self._renew_patience())
 
+    def start_drain(self) -> None:
+        """The shards so far may have been noted all at once, which would pass for a fast pace."""
+        self._drained_at = -math.inf
+
     def drained_at(self, map_ended_at: float) -> float:
         """When the reports that were in flight at a team's `close` count as drained."""
         quiet_at = max(map_ended_at + DRAIN_QUIET_S, self._drained_at, self._retried_at + DRAIN_QUIET_S)
@@ -245,7 +249,9 @@ class Ending:
         if self.ended_at is None:
             return arrivals.dried_up_at() if infers_end(self._spec) else math.inf, "inferred"
         # After an early `close`, the reports just behind the one that reached the minimum drain too.
-        self._covered_at = min(self._covered_at, changed_at)
+        if self._covered_at == math.inf:
+            self._covered_at = changed_at
+            arrivals.start_drain()
         drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at))
         if self.expect is None:
             return drained_at, "map_ended"
