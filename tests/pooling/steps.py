@@ -21,10 +21,12 @@ def _watch(case):
         fits.append(fit(*arguments))
         return fits[-1]
 
-    def spanning(survey, kept, *others):
+    def spanning(survey, trust, keep, *others):
         if len(fits) == 1:
-            limits.append([_by_shard(survey.reports, own) for own in kept])
-        return span(survey, kept, *others)
+            reports, (least, most) = survey.reports, keep
+            pairs = zip((least, least, least, most, most), trust[:5], strict=True)
+            limits.append([_by_shard(reports, own * reports.each(level)) for own, level in pairs])
+        return span(survey, trust, keep, *others)
 
     with patch.object(counted, "fit", fitting), patch.object(bound, "_span", spanning):
         case.pool()
@@ -42,7 +44,7 @@ class Proof:
         loser, gainer = self.case.reports[index][3] or None, report[3] or None if report else None
         kept.pop(self.case.shards[index], None)
 
-        def is_outside(shard, low, high, if_losing, if_gaining, if_touched):
+        def is_outside(shard, low, if_losing, if_gaining, high, if_touched):
             if workers[shard] in (loser, gainer):
                 low, high = if_losing if workers[shard] == loser else if_gaining, if_touched
             return not low[shard] - SLACK <= kept[shard] <= high[shard] + SLACK

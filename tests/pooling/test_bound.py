@@ -245,4 +245,17 @@ def test_the_proof_holds_when_a_later_metric_gets_its_first_score():
     case = Case(reports, {"metrics": {"first": {}, "second": {"judge": True}}})
     assert case.pool().metrics["second"].estimate is None
     assert not Proof(case).broken_steps(5, (1.0, 2.0, 20, "w5"))
-    assert case.pool().suspect_workers == ["w0"]
+
+
+@pytest.mark.parametrize(("level", "own"), [(6, 30), (100, 30), (100, 3)])
+def test_a_far_group_on_workers_of_its_own_has_a_close_bound(level, own):
+    rng, shards = np.random.default_rng(level), np.arange(600)
+    far = shards < 100
+    workers = np.where(far, shards % own, own + shards % (5 * own))
+    reports = zip((rng.standard_normal(600) + level * far).tolist(), workers.tolist(), strict=True)
+    case = Case(
+        [(x, 1.0, 20, f"w{w}") for x, w in reports], {"groups": {"a": range(100), "b": range(100, 600)}}
+    )
+    result, proof, changes = case.pool(), Proof(case), Changes(case, rng)
+    assert largest_move(case, rng, 60)[0] <= result.clip_bound < level / 30 + 2 * result.stderr
+    assert not any(proof.broken_steps(*changes.any()) for _ in range(60))

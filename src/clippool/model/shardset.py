@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING, Any
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
+FEW_SHARDS = 64  # a loop over so few is quicker than the calls to numpy
+
 
 class ShardSet(Set[int]):
     """Iterates over shard ids in order. `ranges` is the form that JSON shows.
@@ -60,6 +62,14 @@ class ShardSet(Set[int]):
         first, last = int(shards[0]), int(shards[-1])
         if last - first + 1 == len(shards):
             return cls([[first, last]])
+        if len(shards) <= FEW_SHARDS:
+            ranges: list[list[int]] = []
+            for shard in shards.tolist():
+                if ranges and ranges[-1][1] == shard - 1:
+                    ranges[-1][1] = shard
+                else:
+                    ranges.append([shard, shard])
+            return cls(ranges)
         import numpy as np
 
         gaps = (shards[1:] - shards[:-1] != 1).nonzero()[0]

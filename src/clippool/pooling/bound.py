@@ -14,50 +14,56 @@ import numpy as np
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.pooling import precision
 from clippool.pooling.mean import mean_of
-from clippool.pooling.reports import WITNESSES, Floats, total
+from clippool.pooling.reports import WITNESSES, Floats, most, total
 from clippool.pooling.survey import LENIENT, STRICT, Survey
 from clippool.pooling.trust import FENCE_END, Judge
 
+Pair = tuple[Floats, Floats]
+
 
 class Limits(NamedTuple):
-    """The least and the most that is kept on a neighbour, and then by the two workers that it touches."""
+    """What the tested metrics can find on a neighbour. All but the last two are of the trust in a worker."""
 
     low: Floats
+    if_losing: Floats  # the least, for the worker that loses the changed report
+    if_gaining: Floats  # and for the one that gains it
     high: Floats
-    if_losing: Floats  # the least
-    if_gaining: Floats  # the least
-    if_touched: Floats  # the most
+    if_touched: Floats  # the most, for either of those two
+    surely: Floats  # which of the job's reports are not absurd
+    possibly: Floats
 
 
-def limits_of_verdict(tested: list[list[Judge]], reports: int) -> tuple[Limits, Floats, Floats]:
-    """Of the trust in each worker. Then which of the job's reports are surely, and possibly, not absurd."""
-    trusts, allowed = [Limits(1.0, 1.0, 1.0, 1.0, 1.0)], np.ones((2, reports), bool)
-    for judges in tested:
-        own = [_trust(judge) for judge in judges]
-        joins = np.minimum, np.maximum, np.minimum, np.minimum, np.maximum
-        trusts.append(Limits(*map(reduce, joins, zip(*own, strict=True))))
-        rows, sides = judges[0].reports.rows, ((STRICT, np.logical_and), (LENIENT, np.logical_or))
-        for row, (side, join) in zip(allowed, sides, strict=True):
-            row[rows] &= reduce(join, (_allowed(judge, side) for judge in judges))
-    least = (reduce(np.minimum, own) for own in zip(*trusts[len(tested) > 0 :], strict=True))
-    return Limits(*least), allowed[0], allowed[1]
+def limits_of_verdict(tested: list[list[Judge]], reports: int) -> Limits:
+    """Each metric may have any of its layouts, and the verdict is the least over the metrics."""
+    joins = (np.minimum,) * 3 + (np.maximum, np.maximum, np.minimum, np.maximum)
+    by_metric = [
+        map(reduce, joins, zip(*(_limits(one, reports) for one in own), strict=True)) for own in tested
+    ]
+    by_field = zip(*by_metric, strict=True) if tested else [[1.0]] * len(joins)
+    return Limits._make(reduce(np.minimum, own) for own in by_field)
 
 
-def _trust(judge: Judge) -> Limits:
+def _limits(judge: Judge, reports: int) -> Limits:
     low = judge.trust(STRICT)
     losing, gaining = (np.minimum(low, own) for own in judge.trust_if_touched())
-    if judge.survey.settings.assignment == "unknown":  # step 5 may excuse anyone
-        return Limits(low, 1.0, losing, gaining, 1.0)
-    return Limits(low, judge.trust(LENIENT), losing, gaining, judge.leaning(LENIENT, is_touched=True))
+    if most(lead := judge.in_far_groups(STRICT)) > 0:  # a change takes 2 from a worker's lead at most
+        low = np.maximum(low, lead > 0)
+        losing, gaining = (np.where(lead > 0, lead > 2, own) for own in (losing, gaining))
+    high = touched = 1.0  # step 5 may excuse anyone
+    if judge.survey.settings.assignment == "random":
+        high, touched = judge.trust(LENIENT), judge.leaning(LENIENT, is_touched=True)
+
+    def allowed(side: int) -> Floats:
+        if (found := judge.absurd[side]) is None:
+            return 1.0
+        of_job = np.ones(reports)
+        of_job[judge.reports.rows] = ~found
+        return of_job
+
+    return Limits(low, losing, gaining, high, touched, allowed(STRICT), allowed(LENIENT))
 
 
-def _allowed(judge: Judge, side: int) -> Floats:
-    return True if (found := judge.absurd[side]) is None else ~found
-
-
-def clip_bound(
-    judges: list[Judge], verdict: tuple[Limits, Floats, Floats], estimate: float, is_whole: bool
-) -> float | None:
+def clip_bound(judges: list[Judge], limits: Limits, estimate: float, is_whole: bool) -> float | None:
     """Unless `is_whole`, some group has reports but no score, and one report could give it any."""
     reports, ends = judges[0].reports, judges[0].reports.value_range
     is_limited = is_whole and reports.count >= WITNESSES
@@ -66,32 +72,34 @@ def clip_bound(
     low, high = ends or (-MAX_ESTIMATE, MAX_ESTIMATE)
     bound = max(high - estimate, estimate - low)
     if is_limited:
-        bound = min(bound, max(_move(judge, *verdict, estimate) for judge in judges))
+        bound = min(bound, max(_move(judge, limits, estimate) for judge in judges))
     return float(bound * (1 + 1e-9) + 1e-12 * abs(estimate) + 1e-140)  # for rounding
 
 
-def _move(judge: Judge, trust: Limits, surely: Floats, possibly: Floats, estimate: float) -> float:
+def _move(judge: Judge, limits: Limits, estimate: float) -> float:
     """Among the neighbours that have this judge's layout."""
     survey, reports, settings = judge.survey, judge.reports, judge.survey.settings
-    fence = judge.fence[LENIENT]
-    if settings.assignment == "unknown":
-        fence = max(fence, judge.suite_fence(LENIENT))
-    least = judge.within(judge.fence[STRICT], STRICT) * (surely[reports.rows] & _allowed(judge, STRICT))
-    most = judge.within(fence, LENIENT) * (possibly[reports.rows] & _allowed(judge, LENIENT))
-    kept = Limits(
-        *(
-            keep * reports.each(own)
-            for keep, own in zip((least, most, least, least, most), trust, strict=True)
-        )
-    )
+    fence = judge.suite_fence(LENIENT) if settings.assignment == "unknown" else judge.fence[LENIENT]
 
+    def keep(fence: float, side: int, allowed: Floats) -> Floats:
+        allowed = allowed[reports.rows] if isinstance(allowed, np.ndarray) else allowed
+        if not survey.is_tested and (found := judge.absurd[side]) is not None:
+            allowed = allowed * ~found
+        return allowed * judge.within(fence, side)
+
+    least = keep(judge.fence[STRICT], STRICT, limits.surely)
+    if most(lead := judge.in_far_groups(STRICT)) > 0:
+        least = np.where(
+            reports.each(lead > 0), keep(judge.suite_fence(STRICT), STRICT, limits.surely), least
+        )
+    kept = least, keep(fence, LENIENT, limits.possibly)
     # A new report's size times its offset is at most `pull`, as d * fade(d, fence, 2) is at most the fence.
     per_distance, reach = survey.max_size / math.sqrt(min(survey.cap, survey.max_size)), FENCE_END * fence
     if ends := reports.value_range:
         reach = min(reach, ends[1] - ends[0])
     pull, target = min(per_distance * fence, survey.max_size * reach), estimate - survey.centre
     if settings.weighting != "precision":
-        by_size, move = _span(survey, kept, survey.size, survey.size, survey.max_size, pull, reach)
+        by_size, move = _span(survey, limits, kept, (survey.size, survey.size), survey.max_size, pull, reach)
         if settings.weighting == "shards" or settings.own_scores or not precision.may_help(judge, LENIENT):
             return abs(by_size - target) + move
 
@@ -100,7 +108,9 @@ def _move(judge: Judge, trust: Limits, surely: Floats, possibly: Floats, estimat
     pull *= cap
     if settings.weighting == "auto":
         pull = min(pull, per_distance * precision.OWN_ERRORS * math.sqrt(cap))
-    precise, precise_move = _span(survey, kept, lightest, heaviest, survey.max_size * cap, pull, reach)
+    precise, precise_move = _span(
+        survey, limits, kept, (lightest, heaviest), survey.max_size * cap, pull, reach
+    )
     if settings.weighting == "precision":
         return abs(precise - target) + precise_move
     gap = precision.max_gap(judge, LENIENT)
@@ -113,54 +123,57 @@ def _move(judge: Judge, trust: Limits, surely: Floats, possibly: Floats, estimat
 
 
 def _span(
-    survey: Survey, kept: Limits, least: Floats, most: Floats, heaviest: float, pull: float, reach: float
+    survey: Survey, trust: Limits, keep: Pair, full: Pair, heaviest: float, pull: float, reach: float
 ) -> tuple[float, float]:
     """A mean, and how far from it a neighbour's can be.
 
-    Each report's full weight is from `least` to `most`. A new one weighs up to `heaviest`, and lies within
-    `reach` of the neighbour's centre. With residuals u about a group's mean under weights v, other weights
-    v' move that mean by sum((v' - v) u) / sum(v').
+    A report weighs `full` times `keep` times its worker's trust, and each pair is a least and a most. A new
+    one weighs up to `heaviest`, and lies within `reach` of the neighbour's centre. With residuals u about a
+    group's mean under weights v, other weights v' move that mean by sum((v' - v) u) / sum(v').
     """
     reports, groups = survey.reports, survey.reports.groups
-    middle = (kept.low + kept.high) / 2
-    mean, base = mean_of(survey, middle, least), least * middle
+    kept_low, kept_high = keep[0] * reports.each(trust.low), keep[1] * reports.each(trust.high)
+    low, high, top = full[0] * kept_low, full[1] * kept_high, full[1] * keep[1]
+    mean = mean_of(survey, (kept_low + kept_high) / 2, full[0])
     anywhere = abs(mean.of_job) + survey.shift + reach
-    low, high = least * kept.low, most * kept.high
-    # What each report can lose or regain beyond that, if its worker is one of the two.
-    losing, gaining = low - least * kept.if_losing, low - least * kept.if_gaining
-    regained = most * kept.if_touched - high
+    # What each worker can lose or regain beyond that, if it is one of the two.
+    losing, regained = trust.low - trust.if_losing, trust.if_touched - trust.high
 
-    def sure(weights: Floats, losing: Floats) -> Floats:
+    def sure(weights: Floats, at_most: Floats) -> Floats:
         """What remains in each group, whichever report changes. A gainer loses no more than a loser."""
-        at_risk = np.minimum(groups.sum(losing), 2 * reports.worker_sum(losing).max())
-        return groups.sum(weights) - at_risk - groups.max(weights - losing)
+        at_risk = 2 * most(losing * reports.worker_sum(at_most))
+        if groups.several:
+            at_risk = np.minimum(at_risk, groups.sum(reports.each(losing) * at_most))
+        return groups.sum(weights) - at_risk - groups.max(weights)
 
-    weight = sure(low, losing)
+    weight = sure(low, top)
     is_steady, planned, change = weight > 1e-6 * mean.weight, 1.0, 0.0
     if groups.several:  # the changed group's share moves with its mean size, and with a plan that is implied
-        is_steady &= sure(kept.low, kept.low - kept.if_losing) >= 1
+        ones = np.ones(reports.count)
+        is_steady &= sure(kept_low * ones, ones) >= 1
         resized = groups.planned * (survey.max_size - 1) / np.maximum(groups.counts - 1, 1)
         planned, change = survey.planned, (resized + survey.max_size) * (not survey.settings.equal_groups)
     elif not is_steady:
         return mean.of_job, anywhere
-    leverage = (planned + change) / np.where(is_steady, weight, np.inf)
+    leverage = (planned + change) / groups.ops.where(is_steady, weight, np.inf)
     residual = np.abs(survey.offset - groups.each(mean.of_group)) * groups.each(leverage)
-    by_all = total(np.maximum(high - base, base - low) * residual)
-    by_loser, by_gainer = (np.maximum(own, regained) * residual for own in (losing, gaining))
-    by_removal = (low - losing) * residual
-    by_new = leverage * (pull + heaviest * (np.abs(mean.of_group) + survey.shift))
-    share = 1.0
+    by_all = total(np.maximum(high - mean.weights, mean.weights - low) * residual)
+    whole = reports.worker_sum(residual := top * residual)
+    by_loser = np.maximum(losing, regained) * whole
+    by_gainer = np.maximum(trust.low - trust.if_gaining, regained) * whole
+    by_new, share = leverage * (pull + heaviest * (abs(mean.of_group) + survey.shift)), 1.0
     if groups.several:
         # A group that is not steady may lose its share, or have it at any score that could count.
         apart, at_stake = np.abs(mean.of_group - mean.of_job), ~is_steady * planned
-        farthest = groups.max(np.abs(survey.offset - mean.of_job) * (kept.if_touched > 0))
-        cost, is_open = at_stake * (farthest + apart), groups.max((high > low) | (kept.high > kept.low))
+        farthest = groups.max(np.abs(survey.offset - mean.of_job) * (top > 0))
+        cost, is_open = at_stake * (farthest + apart), groups.max((high > low) | (kept_high > kept_low))
         is_touchable = (losing > 0) | (regained > 0)
         by_all += groups.total(cost * is_open)
-        by_loser, by_gainer = (own + groups.each(cost) * is_touchable for own in (by_loser, by_gainer))
+        touched = reports.worker_sum(groups.each(cost)) * is_touchable
+        by_loser, by_gainer = by_loser + touched, by_gainer + touched
         by_new += change * apart + ~is_steady * (planned + change) * (anywhere + apart)
-        share = groups.total(planned * mean.known - at_stake * is_open) - groups.most(change + at_stake)
-        share -= 2 * reports.worker_sum(groups.each(at_stake) * is_touchable).max()
-    by_loser = (reports.each(reports.worker_sum(by_loser)) + by_removal).max()
-    moved = float(by_all + by_loser + reports.worker_sum(by_gainer).max() + groups.most(by_new))
+        share = groups.total(planned * mean.known - at_stake * is_open) - most(change + at_stake)
+        share -= 2 * most(reports.worker_sum(groups.each(at_stake)) * is_touchable)
+    with_removal = reports.each(by_loser) + reports.each(trust.if_losing) * residual
+    moved = float(by_all + most(with_removal) + most(by_gainer) + most(by_new))
     return mean.of_job, min(moved / share, anywhere) if share > 0 else anywhere

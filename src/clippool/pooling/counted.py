@@ -21,7 +21,7 @@ from clippool.pooling.estimator import Weighed, fit, judges_of, on_log_scale, ve
 from clippool.pooling.flags import accused, flags
 from clippool.pooling.interval import Interval
 from clippool.pooling.precision import precision_cap
-from clippool.pooling.reports import Groups, Ints, Mask, Range, Reports, Settings, Workers, count, total
+from clippool.pooling.reports import Groups, Ints, Mask, Range, Reports, Settings, Workers, count, most, total
 from clippool.pooling.survey import HERE
 
 # Raise it with any change that alters a result's bits: `clippool verify` recomputes stored results.
@@ -144,21 +144,24 @@ def _pool_metrics(
     settings: Settings,
 ) -> tuple[list[MetricResult], Mask]:
     """Each metric's figures, and which workers to name."""
-    k, n = len(shard), values[:, :, 2]
+    values = np.ascontiguousarray(
+        values.transpose(1, 2, 0)
+    )  # by metric and column, for the processor's cache
+    k, n = len(shard), values[:, 2]
     order = slice(None) if group is None else group.argsort(kind="stable")
     groups = Groups(None if group is None else group[order], plan.group_shards, k)
-    lacking = unscored[:, None] if n.shape[1] == 1 else unscored_by_metric(n, unscored)
+    lacking = unscored[None] if len(n) == 1 else unscored_by_metric(n.T, unscored).T
     is_tested = [at == 0 or name in plan.judged for at, name in enumerate(plan.metrics or [""])]
 
     judges, weighed, tested = {}, {}, []
     for at, ends in enumerate(_ranges(plan)):
         rows, own = order, groups
-        if (scored := count(n[:, at])) < k:
+        if (scored := count(n[at])) < k:
             if not scored:
                 continue
-            rows = np.arange(k)[order][n[:, at][order] > 0]
+            rows = np.arange(k)[order][n[at][order] > 0]
             own = Groups(None if group is None else group[rows], plan.group_shards, scored)
-        reports = Reports(rows, shard, values[:, at], lacking[:, at], own, workers, ends)
+        reports = Reports(rows, shard, values[at], lacking[at], own, workers, ends)
         judges[at] = judges_of(reports, settings, is_tested[at])
         weighed[at] = Weighed(judges[at][0])
         if is_tested[at]:
@@ -170,10 +173,10 @@ def _pool_metrics(
     limits = limits_of_verdict([own for own, _ in tested], k)
 
     figures, named = [], np.zeros(len(workers.keys), bool)
-    for at in range(n.shape[1]):
+    for at in range(len(n)):
         found = MetricResult(
-            coverage=count(n[:, at]) / plan.total_shards,
-            rollout_coverage=rollout_coverage(n[:, at], lacking[:, at], plan.total_shards),
+            coverage=(judges[at][0].reports.count if at in judges else 0) / plan.total_shards,
+            rollout_coverage=rollout_coverage(n[at], lacking[at], plan.total_shards),
         )
         if at in weighed and (fitted := fit(weighed[at], verdict)):
             reports, interval = fitted.judge.reports, interval_of(fitted)
@@ -191,25 +194,28 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     is_missing = interval.allow_for_missing(
         absent_shards, len(plan.group_shards) - len(reports.groups.present)
     )
-    low, high, ends = interval.low, interval.high, reports.value_range
-    if not ends and (low.min() < 0 or high.max() > 1) and reports.are_pass_rates()[~fit.false].all():
+    groups, low, high, ends = reports.groups, interval.low, interval.high, reports.value_range
+    may_be_rates = 0 <= fit.estimate <= 1
+    if (
+        not ends
+        and may_be_rates
+        and (most(-low) > 0 or most(high) > 1)
+        and reports.are_pass_rates()[~fit.false].all()
+    ):
         ends = 0.0, 1.0
     if ends:
-        low, high = np.maximum(low, ends[0]), np.minimum(high, ends[1])
+        low, high = groups.ops.maximum(low, ends[0]), groups.ops.minimum(high, ends[1])
 
     def shards_of(flagged: Mask) -> ShardSet:
-        if not count(flagged):
-            return _NONE
         shards = reports.shard[flagged]
-        shards.sort()
-        return ShardSet.of_sorted(shards)
+        return ShardSet.of_sorted(np.sort(shards) if plan.group_names else shards)
 
     by_shard = survey.settings.weighting == "shards"
     n = survey.size if by_shard else reports.rollouts
     return {
         "estimate": fit.estimate,
-        "stderr": float(interval.chance.stderr[-1]),
-        "interval": (min(float(low[-1]), fit.estimate), max(float(high[-1]), fit.estimate)),
+        "stderr": groups.of_job(interval.chance.stderr),
+        "interval": (min(groups.of_job(low), fit.estimate), max(groups.of_job(high), fit.estimate)),
         "other_reading": interval.other_reading,
         "doubts": sorted(interval.doubts.values(), key=lambda doubt: -doubt.below - doubt.above),
         "missing_range": interval.possible[0] if is_missing else None,
@@ -217,9 +223,7 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
         "plain_mean": float(total(n * reports.x) / total(n)),
         "precision_share": fit.precision_share,
         "precision_cap": precision_cap(fit.judge, HERE) or None,
-        "rollouts": int(
-            min(total(reports.n if by_shard else np.minimum(reports.n, survey.max_size)), 2.0**62)
-        ),
+        "rollouts": int(min(total(survey.believed_n), 2.0**62)),
         "flags": {name: shards_of(mask) for name, mask in flags(interval).items()},
         "by_group": _by_group(interval, plan, low, high) if plan.group_names else {},
     }
@@ -228,28 +232,35 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
 def _by_group(interval: Interval, plan: Plan, low: Any, high: Any) -> dict[str, GroupResult]:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     groups, chance = reports.groups, interval.chance
-    own = slice(len(groups.present))
     rollouts: Any = np.ones(len(plan.group_shards))
     if not survey.settings.equal_groups:
         rollouts = plan.group_shards * (groups.total(survey.planned) / groups.total(groups.planned))
         rollouts[groups.present] = survey.planned
     shares = rollouts / total(rollouts)
-    means = np.clip(fit.means, groups.reduce(np.minimum, reports.x), groups.max(reports.x))
+    means = np.clip(fit.means, -groups.max(-reports.x), groups.max(reports.x))
     scored = np.round(groups.sum(reports.n / (reports.n + reports.unscored)) / groups.planned, 12)
-    columns = (means, chance.stderr[own], np.minimum(low[own], means), np.maximum(high[own], means))
-    others = (groups.counts / groups.planned, scored, shares[groups.present], chance.unknown[own])
-    found = [GroupResult(coverage=0.0, rollout_coverage=0.0, share=share) for share in shares.tolist()]
-    table = np.array(np.broadcast_arrays(*columns, *others)).T.tolist()
-    for at, (mean, stderr, least, most, coverage, scored, share, unknown) in zip(
-        groups.present.tolist(), table, strict=True
-    ):
-        mean, stderr, ends = (None, None, None) if unknown == 1 else (mean, stderr, (least, most))
-        found[at] = GroupResult(
-            estimate=mean,
-            stderr=stderr,
-            interval=ends,
+    stderr, low, high, unknown = map(groups.of_groups, (chance.stderr, low, high, chance.unknown))
+    table = np.zeros((8, len(shares)))
+    figures = (
+        means,
+        stderr,
+        np.minimum(low, means),
+        np.maximum(high, means),
+        groups.counts / groups.planned,
+        scored,
+    )
+    table[:7, groups.present] = np.array([*figures, unknown < 1]).reshape(7, -1)
+    table[7] = shares
+    return {
+        name: GroupResult(
+            estimate=mean if is_known else None,
+            stderr=error if is_known else None,
+            interval=(least, highest) if is_known else None,
             coverage=coverage,
             rollout_coverage=scored,
             share=share,
         )
-    return dict(zip(plan.group_names, found, strict=True))
+        for name, mean, error, least, highest, coverage, scored, is_known, share in zip(
+            plan.group_names, *table.tolist(), strict=True
+        )
+    }

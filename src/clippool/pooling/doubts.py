@@ -15,6 +15,7 @@ from clippool.pooling.trust import NEAR
 
 CLEAR_DEVIATIONS = 4.0
 STANDS_OUT = 7.0  # times the median worker's distance from the median worker
+VAST_ERROR = 100.0  # times a report's distance: no wild rollout explains that
 FAR = 3.0  # typical distances
 LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
 
@@ -22,15 +23,15 @@ LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
 def interval_of(fit: Fit) -> Interval:
     interval, settings = Interval(fit), fit.judge.survey.settings
     if fit.precision_share:  # no test rules out a bias in P about as large as N's error
-        estimates = np.append(fit.means, fit.estimate)[-len(interval.low) :]
+        estimates = interval.groups.with_job(fit.means, fit.estimate)
         interval.hold("precision", estimates, estimates)
     _if_size_follows_score(interval)
     if settings.own_scores:
         return interval
     _if_cut_are_honest(interval)
+    _if_excused_are_broken(interval)
+    _if_sole_sources_are_broken(interval)
     if fit.judge.survey.is_tested:
-        _if_excused_are_broken(interval)
-        _if_sole_sources_are_broken(interval)
         _if_workers_differ(interval)
         _if_far_set_lies(interval)
     return interval
@@ -42,9 +43,9 @@ def _if_cut_are_honest(interval: Interval) -> None:
     if survey.settings.assignment == "random":  # a fair deal cannot have given a worker the hard shards
         unproved &= fit.trust >= 0.5
     if count(cut := unproved & (fit.kept < 1)):
-        lost = (1 - fit.kept) * survey.distance * cut
+        lost = (1 - fit.kept[cut]) * survey.distance[cut]
         interval.consider(
-            "workers_cut" if 2 * total(lost * (fit.trust < 1)) > total(lost) else "far_cut", cut, 1.0
+            "workers_cut" if 2 * total(lost * (fit.trust[cut] < 1)) > total(lost) else "far_cut", cut, 1.0
         )
     if survey.settings.rollouts_per_shard or survey.settings.weighting == "shards":
         return
@@ -63,8 +64,8 @@ def _if_size_follows_score(interval: Interval) -> None:
     if survey.settings.weighting == "auto" and count((survey.size != survey.size[0]) & (fit.kept > 0)):
         alike = interval.read(fit.kept, 1.0)
         terms = survey.reports.groups.each(chance.planned) * (alike.terms - chance.terms)
-        error = CLEAR_DEVIATIONS * math.sqrt(total(terms * terms)) + 1e-12 * abs(alike.mean[-1])
-        if abs(alike.mean[-1] - chance.mean[-1]) > error:
+        error = CLEAR_DEVIATIONS * math.sqrt(total(terms * terms)) + 1e-12 * abs(fit.estimate)
+        if abs(interval.groups.of_job(alike.mean - chance.mean)) > error:
             interval.hold_reading("sizes", alike)
 
 
@@ -75,26 +76,30 @@ def _if_excused_are_broken(interval: Interval) -> None:
         return
     survey, suspects, convicted = judge.survey, fit.kept > fit.kept_by_group, fit.trust < 0.25
     by_group = fit.kept_by_group > fit.kept_alone
-    kept = fit.kept_alone
+    kept, groups = fit.kept_alone, reports.groups
     if count(by_group):
-        unvouched = reports.each(reports.worker_sum(by_group & interval.alone) > 0)
+        has_few = groups.sum(1 / np.bincount(reports.cell)[reports.cell]) < ENOUGH_WITNESSES
+        is_constant = groups.max(reports.x) == -groups.max(-reports.x)  # as when neighbours fail together
+        unvouched = by_group & (interval.alone | groups.each(has_few & is_constant & (groups.counts > 1)))
+        unvouched = reports.each(reports.worker_sum(unvouched) > 0)
         suspects, kept = suspects | unvouched, kept * ~unvouched
     if count(reports.worker_sum(convicted)) >= WITNESSES:
-        # Where several workers are cut, others with only far reports on that side may be lying too.
-        same_side = survey.offset * np.sign(total(np.sign(survey.offset) * convicted)) > 0
+        # Where several workers are cut, others that lie over half as far out on that side may be lying too.
+        outward = survey.offset * np.sign(total(np.sign(survey.offset) * convicted))
         if count(by_group):
-            in_group = reports.groups.each(reports.groups.sum(1 / np.bincount(reports.cell)[reports.cell]))
-            suspects |= by_group & same_side & (in_group < ENOUGH_WITNESSES)
+            suspects |= by_group & (outward > 0) & groups.each(has_few)
         if judge.liars[HERE]:
-            all_far = same_side & reports.each(judge.nearest > NEAR * survey.typical[HERE]) & ~by_group
-            suspects, kept = suspects | all_far & (fit.kept > 0), kept * ~all_far
+            as_far = reports.worker_sum(outward - np.median(outward[convicted]) / 2) > 0
+            alike = reports.each(as_far | (judge.nearest > NEAR * survey.typical[HERE])) & ~by_group
+            alike &= reports.each(reports.worker_sum(outward) > 0)
+            suspects, kept = suspects | alike & (fit.kept > 0), kept * ~alike
     interval.consider("workers_counted", suspects, kept)
 
 
 def _if_sole_sources_are_broken(interval: Interval) -> None:
     """A group that one worker ran is that worker's word. The one that would matter most may be wrong."""
     reports = interval.fit.judge.reports
-    if not reports.groups.several or count(reports.sent) < WITNESSES or reports.most_sent < WITNESSES:
+    if not reports.groups.several or reports.senders < WITNESSES or reports.most_sent < WITNESSES:
         return
     alone = interval.alone & reports.groups.each(reports.groups.counts >= WITNESSES)
     if count(alone):
@@ -149,13 +154,13 @@ def _margin_by_worker(reports: Reports, reading: Reading) -> Floats | None:
     excess = total(sums * sums) - total(squares)  # as in a one-way analysis of variance
     if excess <= CLEAR_DEVIATIONS * math.sqrt(total(squares * squares)) + 1e-9:
         return None
-    parts, workers = share * reading.parts, count(reports.sent)
+    parts, workers = share * reading.parts, reports.senders
     own = total(parts * parts)
     variance = excess / max(total(np.square(reports.worker_sum(parts))) - own, own)
     # Were a tenth of the workers shifted, their variance would be 9 times the squared bias.
     shift = math.sqrt(variance * LYING_SHARE / (1 - LYING_SHARE)) * unit
     spread = Z_975 * math.sqrt(total(sums * sums) * workers / (workers - 1))
-    by_group = np.maximum(reading.stderr / (reading.stderr[-1] + TINY), 1.0)
+    by_group = np.maximum(reading.stderr / (reports.groups.of_job(reading.stderr) + TINY), 1.0)
     return np.maximum(spread * unit * by_group + shift, reading.margin)
 
 
@@ -168,7 +173,7 @@ def _if_far_set_lies(interval: Interval) -> None:
     if survey.workers_vote or survey.distances[-1] <= FAR * survey.typical[HERE]:
         return
     distance = survey.distance
-    far = unexplained(fit) & (fit.kept > 0.5)
+    far = (unexplained(fit) | (survey.error > VAST_ERROR * distance)) & (fit.kept > 0.5)
     if survey.is_tied((reports.count + 1) // 2, HERE):  # then any score within the range is the finding
         far &= ~reports.are_pass_rates() & (reports.value_range is None)
     far &= distance > FAR * survey.typical[HERE]

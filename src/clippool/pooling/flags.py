@@ -7,8 +7,9 @@ from clippool.pooling.interval import Interval
 from clippool.pooling.precision import precision_cap
 from clippool.pooling.reports import WITNESSES, Mask, count
 from clippool.pooling.survey import ABSURD_N, HERE
-from clippool.pooling.trust import FENCE, LEAN_REPORTS
+from clippool.pooling.trust import FENCE
 
+FEW_REPORTS = 8  # a worker with fewer may just have had a run of odd tasks
 OUTLYING = 4.5  # typical distances, for a report that its own error does not explain
 
 
@@ -43,21 +44,23 @@ def accused(interval: Interval) -> Mask:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     if survey.settings.own_scores:
         return fit.false
-    named, convicted = fit.false, fit.trust < 0.25
+    named, convicted = fit.false, (fit.trust < 0.25) & ~fit.absurd
     if survey.settings.weighting != "shards":
         named = named | (reports.rollouts > ABSURD_N * survey.max_size)
-    if 2 * reports.most_sent > reports.count and count(reports.sent) > 2:  # one worker outvoted the rest
+    if 2 * reports.most_sent > reports.count and reports.senders > 2:  # one worker outvoted the rest
         is_doubted = (fit.kept > fit.kept_by_group) | ("outvoted" in interval.doubts)
         named = named | is_doubted & (reports.worker == reports.sent.argmax())
     if not count(convicted):
         return named
-    sent = reports.each(reports.sent)
-    if count(reports.worker_sum(convicted & (sent > 1))) < WITNESSES:
-        convicted &= (sent > 2) | (sent == 2) & (survey.distance > OUTLYING * survey.typical[HERE])
+    at = convicted.nonzero()[0]
+    worker, distance = reports.worker[at], survey.distance[at]
+    sent, is_clear = reports.sent[worker], np.ones(len(at), bool)
+    if len(set(worker[sent > 1].tolist())) < WITNESSES:
+        is_clear = (sent > 2) | (sent == 2) & (distance > OUTLYING * survey.typical[HERE])
         if "workers_differ" in interval.doubts and survey.settings.assignment == "unknown":
-            convicted &= (sent >= LEAN_REPORTS) | (survey.distance > fit.judge.fence[HERE])
-    if count(fit.kept > fit.kept_alone) > 2 * count(
-        convicted
-    ):  # a few of a suite's workers may have missed its pattern
-        convicted &= (sent >= LEAN_REPORTS) | (survey.distance > fit.judge.suite_fence(HERE))
+            is_clear &= (sent >= FEW_REPORTS) | (distance > fit.judge.fence[HERE])
+    # A few of a suite's workers may have missed its pattern.
+    if fit.kept is not fit.kept_alone and count(fit.kept > fit.kept_alone) > 2 * len(at):
+        is_clear &= (sent >= FEW_REPORTS) | (distance > fit.judge.suite_fence(HERE))
+    convicted[at] = is_clear
     return named | convicted

@@ -13,6 +13,7 @@ class Mean(NamedTuple):
 
     of_job: float
     of_group: Floats
+    weights: Floats  # each report's
     weight: Floats  # each group's total
     known: Floats  # 1 for a group that kept a whole report's worth, and less for one that did not
 
@@ -20,8 +21,10 @@ class Mean(NamedTuple):
 def mean_of(survey: Survey, kept: Floats, full: Floats) -> Mean:
     """Each report weighs `full` times `kept`. A group with nothing kept is left out."""
     groups, weights = survey.reports.groups, full * kept
-    weight = np.maximum(groups.sum(weights), 1e-300)
-    means, known = groups.sum(weights * survey.offset) / weight, np.minimum(groups.sum(kept), 1.0)
+    weight = groups.ops.maximum(groups.sum(weights), 1e-300)
+    means = groups.sum(weights * survey.offset) / weight
+    if not groups.several:
+        return Mean(means, means, weights, weight, 1.0)
+    known = np.minimum(groups.sum(np.broadcast_to(kept, len(weights))), 1.0)
     share = survey.planned * known
-    of_job = groups.total(share * means) / max(groups.total(share), TINY) if groups.several else means
-    return Mean(float(of_job), means, weight, known)
+    return Mean(groups.total(share * means) / max(groups.total(share), TINY), means, weights, weight, known)

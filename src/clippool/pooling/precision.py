@@ -25,9 +25,9 @@ MAX_STRIDE, PATTERN_CHANCE = 32, 0.3
 
 def _sharp(judge: Judge, side: int) -> float:
     """The precision per rollout that 4% of the reports reach. Absurd ones go to the bottom."""
-    claims, found = judge.survey.claims, judge.absurd[side]
-    rank = min(WITNESSES + (claimed := count(claims)) // 24, claimed // 2 + 1) - side
-    return largest(claims, rank + (0 if found is None else count(found)))
+    claimed, found = judge.survey.claimed, judge.absurd[side]
+    rank = min(WITNESSES + claimed // 24, claimed // 2 + 1) - 2 * side
+    return largest(judge.survey.claims, rank + (0 if found is None else count(found)))
 
 
 def precision_cap(judge: Judge, side: int) -> float:
@@ -46,7 +46,7 @@ def clipped(judge: Judge, side: int) -> Floats:
 def may_help(judge: Judge, side: int) -> bool:
     """Whether nearly all reports make a claim, and the claims differ by more than chance."""
     claims, k = judge.survey.claims, judge.reports.count + side
-    claimed = count(claims)
+    claimed = judge.survey.claimed
     if k < MIN_REPORTS or judge.reports.count - claimed - side > MAX_NO_SPREAD * k:
         return False
     noisy = largest(claims, claimed - claimed * NOISIEST // 100 + side)
@@ -91,7 +91,7 @@ def followed(survey: Survey, weights: Floats, claim: Floats, gap: float) -> floa
 
 def _skew(survey: Survey, kept: Floats) -> float:
     """A z-score. With skew, the noisiest shards lie to one side and the sharpest to the other."""
-    claim, claims, claimed = survey.claim, survey.claims, count(survey.claims)
+    claim, claims, claimed = survey.claim, survey.claims, survey.claimed
     noisy = survey.has_claim & (claim < largest(claims, claimed - claimed * NOISIEST // 100))
     sharp = claim > largest(claims, claimed * SHARPEST // 100 + 1)
     errors = np.copysign(np.minimum(survey.distance * np.sqrt(claim), 2.0), survey.offset)

@@ -2,55 +2,62 @@
 
 import numpy as np
 
-from clippool.pooling.reports import WITNESSES, Mask, count
-from clippool.pooling.survey import HERE, Survey, largest, ordered
+from clippool.pooling.reports import HUGE, WITNESSES, Mask, count
+from clippool.pooling.survey import HERE, LENIENT, SIDES, STRICT, Survey, largest, ordered
 
 ABSURD = 1e5  # times the usual precision per rollout, or the usual size of a score
-ABSURD_IF_LUCKY = np.array([ABSURD, ABSURD, 1e10, 1e6, ABSURD])  # by n: two rollouts can agree by chance
-OWN_DEVIATIONS = 100.0
+LUCK = np.array([1, 1, 1e5, 10, 1])  # by n: two or three rollouts can agree closely by chance
+OWN_DEVIATIONS = 15.0
 EXPLAINED_ERRORS = 4.0  # one wild rollout moves a shard's mean by about the error that the shard then claims
 COMMON_SHARE = 0.15  # more than a fleet's liars send
 SUITE_SHARE = 0.02
 
 
-def absurd_claims(survey: Survey, side: int) -> Mask | None:
-    """Precisions far above the job's median that no ordinary workers share. None if there are none."""
-    claims = _overclaims(survey, side)
-    if claims is None:
-        return None
-    # Quiet tasks, or a floor under the variance, scatter such claims among workers with ordinary ones.
-    reports, possible = survey.reports, _overclaims(survey, -side) if side else claims
-    if possible is None:
-        return claims
-    made = reports.worker_sum(claims)
-    any_made = made if count(possible) == count(claims) else reports.worker_sum(possible)
-    witnesses = count((any_made > 0) & (2 * made <= reports.sent)) + 2 * side
-    is_shared = (
-        witnesses >= min(WITNESSES, (count(reports.sent) + 1 - side) // 2)
-        and count(possible) + side >= WITNESSES
-    )
-    is_common = (
-        count(possible & reports.each(reports.sent == 1)) + 3 * side
-        > COMMON_SHARE * (reports.count - side) + 2
-    )
-    return None if is_shared or is_common else claims
+def absurd_claims(survey: Survey) -> list[Mask | None]:
+    """For each side, the precisions far above the median that no ordinary workers share. None for none."""
+    reports, changes = survey.reports, survey.changes
+    claims = survey.claims if changes == 1 else ordered(survey.claim[survey.reference])
+    claimed = survey.claimed if changes == 1 else count(claims)
+    limits = [
+        ABSURD * largest(claims, claimed // 2 + 1 - side * changes) if claimed - side * changes > 1 else HUGE
+        for side in SIDES
+    ]
+    if largest(survey.claims, 1) <= limits[STRICT]:
+        return [None] * 3
+    at = (survey.claim > limits[STRICT]).nonzero()[0]
+    x, n, claim, worker = reports.x[at], reports.n[at], survey.claim[at], reports.worker[at]
+    # A score that is nearly 0 or 1 may have a spread as tiny as its distance from there.
+    errors = np.abs([x, x - 1]) * np.sqrt(reports.precision[at])
+    is_odd = np.logical_and(*((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n))))
+    excess = is_odd * claim / LUCK.take(np.minimum(n, 4).astype(int))
+    claims_made = reports.worker_sum(survey.has_claim)
 
+    def among(limit: float, opposite: float) -> tuple[Mask, int, int, int]:
+        """With how many might be, how many ordinary workers share them, and how many are lone reports."""
+        is_absurd, possible = np.zeros(reports.count, bool), worker[excess > opposite]
+        is_absurd[at] = excess > limit
+        is_ordinary = 2 * np.bincount(worker, claim > limit)[possible] <= claims_made[possible]
+        return (
+            is_absurd,
+            len(possible),
+            len(set(possible[is_ordinary].tolist())),
+            count(~reports.several[possible]),
+        )
 
-def _overclaims(survey: Survey, side: int) -> Mask | None:
-    reports, claims = survey.reports, survey.claims
-    if survey.changes > 1:
-        claims = ordered(survey.claim[survey.reference])
-    usual = largest(claims, count(claims) // 2 + 1 - side * survey.changes)
-    if count(claims) + -side * survey.changes < 2 or largest(survey.claims, 1) <= ABSURD * usual:
-        return None
-    found = survey.claim > ABSURD * usual
-    at = found.nonzero()[0]
-    x, n, sharpness = reports.x[at], reports.n[at], np.sqrt(reports.precision[at])
-    found[at] = survey.claim[at] > usual * ABSURD_IF_LUCKY[np.minimum(n, 4).astype(int)]
-    for end in (0, 1):  # a score that is nearly 0 or 1 may have a spread as tiny as its distance from there
-        errors = np.abs(x - end) * sharpness
-        found[at] &= (errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n))
-    return found
+    def unless_shared(side: int) -> Mask | None:
+        """Quiet tasks, or a floor under the variance, scatter such claims among ordinary workers."""
+        is_absurd, made, witnesses, lone = found[side]
+        is_shared = made + side >= WITNESSES and witnesses + 2 * side >= min(
+            WITNESSES, (reports.senders + 1 - side) // 2
+        )
+        is_common = lone + 3 * side > COMMON_SHARE * (reports.count - side) + 2
+        return None if is_shared or is_common else is_absurd
+
+    is_clear = count(excess > limits[LENIENT]) == len(at)  # as it usually is, and then the sides agree
+    found = (
+        [among(limits[HERE], limits[HERE])] * 3 if is_clear else [among(limits[s], limits[-s]) for s in SIDES]
+    )
+    return [unless_shared(side) for side in SIDES]
 
 
 def absurd_values(survey: Survey, side: int) -> Mask | None:
@@ -64,11 +71,14 @@ def absurd_values(survey: Survey, side: int) -> Mask | None:
     return (away > limit) & ~(is_explained & (away <= 100 * ABSURD * usual + side * survey.shift))
 
 
-def absurd(survey: Survey, side: int) -> Mask | None:
+def absurd(survey: Survey) -> list[Mask | None]:
+    """For each side."""
     if survey.settings.own_scores:
-        return None
-    claims, values = absurd_claims(survey, side), absurd_values(survey, side)
-    return values if claims is None else claims if values is None else claims | values
+        return [None] * 3
+    both = zip(absurd_claims(survey), (absurd_values(survey, side) for side in SIDES), strict=True)
+    return [
+        values if claims is None else claims if values is None else claims | values for claims, values in both
+    ]
 
 
 def proved_false(survey: Survey, found: Mask) -> Mask:
@@ -76,11 +86,10 @@ def proved_false(survey: Survey, found: Mask) -> Mask:
     reports = survey.reports
     if count(found) < WITNESSES:
         return found
-    made = reports.worker_sum(found)
-    if count((made > 0) & (2 * made <= reports.sent)) >= WITNESSES:  # rare tasks, among ordinary workers
-        return found & reports.each(2 * made > reports.sent)
-    if absurd_values(survey, HERE) is not None:
-        return found
+    if absurd_values(survey, HERE) is not None:  # vast tasks would be rare, and among ordinary workers
+        made = reports.worker_sum(found)
+        is_shared = count((made > 0) & (2 * made <= reports.sent)) >= WITNESSES
+        return found & reports.each(2 * made > reports.sent) if is_shared else found
     # A quiet suite on workers of its own has measured its precisions, so they differ. Nobody answers for
     # anonymous reports, which may share a floor under the variance.
     is_suite = survey.settings.assignment == "unknown" and count(found) > SUITE_SHARE * reports.count

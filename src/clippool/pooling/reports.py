@@ -1,6 +1,7 @@
 """One metric's reports, with sums over each group and each worker."""
 
-from functools import cached_property
+import math
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,10 @@ def count(values: Any) -> int:
     return int(np.count_nonzero(values))
 
 
+def most(values: Floats) -> float:
+    return float(values[values.argmax()] if isinstance(values, np.ndarray) else values)
+
+
 class Settings(Struct, frozen=True):
     rollouts_per_shard: int | None = None
     weighting: Weighting = "auto"
@@ -41,11 +46,16 @@ class Workers:
         order = keys.argsort()
         ascending, anonymous = keys[order], len(keys) - count(keys)
         order[:anonymous].sort()  # `argsort` leaves ties in any order
-        is_first = np.ones(len(keys), bool)
+        is_first = np.empty(len(keys), bool)
+        is_first[: anonymous + 1] = True
         np.not_equal(ascending[anonymous + 1 :], ascending[anonymous:-1], out=is_first[anonymous + 1 :])
         self.keys, self.of_report = ascending.compress(is_first), np.empty(len(keys), np.int64)
         self.of_report[order] = is_first.cumsum() - 1
         self.named = self.keys != 0
+
+
+# numpy takes a microsecond for any operation, however small. These work on one group's figures instead.
+_PLAIN = SimpleNamespace(maximum=max, minimum=min, sqrt=math.sqrt, where=lambda test, a, b: a if test else b)
 
 
 class Groups:
@@ -56,29 +66,34 @@ class Groups:
         counts = np.array([reports]) if group is None else np.bincount(group, minlength=len(planned))
         self.present = counts.nonzero()[0]
         self.several = len(self.present) > 1
-        picked = self.present if self.several else self.present[0]
-        self.counts: Any = counts[picked]
-        self.planned: Any = planned[picked]
-        self._starts = self.counts.cumsum() - self.counts if self.several else None
+        self.ops: Any = np if self.several else _PLAIN
+        self.counts: Any = counts[self.present] if self.several else reports
+        self.planned: Any = planned[self.present] if self.several else int(planned[self.present[0]])
+        self.cell: Ints | None = None  # see `Reports.cell`
+        self._starts = np.cumsum(self.counts) - self.counts if self.several else None
 
     def each(self, by_group: Floats) -> Floats:
         """Each report's group's value."""
         return by_group.repeat(self.counts) if self.several else by_group
 
-    def reduce(self, function: np.ufunc, values: Floats) -> Floats:
-        return function.reduce(values) if self._starts is None else function.reduceat(values, self._starts)
-
     def sum(self, values: Floats) -> Floats:
-        return self.reduce(np.add, values)
+        return float(total(values)) if self._starts is None else np.add.reduceat(values, self._starts)
 
     def max(self, values: Floats) -> Floats:
-        return self.reduce(np.maximum, values)
+        return most(values) if self._starts is None else np.maximum.reduceat(values, self._starts)
 
     def total(self, by_group: Floats) -> float:
         return float(total(by_group) if self.several else by_group)
 
-    def most(self, by_group: Floats) -> float:
-        return float(by_group.max() if self.several else by_group)
+    def with_job(self, by_group: Floats, of_job: float) -> Floats:
+        """A value for every group, and then the job's. One group is the job."""
+        return np.concatenate([by_group, [of_job]]) if self.several else of_job
+
+    def of_job(self, figures: Floats) -> float:
+        return float(figures[-1] if self.several else figures)
+
+    def of_groups(self, figures: Floats) -> Floats:
+        return figures[:-1] if self.several else figures
 
 
 class Reports:
@@ -96,19 +111,20 @@ class Reports:
     ) -> None:
         self.rows, self.groups, self.workers, self.value_range = rows, groups, workers, value_range
         self.shard, self.worker, self.unscored = shard[rows], workers.of_report[rows], unscored[rows]
-        self.x = values[:, 0][rows] + 0.0  # no -0.0, whose place in a sort depends on the processor
-        self.precision = np.maximum(values[:, 1][rows], 1e-100)
-        self.n = np.minimum(values[:, 2][rows], MAX_N)
+        self.x = values[0][rows] + 0.0  # no -0.0, whose place in a sort depends on the processor
+        self.precision = np.maximum(values[1][rows], 1e-100)
+        self.n = np.minimum(values[2][rows], MAX_N)
         self.rollouts = np.minimum(self.n + self.unscored, MAX_N)
         self.count = len(self.x)
         self.sent = np.bincount(self.worker, minlength=len(workers.keys))
-        self.most_sent = int(self.sent.max())
+        self.most_sent, self.senders, self.several = int(most(self.sent)), count(self.sent), self.sent > 1
 
     def worker_sum(self, values: Floats) -> Floats:
         return np.bincount(self.worker, values, len(self.sent))
 
     def worker_max(self, values: Floats, if_none: float = 0.0) -> Floats:
-        largest = np.full(len(self.sent), if_none)
+        largest = np.empty(len(self.sent))
+        largest.fill(if_none)
         np.maximum.at(largest, self.worker, values)
         return largest
 
@@ -116,11 +132,13 @@ class Reports:
         """Each report's worker's value."""
         return by_worker.take(self.worker) if isinstance(by_worker, np.ndarray) else by_worker
 
-    @cached_property
+    @property
     def cell(self) -> Ints:
-        """Numbers each worker's part of each group, in the order of the groups."""
-        group = self.groups.each(np.arange(len(self.groups.present)))
-        return np.unique(group * len(self.sent) + self.worker, return_inverse=True)[1]
+        """Numbers each worker's part of each group. Metrics with the same reports share their `groups`."""
+        if self.groups.cell is None:
+            group = self.groups.each(np.arange(len(self.groups.present)))
+            self.groups.cell = np.unique(group * len(self.sent) + self.worker, return_inverse=True)[1]
+        return self.groups.cell
 
     def of_others(self, values: Floats) -> Floats:
         """For each report, the sum over the reports in its group that other workers sent."""

@@ -1,7 +1,7 @@
 """Step 5: tell a suite from broken workers, by declared groups or by the ids of the shards.
 
-This step can only give weight back, and never to an absurd report. The bound assumes nothing about its
-answers, so it is free to guess.
+This step can only give weight back, and never to an absurd report. The bound assumes only that it
+excuses the workers of `Judge.in_far_groups`, so it is free to guess.
 """
 
 import math
@@ -9,12 +9,13 @@ from typing import Any
 
 import numpy as np
 
-from clippool.pooling.reports import HUGE, WITNESSES, Floats, Ints, Mask, count
+from clippool.pooling.reports import HUGE, WITNESSES, Floats, Ints, Mask, count, total
 from clippool.pooling.survey import HERE
 from clippool.pooling.trust import NEAR, Judge
 
 DOUBTED = 0.25  # the share of its weight that a worker stands to lose
 ENOUGH_WITNESSES = 8  # so many do not line up by chance, even if a tenth of the workers are broken
+LEAST_SUITE = 0.01  # of the job, for one or two workers to be taken for part of a suite
 STRIDE_PURITY = 0.8
 STRIDES_TRIED = MAX_BANDS = 8
 CONSTANT = 0.9  # the share of a worker's reports that are equal
@@ -36,7 +37,8 @@ def in_groups(judge: Judge, lost: Floats) -> Mask:
         spread > np.maximum(np.abs(own) / 2, NEAR * survey.typical[HERE])
     )
     lean, explained = (reports.worker_sum(lost * x) for x in (own, np.where(is_sole | is_noisy, own, theirs)))
-    return (lean != 0) & (2 * explained * np.sign(lean) >= np.abs(lean))
+    is_explained = (lean != 0) & (2 * explained * np.sign(lean) >= np.abs(lean))
+    return is_explained | (judge.in_far_groups(HERE) > 0)
 
 
 def in_patterns(judge: Judge, lost: Floats) -> Mask:
@@ -51,6 +53,8 @@ def in_patterns(judge: Judge, lost: Floats) -> Mask:
         return reports.worker_sum(values) / sent
 
     doubted, excused = (mean_of(lost) > DOUBTED) & named, np.zeros(len(sent), bool)
+    if count(doubted) < WITNESSES and total(lost) < LEAST_SUITE * reports.count:
+        return excused
     mean, may_witness = mean_of(survey.offset), named
     if survey.changes > 1 and count(busy := doubted & (mean_of(survey.reference) < 1)):
         # Volume alone makes no worker a liar. One that fails fast gives itself away by one score for all.

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count
+from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count, most
 
 HERE, LENIENT, STRICT = SIDES = 0, 1, -1  # in this order, a side also indexes a list of three values
 
@@ -53,17 +53,18 @@ class Layout(NamedTuple):
 
 def layouts(reports: Reports, settings: Settings, is_tested: bool) -> Iterator[Layout]:
     """This job's first, and then every other that a neighbour could have."""
-    several, alone = count(reports.sent > 1), count(reports.sent == 1)
+    several = count(reports.several)
+    alone = reports.senders - several
     tests = [
         is_tested and several + side >= MIN_WORKERS and 2 * alone - 5 * side < reports.count for side in SIDES
     ]
-    options: tuple[list[Any], ...] = _caps(reports, settings), _quotas(reports, several + alone), tests
+    options: tuple[list[Any], ...] = _caps(reports, settings), _quotas(reports, reports.senders), tests
     return map(Layout._make, product(*(dict.fromkeys(own) for own in options)))
 
 
-def _powers_of_two(here: float, most: float, least: float) -> list[float]:
-    """The next above `here`, and then the next above each value from `least` to `most`."""
-    first, last, own = (math.frexp(min(value, 2 * MAX_N))[1] for value in (least, most, here))
+def _powers_of_two(here: float, highest: float, least: float) -> list[float]:
+    """The next above `here`, and then the next above each value from `least` to `highest`."""
+    first, last, own = (math.frexp(min(value, 2 * MAX_N))[1] for value in (least, highest, here))
     return [2.0**power for power in (own, *range(first, last + 1))]
 
 
@@ -80,7 +81,7 @@ def _caps(reports: Reports, settings: Settings) -> list[float]:
             plausible = n * (n <= ABSURD_N * believed[side])
             rank = WITNESSES + max(count(reports.sent == 1) - 2 * side, 0) // 200
             shown = largest(ordered(reports.worker_max(plausible)), rank - side)
-            if count(reports.sent) - side < MIN_WORKERS:
+            if reports.senders - side < MIN_WORKERS:
                 shown = max(shown, largest(ordered(plausible), WITNESSES + k // 100 - side))
             believed[side] = max(believed[side], shown)
     return [min(cap, declared) for cap in _powers_of_two(*(1.25 * value for value in believed))]
@@ -89,7 +90,7 @@ def _caps(reports: Reports, settings: Settings) -> list[float]:
 def _quotas(reports: Reports, workers: int) -> list[float]:
     """A worker that fails fast can take most of a job, and must not outvote the rest by that."""
     spare = 4 + reports.count / 400
-    if reports.most_sent < max(spare, 8) or workers < MIN_WORKERS - 2:
+    if reports.most_sent < _powers_of_two(*[1.49 + spare] * 3)[0] or workers < MIN_WORKERS - 2:
         return [math.inf]
     sent = ordered(reports.sent)
     usual = [largest(sent, max((workers + 1 - side) // 2, 1)) + side for side in SIDES]
@@ -112,7 +113,7 @@ class Survey:
         groups = reports.groups  # a group's share is its planned shards times their mean size
         self.planned = groups.planned * groups.sum(self.size) / groups.counts
         if settings.equal_groups:
-            self.planned = np.ones_like(self.planned)
+            self.planned = 0 * self.planned + 1
         self.root = np.sqrt(self.size if self.max_size <= self.cap else np.minimum(self.size, self.cap))
 
         # What is usual is read from the reference: each worker's first `quota` reports.
@@ -128,12 +129,10 @@ class Survey:
         k = len(self.ascending)
         lower, upper = k // 2 + 1, (k + 1) // 2
         self.centre = (largest(self.ascending, lower) + largest(self.ascending, upper)) / 2
-        least, most = (
-            largest(self.ascending, lower + self.changes, -HUGE),
-            largest(self.ascending, upper - self.changes),
-        )
-        self.shift = max(most - self.centre, self.centre - least) * (1 + 1e-6)  # of a neighbour's centre
-        self.drift = self.shift * float(self.root.max())  # of any distance on a neighbour
+        lowest = largest(self.ascending, lower + self.changes, -HUGE)
+        highest = largest(self.ascending, upper - self.changes)
+        self.shift = max(highest - self.centre, self.centre - lowest) * (1 + 1e-6)  # of a neighbour's centre
+        self.drift = self.shift * most(self.root)  # of any distance on a neighbour
         self.offset = x - self.centre
         self.distance = self.root * np.abs(self.offset)
         self.distances = ordered(self.distance)
@@ -142,12 +141,15 @@ class Survey:
         sharpness = np.sqrt(reports.precision)
         self.has_claim = sharpness * (ROUNDING * np.abs(x) + 1e-34) < 1
         self.error = self.has_claim * self.root / sharpness  # the distance that its own noise accounts for
-        per = reports.n if by_shard else np.minimum(reports.n, self.max_size)
-        self.claim = np.where(self.has_claim, reports.precision / per, 0.0)
-        self.claims = ordered(self.claim)
+        self.believed_n = reports.n if by_shard else np.minimum(reports.n, self.max_size)
+        self.claim = reports.precision / self.believed_n
+        self.claim[~self.has_claim] = 0.0
+        self.claims, self.claimed = ordered(self.claim), count(self.has_claim)
 
         seen = self.distances if self.changes == 1 else ordered(self.distance[self.reference])
-        errors = ordered(self.error[self.reference])
+        errors = self.error[self.reference]  # their median is a floor, which seldom applies
+        floor = largest(seen, upper_quartile(k) + self.changes) - self.drift
+        errors = ordered(errors) if count(errors > floor) + self.changes >= upper else np.zeros(0)
         noise = [
             ROUNDING * math.sqrt(self.cap) * max(abs(self.centre) + side * self.shift, 0) + TINY
             for side in SIDES
@@ -169,7 +171,9 @@ class Survey:
     @cached_property
     def rank(self) -> Floats:
         """From -1 to 1: the share of the reference that lies below each report, less the share above."""
-        order, ascending = self.reports.x.argsort(), self.ascending
+        order, k = self.reports.x.argsort(), len(self.ascending)
         x, rank = self.reports.x[order], np.empty(len(order))
-        rank[order] = ascending.searchsorted(x) + ascending.searchsorted(x, "right")
-        return rank / len(ascending) - 1
+        edges = np.concatenate([[True], x[1:] != x[:-1], [True]]).nonzero()[0]  # of the runs of equal scores
+        below = edges if k == len(x) else np.append(self.ascending.searchsorted(x[edges[:-1]]), k)
+        rank[order] = ((below[:-1] + below[1:]) / k - 1).repeat(edges[1:] - edges[:-1])
+        return rank

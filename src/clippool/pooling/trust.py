@@ -10,15 +10,16 @@ from functools import cached_property
 import numpy as np
 
 from clippool.pooling.proof import EXPLAINED_ERRORS, absurd
-from clippool.pooling.reports import HUGE, WITNESSES, Floats, count
-from clippool.pooling.survey import LENIENT, SIDES, STRICT, Survey, fade, largest, ordered
+from clippool.pooling.reports import HUGE, WITNESSES, Floats, count, most
+from clippool.pooling.survey import SIDES, STRICT, Survey, fade, largest, ordered
 
 NEAR, LONE, FENCE = 1.55, 2.5, 7.0  # in typical distances
 VOTES = 2.5  # the fence, in vouched distances
 FENCE_END, TRUST_END = 2.0, 1.3
 CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
+FAR_GROUP, FAR_MEDIANS = 20, 3.0  # its least size, and how far out a usual report of it lies
 TIED_ROLLOUTS, SMALL_JOB = 4.0, 1000
-LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_REPORTS = 4.2, 4.0, 8
+LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_REPORTS = 4.2, 4.0, 14
 
 
 class Judge:
@@ -26,11 +27,12 @@ class Judge:
 
     def __init__(self, survey: Survey) -> None:
         self.survey, self.reports = survey, survey.reports
-        self.absurd = [absurd(survey, side) for side in SIDES]
+        self.absurd = absurd(survey)
         self._farthest: dict[int, Floats] = {}
         self.liars = [0, 0, 0]
         if survey.workers_vote:
             self.nearest = -self.reports.worker_max(-survey.distance, -HUGE)
+            self._nearest_of_several = np.where(self.reports.several, self.nearest, np.nan)
             self.votes = [self._votes(side) for side in SIDES]
         self.fence = [HUGE if survey.settings.own_scores else self._fence(side) for side in SIDES]
 
@@ -42,17 +44,19 @@ class Judge:
     def farthest(self, side: int) -> Floats:
         """Each worker's largest believable distance."""
         found = self.absurd[side]
-        key = 0 if found is None else count(found)  # each side's set holds the next one's
+        key = id(found)  # the sides often have the same
         if key not in self._farthest:
             self._farthest[key] = self.reports.worker_max(self.believable(side))
         return self._farthest[key]
 
     def _votes(self, side: int) -> Floats:
-        survey, several = self.survey, self.reports.sent > 1
-        typical, slack = survey.typical[side], side * survey.drift
-        all_far = count(several & (self.nearest > NEAR * typical + slack))
-        self.liars[side] = max(all_far - 2 * side - CHANCE_ALL_FAR, 0)
-        return ordered(self.farthest(side) * (several & (self.nearest <= typical + slack)))
+        typical, slack, nearest = (
+            self.survey.typical[side],
+            side * self.survey.drift,
+            self._nearest_of_several,
+        )
+        self.liars[side] = max(count(nearest > NEAR * typical + slack) - 2 * side - CHANCE_ALL_FAR, 0)
+        return ordered(self.farthest(side) * (nearest <= typical + slack))
 
     def _vote(self, rank: int, side: int) -> float:
         """A change can take two workers' votes away, but can raise only that of the new report's sender."""
@@ -97,12 +101,38 @@ class Judge:
             # Two suffice where they are busy, or most of a declared group.
             common = largest(survey.distances, WITNESSES + self.reports.count // 100 - side)
             if groups.several:
-                by_group = survey.distance[np.lexsort((survey.distance, groups.each(groups.present)))]
-                ranks = np.maximum(groups.counts // 2 + 1 - side, 1)
-                medians = np.where(ranks > groups.counts, 0, by_group[groups.counts.cumsum() - ranks])
-                common = max(common, medians.max(), HUGE * (side == LENIENT and groups.counts.min() < 2))
+                common = max(common, most(self._medians(side)))
             third = max(third, min(second, WITNESSES * (common + side * survey.drift)))
         return max(self.fence[side], VOTES * third)
+
+    @cached_property
+    def _distances_by_group(self) -> Floats:
+        groups, distance = self.reports.groups, self.survey.distance
+        order, group = distance.argsort(), groups.present.astype(np.min_scalar_type(groups.present[-1]))
+        return distance[order[groups.each(group)[order].argsort(kind="stable")]]
+
+    def _medians(self, side: int) -> Floats:
+        """Of each group's distances."""
+        counts = self.reports.groups.counts
+        ranks = counts // 2 + 1 - side
+        found = self._distances_by_group.take(counts.cumsum() - ranks, mode="clip")
+        return np.where(ranks < 1, HUGE, found * (ranks <= counts))
+
+    def in_far_groups(self, side: int) -> Floats:
+        """How many of each worker's reports are usual for a far group, less how many are not."""
+        survey, groups = self.survey, self.reports.groups
+        if (
+            not (groups.several and survey.is_tested)
+            or survey.changes > 1
+            or survey.settings.assignment == "random"
+        ):
+            return -HUGE
+        medians = self._medians(side) + side * survey.drift
+        is_far = (medians > NEAR * survey.typical[-side]) & (groups.counts + side >= FAR_GROUP)
+        is_usual = survey.distance - side * survey.drift <= groups.each(
+            np.where(is_far, FAR_MEDIANS * medians, -HUGE)
+        )
+        return 2 * self.reports.worker_sum(is_usual) - self.reports.sent
 
     def within(self, fence: float, side: int) -> Floats:
         """The share of its weight that each report keeps behind a fence."""
@@ -115,9 +145,9 @@ class Judge:
         """From 0 to 1, for each worker."""
         if not self.survey.workers_vote:
             return self.leaning(side, is_touched=False)
-        levels = np.array([HUGE, *self._levels(side)]).take(self.reports.sent, mode="clip")
-        all_far = fade(self.nearest - side * self.survey.drift, levels, TRUST_END)
-        return np.minimum(all_far, self.leaning(side, is_touched=False))
+        levels = np.array([2 * HUGE, *self._levels(side)]).take(self.reports.sent, mode="clip")
+        nearest, trust = self.nearest - side * self.survey.drift, self.leaning(side, is_touched=False)
+        return np.minimum(fade(nearest, levels, TRUST_END), trust) if count(nearest > levels) else trust
 
     def trust_if_touched(self) -> tuple[Floats, Floats]:
         """The least trust in a worker that loses the changed report, and in one that gains it."""
@@ -142,7 +172,7 @@ class Judge:
 
     def leaning(self, side: int, is_touched: bool) -> Floats:
         """A rank-sum test, which holds for any scores. With many reports, a small shift shows."""
-        survey, sent, workers = self.survey, self.reports.sent, count(self.reports.sent)
+        survey, sent, workers = self.survey, self.reports.sent, self.reports.senders
         if not survey.is_tested or self.reports.most_sent + is_touched < LEAN_REPORTS:
             return 1.0
         reference = len(survey.ascending)
@@ -154,7 +184,7 @@ class Judge:
             return lean * np.sqrt(3 / (1 / own + 1 / max(reference + way * survey.changes, 1)))
 
         z = deviations(-side, is_touched) * (sent - side * is_touched >= LEAN_REPORTS)
-        if z.max() <= LEAN_DEVIATIONS:
+        if most(z) <= LEAN_DEVIATIONS:
             return 1.0
         # Workers that all differ accuse nobody.
         usual = largest(ordered(deviations(side, 0) * (sent > 0)), workers // 2 + 1 - 2 * side)
