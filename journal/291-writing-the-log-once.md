@@ -41,7 +41,17 @@ Whole blocks are compressed, so the log need not know what a row is. On a segmen
 | lz4, acceleration 1 and 16 | 30, 34 | 148, 98 |
 
 We expected lz4 to be quicker, and it was not. We first chose -5, with which all that reached a disk in `tenfold` came to 46 bytes a report, but
-it was 4.3% of a reducer's CPU. CPU is the scarcer, so -20 stays, which should come to about 70.
+it was 4.3% of a reducer's CPU. CPU is the scarcer, so -20 stays.
+
+| All that reached each disk for a report, on 4 reserved cores, one run each | Bytes |
+|---|---|
+| `tenfold`, 80 jobs a second for 115 s | 71 |
+| The same at 70 a second for 40 s | 100 |
+| `burst` | 70 |
+| `staggered`, three rounds, four reducers a node | **137** |
+
+The short runs miss the aim, or just meet it. We take the cause to be the zeros of each file's first use after a start, but did not count them apart.
+These are the processes' own writes, without the file system's journal.
 
 A burst's block of 4 MB spent 6.4 ms being compressed and 3 ms touching a new buffer, in series with its receipts. Blocks over 512 kB now go as
 they are, through a buffer that is kept, unless the last such write ran under 200 MB/s. Without that exception, a disk that fell behind would

@@ -41,6 +41,6 @@ a million reports, and 1.4 GB for 500,000 with 16 metrics. So a machine still ne
 ## Left
 
 - `from_job` of a huge job fetches its late rows in one frame, and proposes its reports in one. With half a million counted and half a million late,
-  reducers stalled for up to 0.4 s, and for 1.4 s merging the replicas' equal copies. The merge now skips equal copies.
+  reducers stalled for up to 0.4 s, and for 1.4 s merging the replicas' equal copies. The merge now skips equal copies, and stalls of up to 0.46 s remain (shared cores).
 - A replica that pulls a large gap gets it in one frame.
 - The checksum at a seal holds the loop for 70 ms at a million reports, and closing the 424 MB table for about 150 ms.
