@@ -10,7 +10,6 @@ import argparse
 import os
 import pickle
 import secrets
-from dataclasses import replace
 from itertools import product
 from multiprocessing import Pool
 from pathlib import Path
@@ -70,9 +69,7 @@ def main():
             saved.update(rows)
             if options.save:
                 options.save.write_bytes(pickle.dumps(saved))
-            return {
-                cell: row | {"other": theirs.get(replace(cell, declared=""))} for cell, row in rows.items()
-            }
+            return {cell: row | {"other": theirs.get(cell)} for cell, row in rows.items()}
 
         for shards in options.shards if "honest" in sections else ():
             rows = run(
@@ -104,6 +101,10 @@ def main():
             report.print_attacks(rows)
             if theirs:
                 report.print_comparison(rows)
+        if theirs:
+            report.print_changes(
+                {cell: (theirs[cell], row) for cell, row in saved.items() if theirs.get(cell)}
+            )
         if "bound" in sections:
             report.print_search(
                 processes.map(search, [(options.seed, job) for job in range(2 * options.trials)])

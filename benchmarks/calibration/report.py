@@ -9,6 +9,7 @@ from benchmarks.calibration.setups import FAULTS, HIDDEN, SHOWN
 MAX_BIAS, MAX_RMSE, MIN_COVER, MAX_BOUND = 0.3, 1.15, 0.93, 1.0
 MAX_ACCUSED, MAX_WIDTH = 0.03, 1.2
 MAX_ERROR = {"report": 1.25, "worker": 1.25, "10%": 2.0}
+MAX_CHANGE = 1.1
 SAME_ERROR = 1.15  # two releases' errors in a cell differ by this much through chance
 TITLES = {"report": "One lying report", "worker": "One lying worker", "10%": "A tenth of the workers lie"}
 METHODS = {
@@ -140,6 +141,24 @@ def print_comparison(rows):
         )
     header = ["Dealt", "Declared", "Cells", "Better", "Worse", "Median error", "Median width", "Worst error"]
     print_table("Liars, over the older release's figures", header, lines)
+
+
+def print_changes(pairs):
+    """The cells where the older release covered, and this one covers less or, with no liar, is worse."""
+
+    def figures(row):
+        return row["interval"], row["ours"]["rmse"] if "ours" in row else row["error"], row["width"]
+
+    lines = []
+    for cell, rows in pairs.items():
+        old, new = map(figures, rows)
+        is_worse = not cell.liars and max(new[1] / old[1], new[2] / old[2]) > MAX_CHANGE
+        if old[0] >= MIN_COVER and (new[0] < MIN_COVER or is_worse):
+            name = ", ".join(filter(None, (cell.family, cell.declared, cell.lie, cell.lie and cell.dealing)))
+            changes = (f"{number(before)} to {number(after)}" for before, after in zip(old, new, strict=True))
+            lines.append([name, f"{cell.shards:,}", layout(cell) * bool(cell.workers), *changes])
+    header = ["Cell", "Shards", "Layout", "Coverage", "Error", "Width"]
+    print_table(f"{len(lines)} of {len(pairs):,} cells are worse than the older release's", header, lines)
 
 
 def print_lies(rows):

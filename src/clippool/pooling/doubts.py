@@ -80,7 +80,12 @@ def _if_excused_are_broken(interval: Interval) -> None:
     if count(by_group):
         has_few = groups.sum(1 / np.bincount(reports.cell)[reports.cell]) < ENOUGH_WITNESSES
         is_constant = groups.max(reports.x) == -groups.max(-reports.x)  # as when neighbours fail together
-        unvouched = by_group & (interval.alone | groups.each(has_few & is_constant & (groups.counts > 1)))
+        parts, level = interval.chance.parts, groups.each(interval.chance.mean[:-1] - survey.centre)
+        is_disputed = (
+            2 * reports.of_others(parts * survey.offset) * level < reports.of_others(parts) * level * level
+        )
+        unvouched = interval.alone | groups.each(has_few & is_constant & (groups.counts > 1))
+        unvouched = by_group & (unvouched | is_disputed & groups.each(has_few))
         unvouched = reports.each(reports.worker_sum(unvouched) > 0)
         suspects, kept = suspects | unvouched, kept * ~unvouched
     if count(reports.worker_sum(convicted)) >= WITNESSES:

@@ -71,6 +71,17 @@ class Side(NamedTuple):
         worker[shards] = workers
         return cls(estimate, size, low, high, trusted, undecided, (least, most), width, worker)
 
+    def readings(self) -> list[Mask]:
+        """The shards that count: as judged, and with the undecided reversed, all together or by side."""
+        if not self.undecided.any():
+            return [self.trusted]
+        offset = np.where(self.undecided, self.estimate - np.nanmedian(self.estimate), 0.0)
+        worker = np.unique(self.worker, return_inverse=True)[1]
+        lean = np.where(self.worker > 0, np.bincount(worker, offset)[worker], offset)
+        sides = [self.undecided & (lean > 0), self.undecided & (lean <= 0)]
+        flips = [self.undecided, *(sides if all(side.any() for side in sides) else ())]
+        return [self.trusted, *(self.trusted ^ flip for flip in flips)]
+
     def bounds(self, among: Mask) -> tuple[float, float]:
         """The least and the most that the mean score of these shards can be."""
         if not among.any():
@@ -126,7 +137,7 @@ class Pairs:
         self.trusted = a.trusted[i] & b.trusted[j]
         self.left_out = i[self._scored & ~self.trusted]
         # Either job may have judged its undecided shards wrongly, and so may both.
-        ways = [(side.trusted[own], (side.trusted ^ side.undecided)[own]) for side, own in ((a, i), (b, j))]
+        ways = [[kept[own] for kept in side.readings()] for side, own in ((a, i), (b, j))]
         others = [first & second & self._scored for first in ways[0] for second in ways[1]]
         self._other_readings = [kept for kept in others if (kept != self.trusted).any()]
         self._settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
