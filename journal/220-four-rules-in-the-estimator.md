@@ -18,7 +18,7 @@ rule on 150 random jobs, and six planted breaches each make their rule's check f
 | Distance | A pull and a stray, by group | One distance, from the job's median | One set of votes serves the fence and the levels |
 | Leaning | Clipped sums over a deviation within workers | Rank sums | No scale to estimate, and one change moves a rank by 2/k |
 | Groups | Judged within, then an appeal | Excuse a worker if the group's other workers lie the same way | A sole source cannot vouch for itself |
-| Precision | A second fence, and tests carried as spans | A claim is also capped at 16/d², and must account for the scatter | Where tasks differ, the weights raised the error |
+| Precision | A second fence, and tests carried as spans | A claim is also capped at 16/d², and P is charged for the scatter between tasks | Where tasks differ, the weights raised the error 1.7 times. Now 1.0 |
 
 ## What failed on the way
 
@@ -35,6 +35,8 @@ Each was found by running every cell of the calibration against 0.4.0's, on the 
   interval 15 times chance, against 6.2. Workers that stand out now get a reading of their own first.
 - **Scatter measured about the median.** With noise that differs 100 times, the median's own error switched the
   precision weights off, and the error at 200 shards went from 0.12 to 0.22. It is measured about P.
+- **Switching precision weights off at any excess scatter.** Where tasks differ a little, that gave up a real gain:
+  an error of 1.0 times the plain mean's, for 0.65. Adding the excess to P's variance keeps it, at 0.64.
 - **A spread "in proportion" up to 100 deviations from 0 or 1** let 0.99 with a precision of 1e9 count. It is 15.
 
 ## What it costs

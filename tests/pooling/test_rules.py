@@ -143,14 +143,16 @@ def test_many_honest_groups_name_nobody(kind):
     assert named <= 3
 
 
-def test_precision_weights_do_not_raise_the_error_where_tasks_differ():
+@pytest.mark.parametrize(("spread", "most"), [(0.1, 0.95), (0.3, 1.1), (1, 1.05)])
+def test_precision_weights_do_not_raise_the_error_where_tasks_differ(spread, most):
     rng, errors = np.random.default_rng(0), []
-    for _ in range(150):
-        sigma = 10 ** rng.random(2000)
-        x = rng.normal(0, 1, 2000) + sigma * rng.standard_normal(2000) / 20**0.5
-        errors.append((pool(x, 20 * 19 / sigma**2 / rng.chisquare(19, 2000), 20).estimate, x.mean()))
+    for _ in range(100):
+        sigma, means = rng.lognormal(0, 0.6, 2000), rng.normal(0, spread, 2000)
+        x = means + sigma * rng.standard_normal(2000) / 20**0.5
+        estimate = pool(x, 20 * 19 / sigma**2 / rng.chisquare(19, 2000), 20).estimate
+        errors.append((estimate - means.mean(), x.mean() - means.mean()))
     ours, plain = np.sqrt(np.mean(np.square(errors), axis=0))
-    assert ours < 1.05 * plain
+    assert ours < most * plain
 
 
 @pytest.mark.parametrize(("n", "largest_error"), [(1, 0.5), (3, 0.3)])

@@ -18,6 +18,7 @@ OWN_ERRORS = 4.0  # no report is believed to be more of its own errors from the 
 MIN_REPORTS, ENOUGH_REPORTS, MAX_NO_SPREAD = 10, 200, 0.15
 NOISIEST, SHARPEST, SHARP_WEIGHT = 6, 4, 0.6  # percent of the reports, and the weight of the latter
 CHANCE_SPREAD, CHANCE_GAIN = 3.5, 1.1  # noise in the claims alone gives this ratio, and this tighter a P
+MAX_SCATTER = 2.0  # times what the claims account for
 MAX_GAP = 4.5  # standard errors between P and N
 SKEW_CHANCE, SKEW_SLOPE, SKEW_CLEAR = 1.35, 1.75, 4.0
 MAX_STRIDE, PATTERN_CHANCE = 32, 0.3
@@ -67,17 +68,19 @@ def followed(survey: Survey, weights: Floats, claim: Floats, gap: float) -> floa
     errors = np.minimum(survey.error, largest(ordered(survey.error), 2 + k // 40))
     size, seen = total(weights), math.sqrt(total(np.square(weights * survey.offset)))
     error_n = math.sqrt(total(weights * errors * errors)) / size + TINY
-    error_p = min(1 / math.sqrt(total(weights * claim)), error_n)
-    gain, skew = max(1 - CHANCE_GAIN * error_p / error_n, 0.0), _skew(survey, kept)
-    # The claims must account for the scatter. Where tasks differ, the sharpest are no better a guide.
-    residual = survey.root * (survey.offset - total(weights * claim * survey.offset) / total(weights * claim))
-    scatter = total(kept * claim * residual * residual) / total(kept)
-    expected = total(
-        kept * claim * np.square(survey.error) * (1 + 2 / np.maximum(survey.reports.n - 3, 1))
-    ) / total(kept)
-    usable = fade(scatter, expected * (1.05 + 3 / math.sqrt(k)) + TINY, 1.15) * fade(
-        abs(skew), SKEW_CLEAR, 1.5
+    precise = weights * claim
+    precision, skew = total(precise), _skew(survey, kept)
+    error_p = min(1 / math.sqrt(precision), error_n)
+    # Scatter that the claims do not account for lies between tasks. P pays for it, as it rests on fewer.
+    residual = survey.offset - total(precise * survey.offset) / precision
+    noise = np.square(survey.error / survey.root) * (1 + 2 / np.maximum(survey.reports.n - 3, 1))
+    scatter, expected = (
+        total(precise * residual * residual),
+        total(precise * noise) * (1.05 + 3 / math.sqrt(k)),
     )
+    between = max(scatter - expected, 0.0) / precision * total(np.square(precise / precision))
+    gain = max(1 - CHANCE_GAIN * math.sqrt(error_p * error_p + between) / error_n, 0.0)
+    usable = fade(scatter, MAX_SCATTER * expected + TINY, 1.5) * fade(abs(skew), SKEW_CLEAR, 1.5)
     if not gain * usable * gap:
         return 0.0
     usable *= fade(_noise_pattern(errors > total(errors) / k), PATTERN_CHANCE, 2.0)
