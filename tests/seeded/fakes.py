@@ -8,7 +8,7 @@ import msgspec
 
 from clippool.ledger.store import Stored
 from clippool.model.errors import Unavailable
-from clippool.protocol.messages import Sent
+from clippool.protocol.messages import Checkpoint, Sent
 from clippool.reducer.tasks import resolve
 from tests.seeded.archive import ArchiveDisk
 
@@ -159,7 +159,9 @@ class Log:
         if self._records and self._in_flight is None:
             block, self._in_flight = self._records, self._callbacks
             self._records, self._callbacks = [], []
-            size_s = sum(map(len, block)) * self._world.costs.log_s_per_byte
+            # A job's records stand for larger ones. A checkpoint already has its real size.
+            size = sum(len(record) for record in block if record[1] != Checkpoint.__struct_config__.tag)
+            size_s = size * self._world.costs.log_s_per_byte
             self._process.loop.call_later(self._process.write_s() + size_s, self._write, block)
 
     def _write(self, block):
