@@ -1,7 +1,11 @@
 """The client port with TLS, which a cluster on loopback does not use by itself."""
 
+import contextlib
 import json
 import socket
+import ssl
+
+import pytest
 
 import clippool
 from clippool.node import config
@@ -32,3 +36,26 @@ def test_reports_and_calls_share_a_connection_over_tls_beside_bad_handshakes(tmp
             reporter.flush()
             assert job.result(60).coverage == 1
         assert [cluster.reducer_pids(name) for name in cluster.names] == pids
+
+
+def test_a_handshake_that_began_before_a_busy_node_accepted_the_connection_is_finished(tmp_path):
+    cluster = LocalCluster(tmp_path, reducers=1)
+    path = tmp_path / "cluster.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"tls": True}))
+    with cluster, contextlib.ExitStack() as stack:
+        node, context = cluster.config.nodes[0], ssl.create_default_context(cafile=cluster.config.ca)
+        cluster.pause(node.name)
+        clients = []
+        for _ in range(100):
+            plain = socket.create_connection((node.host, node.port))
+            tls = context.wrap_socket(plain, server_hostname=node.host, do_handshake_on_connect=False)
+            clients.append(stack.enter_context(tls))
+            tls.setblocking(False)
+            with pytest.raises(ssl.SSLWantReadError):
+                tls.do_handshake()
+        cluster.resume(node.name)
+        for tls in clients:
+            tls.settimeout(20)
+            tls.do_handshake()
+            tls.sendall(b"GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+            assert tls.recv(100).startswith(b"HTTP/1.1 ")

@@ -10,7 +10,7 @@ from typing import cast
 from clippool.model.errors import ClippoolError, Forbidden
 from clippool.reducer.process import Reducer
 from clippool.server.auth import credential_in
-from clippool.server.polling import Poller
+from clippool.server.polling import Poller, receiver_of
 from clippool.server.posts import MAX_HEAD_BYTES, Posts, in_http, plain_head
 from clippool.server.routing import Router, problem
 from clippool.server.stream import Stream
@@ -43,14 +43,16 @@ class _Opening(asyncio.Protocol):
     """
 
     def __init__(self, port: ClientPort) -> None:
-        self._port, self._data = port, b""
+        self._port, self._data, self._early = port, b"", b""
         self._transport: asyncio.Transport | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._socket = cast(asyncio.Transport, transport)
-        self._timer = asyncio.get_running_loop().call_later(OPENING_TIMEOUT_S, self._socket.abort)
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_later(OPENING_TIMEOUT_S, self._socket.abort)
         if self._port.tls:
             self._handshake = asyncio.create_task(self._start_tls(self._port.tls))
+            loop.call_soon(loop.call_soon, self._pass_on_early)  # once TLS has begun, and before it reads
         else:
             self._transport = self._socket
 
@@ -68,7 +70,17 @@ class _Opening(asyncio.Protocol):
         if self._data:
             self.data_received(b"")
 
+    def _pass_on_early(self) -> None:
+        """uvloop cannot be kept from reading a new connection, so the client's hello may come before TLS."""
+        if len(self._early) > MAX_OPENING_BYTES:
+            self._socket.abort()
+        elif self._early and not self._socket.is_closing():
+            receiver_of(self._socket.get_protocol())(self._early)
+
     def data_received(self, data: bytes) -> None:
+        if self._port.tls and self._socket.get_protocol() is self:
+            self._early += data
+            return
         self._data += data
         if not (transport := self._transport) or transport.is_closing():
             return

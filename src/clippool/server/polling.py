@@ -31,7 +31,7 @@ class Poller(Reporters):
             descriptor = self._descriptors[transport] = transport.get_extra_info("socket").fileno()
             transport.pause_reading()
             self._epoll.register(descriptor, select.EPOLLIN)
-            self._sockets[descriptor] = transport, _receiver(transport.get_protocol())
+            self._sockets[descriptor] = transport, receiver_of(transport.get_protocol())
 
     def remove(self, transport: asyncio.Transport) -> None:
         """The event loop reads it again."""
@@ -75,7 +75,7 @@ class Poller(Reporters):
         self._is_reading = False
 
 
-def _receiver(protocol: asyncio.BaseProtocol) -> Callable[[bytes], None]:
+def receiver_of(protocol: asyncio.BaseProtocol) -> Callable[[bytes], None]:
     if isinstance(protocol, asyncio.Protocol):
         return protocol.data_received
 
