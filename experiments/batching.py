@@ -4,7 +4,7 @@ python experiments/batching.py sleeping-loop simulate staggered --reducers 1 --c
 
 `sleeping-loop` is the design that lost: the whole event loop sleeps between looks at its sockets, where now
 only reporters' sockets wait. It saves about as many wake-ups, and delays every hop of a submit or a close.
-The others are `no-poller`, `no-relay`, `no-advice`, `no-posts`, and a round's seconds, such as 0.04.
+The others are `no-poller`, `no-relay`, `no-posts`, and a round's seconds, such as 0.04.
 """
 
 import asyncio
@@ -34,7 +34,6 @@ def sleep_between_turns(ingest):
 
 
 def change_reducer(variant):
-    from clippool.protocol.linger import Linger
     from clippool.reducer import ingest, relay
     from clippool.server import opening, polling
 
@@ -45,8 +44,6 @@ def change_reducer(variant):
         ingest.Ingest.__init__ = lambda self, *args: init(self, *args) or sleep_between_turns(self)
     elif variant == "no-relay":
         relay.Relays.routes = lambda *_: None
-    elif variant == "no-advice":
-        Linger.advice_s = lambda *_: 0
     elif variant == "no-posts":
         opening.plain_head = lambda _: None
     elif variant != "no-poller":

@@ -28,7 +28,9 @@ from clippool.wire.stream import Answer, Records, Saved
 
 MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
 MAX_BATCHES_IN_FLIGHT = 64
-MAX_LINGER_S = 0.05  # whatever a node advises
+# A busy node saves in rounds, and answers early in one. A small batch sent at once would wait there for the
+# next round, and hold back later reports for yet another. So it gathers for part of the last receipt's time.
+LINGER_SHARE, MAX_LINGER_S = 0.7, 0.012
 BATCH_GAP_S = 0.05  # the wait for an answer before the next batch goes too, for each batch in flight
 MAX_BATCH_GAP_S = 0.25
 FIRST_RETRY_S = 0.01
@@ -71,7 +73,7 @@ class Sender:
         self._requests: dict[Batch, Request] = {}
         self._newest: Batch | None = None  # the last fresh batch, while it is in flight
         self._retry_timer: asyncio.TimerHandle | None = None
-        self._retry_s = self._next_at = 0.0
+        self._retry_s = self._sent_at = self._next_at = 0.0
         self._linger: asyncio.TimerHandle | None = None
         self._unknown_since: dict[bytes, float] = {}  # by record, while its job is waited for
         self._error: ClippoolError | None = None  # why some reports are being sent again
@@ -91,6 +93,7 @@ class Sender:
                 return
             self._newest = batch = self.outbox.take(self.outbox.fresh)
             if batch is not None:
+                self._sent_at = now
                 self._send(batch)
 
     def _send_now(self) -> None:
@@ -119,7 +122,8 @@ class Sender:
     def _answered(self, batch: Batch, outcome: Outcome) -> None:
         request = self._requests.pop(batch)
         if batch is self._newest:
-            self._newest = None
+            self._newest, now = None, time.monotonic()
+            self._next_at = now + min(LINGER_SHARE * (now - self._sent_at), MAX_LINGER_S)
         if not isinstance(outcome, Saved):
             self.outbox.settle(batch, to_retry=batch.records)
             self._retry_later(error_of(outcome) if isinstance(outcome, Answer) else outcome, MAX_RETRY_S)

@@ -14,7 +14,6 @@ MIN_WAIT_S = 0.002  # for a round, since a timer may fire a little early
 
 BUDGET_S = 0.3
 COST_S, FRAMES_PER_COST = 0.0125, 4  # so a reducer may send 80 narrow batches a second, or 27 to 12 reducers
-SENDING_SHARE = 1 / 3  # of a round, at its end: the time that clients are left to send for the next
 
 
 def round_s(reducers: int) -> float:
@@ -29,10 +28,6 @@ class Linger:
 
     def until_round_s(self, wall_s: float) -> float:
         return -(wall_s + MIN_WAIT_S) % self.round_s + MIN_WAIT_S
-
-    def advice_s(self, wall_s: float) -> float:
-        """How long a client that is answered now may gather, and still be in time for the next batch."""
-        return max(-wall_s % self.round_s - SENDING_SHARE * self.round_s, 0) if self.is_in_rounds else 0
 
     def spend(self, now: float, frames: int) -> None:
         self._paid_until = max(self._paid_until, now - BUDGET_S) + COST_S * math.ceil(

@@ -76,7 +76,6 @@ class Ingest:
         self._forwarded_at: dict[str, float] = {}  # by sender
         self._awaited: set[str] = set()  # those that sent in the last round, and have yet to in this one
         self._relay_timer: asyncio.TimerHandle | None = None
-        self.linger_s = 0.0  # to tell the clients that are being answered
         self._stamp = 1
         peers.handle(Forward, self._on_forward)
 
@@ -288,7 +287,7 @@ class Ingest:
         if batch.is_settled:
             del self._batches[batch]
             self.backlog_bytes -= batch.rows.nbytes
-        callbacks, self.linger_s = gathered.callbacks, self._linger.advice_s(self._clock.wall_ns() / 1e9)
+        callbacks = gathered.callbacks
         for number, refused, conflicting in batch.answers():
             if refused and not gathered.is_forwarded:
                 self.reports_refused += len(refused)
