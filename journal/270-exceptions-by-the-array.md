@@ -30,11 +30,23 @@ data in memory, one run each. Late rows include their storing, which became an a
 
 | Reports | One job, 0.4.0 | Now | 200 jobs, 0.4.0 | Now |
 |---|---|---|---|---|
-@EXC@
+| On time | 2.4 | 1.2 | 1.5 | 1.1 |
+| Late | 38.6 | 4.2 | 44.3 | 6.1 |
+| Unknown job | 15.7 | 2.1 | 18.5 | 2.8 |
+| Out of range | 19.1 | 2.4 | 21.5 | 3.6 |
+| Malformed | 5.6 | 1.1 | 6.3 | 1.1 |
+| A small job's longest time beside them, ms | 340 | 35 | 388 | 52 |
+
+**The target of 3 times one on time is missed** for late reports (3.5 and 5.6) and for those out of range in 200 jobs (3.3).
+What is left is spread thin: a verdict for each job on each replica, a detail for each row in every answer, and a late row's
+second write. Answers with runs in place of rows would be next, behind the format gate.
 
 ## Restarts
 
-@RESTARTS@
+`python benchmarks/restarts.py`: all nodes are killed with 1,200 open jobs, and restarted under 4,000 workers that each retry
+25 reports. With a real disk, and the load on the same 12 cores, all 20 restarts saved everything in 4.6 to 6.2 s. On 8
+reserved cores with the data in memory, ten took 2.4 to 3.1 s, and two of 0.4.0 took 5.6 and 6.6. Those two did not meet its
+stall, which was seen once in six, so the tests that fail on 0.4.0 are those of the cause: calls a row, and the whole answer.
 
 ## The native module
 

@@ -55,6 +55,9 @@ Each part alone, by `experiments/batching.py`, on `staggered`:
 | Rounds of 20 and 30 ms, 3 reducers | 52, 40 | 26, 35 |
 | Two reducers a node, not four | 84 to 55 | the same |
 
+The SDK's own gathering, which replaced the advice, took `--reducers 1` from 54 to 47 CPU s a million and receipts from 36 to
+29 ms at p50, though p99 rose from 63 to 72 (8 reserved cores, data in memory, one run each).
+
 The sleeping loop is a little cheaper, and lost on latency. We kept a reducer for each core, since capacity needs them all.
 
 `tenfold` at 500 jobs a second held for 45 s, with p99 0.53 s and 11.4 CPU s a million. At 580, on a host that was short of
