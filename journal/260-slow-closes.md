@@ -42,3 +42,13 @@ Of 300 at once, 266 got 503. Now one decision holds all that wait. Each still ha
 nothing that reads them changed, and no register exists at the steps in between. Merging them into one redo was simpler, but
 every caller would have been told to run all 300 shards again. A 0.4.0 node would apply only the first of a batch, so batches
 wait until every node has been upgraded.
+
+## On single cores
+
+`benchmarks/large_jobs.py`, three nodes on one reserved core each, data in memory, with 16 metrics and 1,000 groups. One run each, on the
+estimator of 0.4.0 and before heavy pooling got its own process. That estimator took 716 ms for 1,000 such shards, and 3.6 ms for a plain 2,000.
+
+| Jobs | All final after | Small jobs meanwhile |
+|---|---|---|
+| One of a million shards | 45.4 s | 653: median 11 ms, at most 119 |
+| Eight of 100,000 | 18.4 s | 227: median 17 ms, at most 114 |

@@ -54,6 +54,22 @@ No. Both shortcuts are now planted bugs in the Spin model, and both lose a saved
 The proposer could sync its own seal while it pools, and let the others' accept be their seal. That is safe with three replicas only,
 and is as long as what we have: the longer of a sync and the pooling, and then a sync.
 
+## On 12 cores
+
+With a real disk, three runs in turn, p99 in ms. "After" is 5b0a71e, so it also has the new batching and log. It is from before the faster
+estimator, and before the drain's change, whose gain was not measured. Each run has only 120 to 200 jobs.
+
+| | 0.4.0's service | After |
+|---|---|---|
+| `burst` | 273, 293, 293 | 167, 184, 196; its receipts alone took 115 to 138 |
+| Steady | 28, 29, 29 | 24, 26, 30; receipts 19 to 22 |
+| `staggered --close expect` | | 48, 48, 50 |
+| `staggered` | | 154, 156, 163 |
+
+Through one fault, with `expect`, 200 workers, 8 cores and data in memory, p99 was 111 and 121 ms for a kill; 212, 268 and 329 for a pause;
+and 210 and 236 for a cut. In between, cuts took 5 s: a busy node read a client's TLS hello before it had started TLS, so workers that
+moved to it hung. I first blamed the shared relay. Printing where the stuck clients waited showed the cause.
+
 ## What failed
 
 **Smaller steps, so that receipts would not wait behind pooling.** `burst` on 6 reserved cores with data in memory, four runs each in turn:
