@@ -316,8 +316,9 @@ class Table:
             is_rival[np.setdiff1d(np.arange(len(shards)), np.unique(shards, return_index=True)[1])] = True
         is_new = ~is_rival
         seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
-        if is_rival.any():
-            tables._contest(cells[is_rival], self.base)
+        rivals = cells.compress(is_rival)
+        if len(rivals := rivals.compress(rivals != self._own(tables._cells).take(shards[is_rival]))):
+            tables._contest(rivals, self.base)  # another replica's table differs in few cells, if any
         tables._edit += 1
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
