@@ -84,3 +84,33 @@ def test_a_replica_whose_table_changed_after_its_promise_does_not_go_by_the_chec
     cluster.run([A, B])
     [kept] = cluster.replicas[B].state.unarchived.values()
     assert kept.reports.digest() == kept.closed.digest and len(kept.reports.array) == 10
+
+
+def with_one_rival_in_200():
+    cluster = Cluster.with_job(shards=200)
+    for shard in range(199):
+        cluster.report(NAMES if shard != 70 else [B, C], shard, estimate=shard)
+    cluster.report([A, C], 70, attempt=1, estimate=-1)
+    cluster.note(NAMES, Note(cancelled=True))
+    return cluster
+
+
+def test_replicas_that_differ_in_one_shard_exchange_only_its_block():
+    cluster = with_one_rival_in_200()
+    cluster.run([A, B])
+    assert (moved(cluster, Promise), moved(cluster, Copy), moved(cluster, Accept)) == (
+        list(range(64, 80)),
+        [70],
+        [],
+    )
+    for name in A, B:
+        [kept] = cluster.replicas[name].state.unarchived.values()
+        assert kept.reports.array["values"][:, 0, 0].tolist() == list(range(199))
+
+
+def test_a_rival_that_the_hints_miss_is_found_all_the_same(monkeypatch):
+    monkeypatch.setattr("clippool.protocol.replica.agreeing", lambda table, have, hints: have)
+    cluster = with_one_rival_in_200()
+    cluster.run([A, B])
+    [kept] = cluster.replicas[A].state.unarchived.values()
+    assert kept.reports.array["values"][70, 0, 0] == 70

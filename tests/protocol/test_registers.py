@@ -250,6 +250,19 @@ def test_each_takeover_from_a_silent_proposer_waits_longer():
     assert all(later > 1.5 * earlier for earlier, later in pairwise(waits_s))
 
 
+def test_the_last_bidder_does_not_wait_for_a_first_replica_that_has_come_back_and_waits_for_it():
+    cluster = Cluster.with_job(shards=1)
+    cluster.report(NAMES, 0)
+    cluster.dead = {A}
+    cluster.run([B], lose=[Prepare])
+    cluster.dead = {A, C}
+    cluster.run([B], after_s=TAKEOVER_S)  # its round fails
+    cluster.dead = set()
+    cluster.proposers[B].review_all()
+    cluster.run([B, C], after_s=TAKEOVER_S / 10)
+    assert cluster.result(B)
+
+
 def test_a_lost_request_is_sent_again_in_the_same_round_however_long_other_jobs_queue_behind_it():
     cluster = Cluster.with_job(shards=1)
     cluster.delay_s = lambda reducer: cluster.now

@@ -1,7 +1,8 @@
 """Tells another replica all that a table holds, by sending only the reports that it lacks.
 
 Two replicas of a job nearly always hold the same report wherever both have one. A checksum of those shards
-shows whether they do. If they do not, the asker asks again and claims to have nothing.
+shows whether they do. If they do not, the asker asks again with hints, which find the blocks that differ, and
+the checksum is taken of the rest. If that fails too, it claims to have nothing.
 """
 
 import numpy as np
@@ -11,6 +12,9 @@ from clippool.protocol.messages import Overlap
 from clippool.protocol.names import Names
 from clippool.protocol.tables import WHOLE, Table
 from clippool.protocol.values import Reports
+
+HINT_SHARDS = 16
+_MIX = np.uint64(0x9E3779B97F4A7C15)
 
 
 def to_bitmap(seen: NDArray[np.bool_]) -> bytes:
@@ -34,9 +38,37 @@ def holds(table: Table, theirs: Overlap | None) -> bool:
     return not theirs or table.checksum(from_bitmap(theirs.shards, table.shards)) == theirs.checksum
 
 
+def hints(table: Table, shards: NDArray[np.bool_]) -> bytes:
+    """A weak hash of each block of those shards' reports. A collision costs only a round trip."""
+    words = table.words(shards)
+    hashes = words @ np.full(words.shape[1], _MIX).cumprod()
+    hashes = (hashes ^ (hashes >> np.uint64(32))) * _MIX
+    blocks: NDArray[np.uint64] = np.add.reduceat(hashes, np.arange(0, len(hashes), HINT_SHARDS))
+    return (blocks >> np.uint64(32)).astype("<u4").tobytes()
+
+
+def agreeing(table: Table, have: bytes, their_hints: bytes) -> bytes:
+    """The shards of that bitmap, less the blocks whose hints differ."""
+    shards = from_bitmap(have, table.shards)
+    if not their_hints or len(own := hints(table, shards)) != len(their_hints):
+        return have
+    listed = shards.nonzero()[0]
+    shards[listed] = (np.frombuffer(own, "<u4") == np.frombuffer(their_hints, "<u4")).repeat(HINT_SHARDS)[
+        : len(listed)
+    ]
+    return to_bitmap(shards)
+
+
 def lacked(table: Table, names: Names, have: bytes, given: Reports | None) -> Reports | None:
-    """What a replica lacks that has the shards of that bitmap, and the reports that it gave."""
+    """What a replica lacks that has the shards of that bitmap, and the reports that it gave.
+
+    That includes the reports that beat any of its own.
+    """
     wanted = table.seen() & ~from_bitmap(have, table.shards)
-    if given:
-        wanted[given.array["shard"]] = False
+    if given and given.rows:
+        both = np.zeros(table.shards, bool)
+        both[given.array["shard"]] = True
+        both &= wanted
+        theirs = np.frombuffer(given.rows, np.uint64).reshape(len(given.array), -1)
+        wanted[both] = (table.words(both) != theirs[both[given.array["shard"]]]).any(axis=1)
     return table.copy(names, wanted) if wanted.any() else None

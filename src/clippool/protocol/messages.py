@@ -105,6 +105,7 @@ class Prepare(Message, tag=5):
     checksum: bytes = b""
     wish: Proposal | None = None
     have: bytes = b""  # a bitmap of shards
+    hints: bytes = b""  # hashes of blocks of those shards. Also send the blocks that differ
 
 
 class Promise(Message, tag=6):

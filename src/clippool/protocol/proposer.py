@@ -260,7 +260,8 @@ class Proposer:
                 or (name not in own.rejected and self._health.is_able(name, job.partition))
             ]
             if len(hoped_for) < own.placement.quorum:
-                give_up_at = own.asked_at + RETRY_S + _stall_s(job) * (not own.rejected)
+                may_answer = len(own.placement.reducers) - len(own.rejected) >= own.placement.quorum
+                give_up_at = own.asked_at + RETRY_S + _stall_s(job) * may_answer
                 if give_up_at <= now:
                     return self._fail(turn, own, now)
                 ask_at = give_up_at
@@ -308,7 +309,8 @@ class Proposer:
             since = max(since, turn.working_at)
         epoch, number, place = job.register.promised
         if epoch == self._replica.epochs[job.partition]:
-            ahead |= {reducers[place]} - {name}
+            # The others wait for the last bidder, so it must not wait for them.
+            ahead = ahead | {reducers[place]} if reducers[place] != name else ahead & {turn.working}
             since, failed = max(since, job.register_changed_at), max(number - 1, 0)
         if able := [one for one in able if one in ahead]:
             return since + len(able) * _doubled(

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.protocol import values
-from clippool.protocol.comparing import from_bitmap, overlap, to_bitmap
+from clippool.protocol.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
 from clippool.protocol.late import LateRows, by_job
 from clippool.protocol.messages import (
@@ -170,8 +170,9 @@ class Replica:
         promise = Promise(job.key, job.step, prepare.ballot, register.accepted_in, register.accepted)
         if job.entry:
             if job.table.checksum() != prepare.checksum:
-                promise.reports = job.table.copy(names, ~from_bitmap(prepare.have, job.table.shards))
-                promise.overlap = overlap(job.table, prepare.have)
+                have = agreeing(job.table, prepare.have, prepare.hints)
+                promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.shards))
+                promise.overlap = overlap(job.table, have)
             promise.note = job.note()
             promise.dry_in_s = max(job.arrivals().dried_up_at() - now, 0) if job.infers_end else 0
         return promise

@@ -5,7 +5,7 @@ from enum import Enum, auto
 
 from clippool.model.job import Cause
 from clippool.protocol import values
-from clippool.protocol.comparing import holds, lacked, to_bitmap
+from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
 from clippool.protocol.job import JobReplica, Reason
 from clippool.protocol.messages import Accept, Copy, Decide, Message, Prepare, Promise, Reject
 from clippool.protocol.notes import Note
@@ -53,9 +53,9 @@ class Round:
         self._request: Prepare | Accept
         self._checksum = self._have = b""  # as in its `Prepare`
         self._prepared_edit = -1  # of the table, when it had those
-        self._asked_twice: set[str] = (
-            set()
-        )  # to accept: before they were sent the reports they lacked, and after
+        self._hinted: set[str] = set()
+        # To accept: before they were sent the reports that they lacked, and after.
+        self._asked_twice: set[str] = set()
         self._promises: dict[str, Promise] = {}
         self._sealed: Sealed | None = None  # what it last wanted pooled
         self._proposal: Proposal
@@ -131,10 +131,8 @@ class Round:
             self._on_late_promise(sender, promise)
             return
         if job.entry and sender != self._replica.name:
-            if not holds(job.table, promise.overlap):
-                self._out.messages.append(
-                    (sender, Prepare(self._replica.map.version, job.key, job.step, self.ballot))
-                )
+            if promise.overlap and not holds(job.table, promise.overlap):
+                self._ask_for_differences(sender, promise.overlap.shards)
                 return
             if promise.reports or promise.note != job.note():
                 reports = promise.reports or Reports()
@@ -143,6 +141,14 @@ class Round:
         self.answered.add(sender)
         if self.phase is Phase.SEALING and len(self._promises) >= self.placement.quorum:
             self._choose(now)
+
+    def _ask_for_differences(self, name: str, shared: bytes) -> None:
+        job = self.job
+        prepare = Prepare(self._replica.map.version, job.key, job.step, self.ballot)
+        if name not in self._hinted:
+            self._hinted.add(name)
+            prepare.have, prepare.hints = shared, hints(job.table, from_bitmap(shared, job.table.shards))
+        self._out.messages.append((name, prepare))
 
     def _on_late_promise(self, sender: str, promise: Promise) -> None:
         """Its reports are not needed, but it should be able to accept the result and so keep a copy."""

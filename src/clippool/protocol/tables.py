@@ -354,6 +354,10 @@ class Table:
         cells = self._cells(wanted, part)
         return reports_of(self._rows_in(cells), names, cells.view(self.tables.cell_dtype)["stamp"].tobytes())
 
+    def words(self, wanted: NDArray[np.bool_]) -> NDArray[np.uint64]:
+        """Those shards' reports without their stamps, a row of words for each."""
+        return self._cells(wanted).view(np.uint64).reshape(-1, self.tables.cell_dtype.itemsize // 8)[:, :-1]
+
     def checksum(self, wanted: NDArray[np.bool_] | None = None) -> bytes:
         """Of those shards' reports, to compare with another replica's. It is never stored."""
         if wanted is not None and not (self._own(self.tables._seen) > wanted).any():
