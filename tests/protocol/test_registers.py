@@ -256,7 +256,8 @@ def test_the_last_bidder_does_not_wait_for_a_first_replica_that_has_come_back_an
     cluster.dead = {A}
     cluster.run([B], lose=[Prepare])
     cluster.dead = {A, C}
-    cluster.run([B], after_s=TAKEOVER_S)  # its round fails
+    cluster.proposers[B].review_all()
+    cluster.run([B], after_s=TAKEOVER_S / 10)  # its round fails
     cluster.dead = set()
     cluster.proposers[B].review_all()
     cluster.run([B, C], after_s=TAKEOVER_S / 10)
