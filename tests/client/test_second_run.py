@@ -1,5 +1,7 @@
 """A script that is run twice under one id never gets the first run's number unawares."""
 
+import asyncio
+import json
 import os
 import subprocess
 import sys
@@ -9,7 +11,10 @@ from contextlib import closing
 import pytest
 
 import clippool
+from clippool.client.address import Access
 from clippool.client.channel import Channel
+from clippool.client.plain import PlainHttp
+from clippool.wire.stream import Call
 from tests.worker.crew import Wire
 
 SPEC = {"shards": 2, "deadline_s": 600}
@@ -51,9 +56,34 @@ def test_repeating_an_unanswered_submit_does_not_raise(cluster, client, name, mo
             other.submit(name, **SPEC)
 
 
+def test_a_repeat_with_another_spec_is_a_conflict(cluster, name, monkeypatch):
+    with clippool.Client(cluster.urls, cluster.token) as other:
+        with monkeypatch.context() as patch, pytest.raises(clippool.Unavailable):
+            patch.setattr(Channel, "link_answered", lose_the_answer)
+            other.submit(name, timeout=0.5, **SPEC)
+        with pytest.raises(clippool.Conflict, match="another spec"):
+            other.submit(name, **SPEC | {"shards": 3})
+
+
+def test_over_plain_http_only_the_nonce_that_made_the_job_gets_201(cluster, client, name):
+    async def statuses(*nonces):
+        answers = asyncio.Queue()
+        plain = PlainHttp(Access.of(cluster.urls, cluster.token, None).addresses()[0], answers.put_nowait)
+        with closing(plain):
+            for nonce in nonces:
+                plain.send(Call(1, "PUT", f"/v1/jobs/{name}", json.dumps(SPEC).encode(), nonce))
+                yield (await answers.get()).status
+
+    async def put(*nonces):
+        return [status async for status in statuses(*nonces)]
+
+    assert asyncio.run(put("a", "a", "b", "")) == [201, 201, 200, 200]
+    finish(client, name)
+    assert asyncio.run(put("a", "b", "")) == [201, 200, 200]
+
+
 def test_an_unanswered_submit_does_not_hide_an_earlier_run(cluster, client, name):
-    client.submit(name, **SPEC)
-    time.sleep(5)  # so that it runs for longer than the submit goes unanswered
+    """Even one that has only just closed, and was shorter than the outage."""
     finish(client, name)
     with closing(Wire(cluster.urls[0])) as wire, clippool.Client(wire.url, cluster.token) as other:
         other.connect()

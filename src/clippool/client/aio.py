@@ -32,7 +32,7 @@ from clippool.client.outbox import Outbox
 from clippool.client.records import Metrics, rows_of_records
 from clippool.client.reporter import AsyncReporter, worker_name
 from clippool.client.sender import OnRecords, Sender
-from clippool.client.submits import Submit, Submits, check_was_open
+from clippool.client.submits import Nonces, check_is_open
 from clippool.client.tables import ReportList
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
@@ -67,10 +67,10 @@ class _HeldRequest(Request):
         super().write_to(transport)
 
 
-def _call(method: str, target: str, body: bytes) -> Call:
+def _call(method: str, target: str, body: bytes, nonce: str = "") -> Call:
     if len(body) > limits.MAX_BODY_BYTES:
         raise TooLarge(f"the body has {len(body):,} bytes, and the limit is {limits.MAX_BODY_BYTES:,}")
-    return Call(0, method, target, body)
+    return Call(0, method, target, body, nonce)
 
 
 def _as_rows(on_receipt: OnReceipt) -> OnRecords:
@@ -97,7 +97,7 @@ class AsyncClient(AsyncClosesOnExit):
         self.timeout = timeout
         self._channel = Channel(Access.of(url, token, ca).addresses())
         self._senders: set[Sender] = set()
-        self._submits = Submits()
+        self._nonces = Nonces()
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
@@ -140,17 +140,12 @@ class AsyncClient(AsyncClosesOnExit):
         if spec.get("from_job") is not None:
             inherited = inherited_from((await self.job(spec["from_job"]).status()).spec)
             spec = inherited | spec
-        request = Submit(_call("PUT", f"/v1/jobs/{id}", to_json(spec)), self._deadline(timeout))
-        submitted_at, answer = time.time(), None
-        try:
-            answer = await self._ask(request)
-        finally:
-            answered_tries = 1 if answer and answer.status < 500 else 0
-            if request.tries > answered_tries:
-                self._submits.note_unanswered(id, submitted_at)
-        body, unanswered_at = body_of(answer), self._submits.note_answered(id)
+        call = _call("PUT", f"/v1/jobs/{id}", to_json(spec), self._nonces.of(id))
+        answer = await self._ask(Request(call, self._deadline(timeout)))
+        body = body_of(answer)
+        self._nonces.forget(id)
         if answer.status != HTTPStatus.CREATED and not exist_ok:
-            check_was_open(id, body, unanswered_at)
+            check_is_open(id, body)
         return handle
 
     def job(self, id: str) -> "AsyncJobHandle":

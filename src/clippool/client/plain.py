@@ -13,7 +13,7 @@ import msgspec
 from clippool.client.address import Address
 from clippool.client.dial import Http, dial
 from clippool.model.errors import Invalid, Unavailable
-from clippool.wire.stream import Answer, Call, Ping, Records, Saved, decode_answer, encode
+from clippool.wire.stream import NONCE_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
 GATEWAY_STATUSES = (502, 504)
 MAX_IDLE_CONNECTIONS = 16
@@ -69,13 +69,14 @@ class PlainHttp:
 
     async def _call(self, call: Call) -> Answer:
         timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
+        headers = self._address.headers + ([(NONCE_HEADER, call.nonce)] if call.nonce else [])
         http = None
         try:
             async with asyncio.timeout(timeout_s + len(call.body) / SLOWEST_BYTES_PER_S) as timeout:
                 http = await self._connection()
                 http.on_data = lambda: _put_off(timeout, timeout_s)
                 status, fields, body = await http.exchange(
-                    call.method, self._address.prefix + call.target, self._address.headers, call.body
+                    call.method, self._address.prefix + call.target, headers, call.body
                 )
         except TimeoutError:
             self._timeouts_s[call.id] = min(2 * timeout_s, MAX_TIMEOUT_S)

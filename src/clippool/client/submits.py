@@ -1,31 +1,19 @@
 """Tells a repeat of a client's own submit from a second run under an old id.
 
-The service answers both with the same job. But a job that has closed takes no more reports, so a second run
-would pay for every rollout, and then read the first run's number.
+A job that has closed takes no more reports, so a second run would pay for every rollout, and then read the
+first run's number. Every try of one submit carries the same nonce, and the service answers 201 only if a try
+with that nonce created the job.
 """
 
-import time
+import os
 from datetime import datetime
 
 import msgspec
 
-from clippool.client.channel import Request
-from clippool.client.link import Transport
 from clippool.model.codec import from_json
 from clippool.model.errors import Conflict
 
 MAX_UNANSWERED = 10_000
-MAX_CLOCK_AHEAD_S = 600  # of this machine over the nodes
-
-
-class Submit(Request):
-    """Counts the times that it was sent. Any of them may have created the job."""
-
-    tries = 0
-
-    def write_to(self, transport: Transport) -> None:
-        self.tries += 1
-        super().write_to(transport)
 
 
 class _Result(msgspec.Struct):
@@ -34,36 +22,31 @@ class _Result(msgspec.Struct):
 
 class _Job(msgspec.Struct):
     status: str
-    accepted_at: datetime
     result: _Result | None = None
 
 
-class Submits:
+class Nonces:
+    """An id keeps its nonce until a submit of it succeeds, so a caller may repeat one that raised."""
+
     def __init__(self) -> None:
-        self._unanswered: dict[str, float] = {}  # by id: when it was first submitted
+        self._by_id: dict[str, str] = {}
 
-    def note_unanswered(self, id: str, submitted_at: float) -> None:
-        self._unanswered.setdefault(id, submitted_at)
-        if len(self._unanswered) > MAX_UNANSWERED:
-            del self._unanswered[next(iter(self._unanswered))]
+    def of(self, id: str) -> str:
+        nonce = self._by_id.setdefault(id, os.urandom(8).hex())
+        if len(self._by_id) > MAX_UNANSWERED:
+            del self._by_id[next(iter(self._by_id))]
+        return nonce
 
-    def note_answered(self, id: str) -> float | None:
-        """When it was first submitted, if an earlier try had no answer."""
-        return self._unanswered.pop(id, None)
+    def forget(self, id: str) -> None:
+        self._by_id.pop(id, None)
 
 
-def check_was_open(id: str, answer: bytes, unanswered_at: float | None) -> None:
-    """Raises `Conflict` if a job that existed already had closed before this client submitted it."""
+def check_is_open(id: str, answer: bytes) -> None:
+    """Raises `Conflict` if the job, which this client did not create, has closed."""
     job = from_json(answer, _Job)
     if not job.result:
         return
     closed_at = job.result.closed_at
-    if unanswered_at and closed_at:
-        # The clocks may differ. But a job that the unanswered try created cannot have run for longer than
-        # the time since that try.
-        may_be_own = (closed_at - job.accepted_at).total_seconds() <= time.time() - unanswered_at
-        if closed_at.timestamp() > unanswered_at - (MAX_CLOCK_AHEAD_S if may_be_own else 0):
-            return
     when = f" at {closed_at:%Y-%m-%d %H:%M:%S} UTC" if closed_at else ""
     raise Conflict(
         f"job {id} closed{when} as {job.status}, so no new report would count. Choose another id, or accept "

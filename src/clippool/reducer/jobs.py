@@ -110,10 +110,10 @@ class Jobs:
     # Submitting
 
     async def submit(
-        self, job_id: str, asked: Submission, owner: str | None = None
+        self, job_id: str, asked: Submission, owner: str | None = None, nonce: int | None = None
     ) -> tuple[bool, Entry | Closed]:
-        """Whether this call created the job, and the job as `find` gives it."""
-        key, nonce = key_of(check_job_id(job_id)), self._random.getrandbits(63)
+        """Whether this call or one with the same nonce created the job, and the job as `find` gives it."""
+        key, nonce = key_of(check_job_id(job_id)), nonce or self._random.getrandbits(63)
         if not (found := self._known(key)):
             try:
                 found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))

@@ -12,6 +12,7 @@ from clippool.model.errors import Malformed, TooLarge
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.routing import Router
+from clippool.wire.stream import NONCE_HEADER
 
 BODY_TIMEOUT_S = 30
 KEEP_ALIVE_S = 75
@@ -26,7 +27,8 @@ class Http:
         credential = credential_in(request.headers.get("Authorization", ""))
         method = "GET" if request.method == "HEAD" else request.method
         body = partial(self._read, request) if request.body_exists else b""
-        response = await self._router.serve(credential, method, request.raw_path, body)
+        nonce = request.headers.get(NONCE_HEADER, "")
+        response = await self._router.serve(credential, method, request.raw_path, body, nonce=nonce)
         headers = {"Content-Type": response.content_type, "X-Content-Type-Options": "nosniff"}
         if response.retry_after_s is not None:
             headers["Retry-After"] = str(math.ceil(response.retry_after_s))

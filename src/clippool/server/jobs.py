@@ -1,5 +1,6 @@
 """The routes under /v1/jobs."""
 
+import hashlib
 import math
 import re
 from contextlib import AbstractAsyncContextManager, nullcontext
@@ -30,6 +31,14 @@ _CURSOR = re.compile(r"([0-9a-f]{28})?")
 
 async def _job(job: Job | Closed, status: int = 200) -> Response:
     return Response(job.body if isinstance(job, Closed) else await rendering.running_job(job), status)
+
+
+def _nonce(request: Request) -> int | None:
+    """It covers the body, so that a repeat with another spec never passes for the try that made the job."""
+    if not request.nonce:
+        return None
+    digest = hashlib.blake2b(ascii(request.nonce).encode() + request.body, digest_size=8).digest()
+    return int.from_bytes(digest) >> 1
 
 
 def _is_large(spec: Spec) -> bool:
@@ -82,7 +91,8 @@ def routes(reducer: Reducer) -> list[Route]:
 
     async def submit(request: Request) -> Response:
         job_id, caller = request.params["id"], request.caller
-        created, job = await jobs.submit(job_id, Submission.parse(request.body), caller.name)
+        asked = Submission.parse(request.body)
+        created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request))
         if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
             raise Conflict(f"job {job_id} exists, and belongs to another token; choose another id")
         if created and isinstance(job, Entry) and not job.spec.from_job:

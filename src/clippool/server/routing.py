@@ -26,6 +26,7 @@ class Request(NamedTuple):
     body: bytes
     caller: Caller = NOBODY
     labels: tuple[str, ...] = ()  # each `label` of the query, the one parameter that may repeat
+    nonce: str = ""  # which the SDK chooses for a submit
 
     def number(self, name: str, default: float, low: float, high: float) -> float:
         try:
@@ -125,6 +126,7 @@ class Router:
         target: str,
         body: bytes | Callable[[], Awaitable[bytes]],
         turn: Callable[[], AbstractAsyncContextManager[object]] = nullcontext,
+        nonce: str = "",
     ) -> Response:
         """A body that has yet to arrive is read only once the caller has proved its role.
 
@@ -136,7 +138,7 @@ class Router:
             caller = self.auth.require(credential, route.role)
             parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
-            request = Request(params, parameters, content, caller, labels)
+            request = Request(params, parameters, content, caller, labels, nonce)
             if not route.bulky:
                 return await route.handler(request)
             async with turn():

@@ -172,7 +172,9 @@ class Stream(Framed):
         self.send_frame(encode(Saved(request_id, refused, conflicting)))
 
     async def _serve(self, call: Call) -> None:
-        response = await self._router.serve(self._credential, call.method, call.target, call.body, self._turn)
+        response = await self._router.serve(
+            self._credential, call.method, call.target, call.body, self._turn, call.nonce
+        )
         self._answer(call.id, response)
 
     def _answer(self, request_id: int, response: Response) -> None:

@@ -32,6 +32,9 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
     metrics: tuple[str, ...] = ()
 
 
+NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP
+
+
 class Call(msgspec.Struct, array_like=True, tag=2, gc=False):
     """Any call of the HTTP API. `target` is the path with its query."""
 
@@ -39,6 +42,7 @@ class Call(msgspec.Struct, array_like=True, tag=2, gc=False):
     method: str
     target: str
     body: bytes = b""
+    nonce: str = ""  # the same in every try of one submit. Release 0.4.0 ignores it
 
 
 class Ping(msgspec.Struct, array_like=True, tag=3, gc=False):
