@@ -41,6 +41,31 @@ def test_a_teams_workers_are_dealt_only_its_own_jobs_and_those_with_no_owner(clu
         assert workers_of(theirs) == {"shared"}
 
 
+def test_a_worker_whose_reports_are_redone_is_not_dealt_those_shards_again(crew):
+    crew.hire("broken", BROKEN_SHARD="0")
+    job = crew.submit(12, max_attempts=1)
+    wait_for(lambda: len(job.status().progress.counted) == 11)
+    job.redo(workers=["broken"])
+    wait_for(lambda: job.status().progress.workers == 0)
+    assert workers_of(crew.submit(12, min_coverage=0.9)) == {"broken"}
+    assert not job.status().progress.counted
+    crew.hire("sound")
+    assert workers_of(job) == {"sound"}
+
+
+def test_a_redo_of_shards_or_a_lifted_ban_keeps_no_worker_out(crew):
+    crew.hire(worker := new_id(), BROKEN_SHARD="0")
+    job = crew.submit(12, max_attempts=1)
+    wait_for(lambda: len(job.status().progress.counted) == 11)
+    job.redo(shards=[3])
+    wait_for(lambda: len(job.status().progress.counted) == 11)
+    crew.client.ban(worker)
+    wait_for(lambda: not job.status().progress.counted)
+    crew.client.clear(worker)
+    wait_for(lambda: len(job.status().progress.counted) == 11)
+    job.cancel()
+
+
 def test_a_worker_that_a_job_leaves_out_is_dealt_none_of_its_shards(crew):
     crew.hire("broken")
     first = crew.submit(12)

@@ -28,6 +28,7 @@ class SoFar(NamedTuple):
     generation: int
     shards: Sequence[int]
     workers: Sequence[str]
+    without: Sequence[str] = ()  # the workers that the job's team named in a redo
 
 
 class FleetView(msgspec.Struct, frozen=True):
@@ -94,7 +95,10 @@ class SchedulingPort(Protocol):
         """Returns once they are durable, so that any later result has them."""
 
     async def redo(self, job: str, workers: Sequence[str], request: str) -> None:
-        """Void these workers' reports. A repeat of `request` changes nothing."""
+        """Void these workers' reports. A repeat of `request` changes nothing.
+
+        They do not join `SoFar.without`, since a verdict can be lifted.
+        """
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
         """By worker: the final jobs with a task, accepted since then, that counted a report of that worker.

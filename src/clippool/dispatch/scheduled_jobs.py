@@ -26,6 +26,7 @@ from clippool.reducer.process import Reducer
 from clippool.reducer.reading import reports_in
 
 STORE_PREFIX = "scheduling/"
+OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 MAX_ANNOUNCED_JOBS = 200  # in one call
 MAX_LOOKS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
@@ -193,7 +194,9 @@ class ScheduledJobs:
         reports, seen = reports_in(answer), [from_bitmap(one.seen, shards) for one in answer]
         rows = reports.array[np.logical_and.reduce(seen)[reports.array["shard"]]]
         workers = list(map(reports.names.__getitem__, rows["worker"].tolist()))
-        return SoFar(len(redone(answer[0].redos)), rows["shard"].tolist(), workers)
+        redos = answer[0].redos
+        without = [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]
+        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, without)
 
     async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
         metrics = (await self._jobs.find(job)).spec.metric_names
@@ -223,7 +226,7 @@ class ScheduledJobs:
             raise Conflict(f"job {job} is closed")
 
     async def redo(self, job: str, workers: Sequence[str], request: str) -> None:
-        await self._jobs.redo(job, [], workers, request)
+        await self._jobs.redo(job, [], workers, OWN_REDO + request)
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
         found = {}

@@ -197,9 +197,11 @@ class Schedulers:
                         raise Conflict("it has closed")
                     scheduler.saved(job, step, refused, port.now())
                 elif isinstance(step, Read):
-                    scheduler.read(job, *await port.so_far(job.id), port.now())
+                    seen = await port.so_far(job.id)
+                    job.keep_out(seen.without)
+                    scheduler.read(job, seen.generation, seen.shards, seen.workers, port.now())
                 elif isinstance(step, Redo):
-                    await port.redo(job.id, step.workers, f"scheduler {self._random.getrandbits(64):x}")
+                    await port.redo(job.id, step.workers, f"{self._random.getrandbits(64):x}")
                     scheduler.done(job, port.now())
                 else:
                     await port.note(job.id, _for_replicas(step))

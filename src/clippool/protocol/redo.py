@@ -10,17 +10,19 @@ from clippool.protocol.job import JobReplica
 from clippool.protocol.notes import RedoRequest
 from clippool.protocol.values import CONFLICTING, Redo, Reports
 
-BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos
+BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
 MAX_BATCH_SHARDS = 2_000_000  # the job's shards times the redos in one decision, which bounds its work
 
 
 def decide_redos(job: JobReplica, merged: Reports, promised: list[Reports], known_format: int) -> Redo:
     """The requests that wait, as one decision with the effect that they would have had in turn."""
-    most = max(MAX_BATCH_SHARDS // job.spec.shards, 1) if known_format >= BATCH_FORMAT else 1
+    is_new = known_format >= BATCH_FORMAT
+    most = max(MAX_BATCH_SHARDS // job.spec.shards, 1) if is_new else 1
     already_void = np.zeros(job.spec.shards, bool)
+    requests = [job.notes.redos[request] for request in sorted(job.notes.redos)[:most]]
     first, *others = (
-        _decide(job.notes.redos[request], merged, promised, already_void)
-        for request in sorted(job.notes.redos)[:most]
+        replace(_decide(request, merged, promised, already_void), without=request.workers if is_new else [])
+        for request in requests
     )
     return replace(first, then=others)
 

@@ -68,6 +68,7 @@ class Redo(msgspec.Struct, frozen=True, tag=2):
     shards: list[tuple[int, int]] = []  # inclusive ranges, whose reports so far are void
     workers: list[str] = []  # whose reports those were
     then: "list[Redo]" = []  # decided with it. Each takes a step of its own, which has no register
+    without: list[str] = []  # the workers that the request named. The job is dealt to them no more
 
 
 class _WithSpec(msgspec.Struct):

@@ -307,6 +307,10 @@ class Job:
         if member.won:
             self.shards.undo(self.outbox.void(worker.name))
 
+    def keep_out(self, workers: Sequence[str]) -> None:
+        """Deal them no more of this job, or a worker whose reports were redone would run its shards again."""
+        self.eligibility = self.eligibility._replace(without=self.eligibility.without.union(workers))
+
     def reconcile(self, generation: int, shards: Sequence[int], workers: Sequence[str]) -> None:
         """Take in the replicas' reports, with the worker of each."""
         if generation > self.generation:
