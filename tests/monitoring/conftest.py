@@ -2,6 +2,21 @@ import urllib.error
 import urllib.request
 
 import pytest
+from playwright.sync_api import sync_playwright
+
+from tests.monitoring.browsing import launch, strict_page
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield launch(playwright)
+
+
+@pytest.fixture
+def page(browser, cluster):
+    with strict_page(browser, cluster) as page:
+        yield page
 
 
 @pytest.fixture(scope="session")

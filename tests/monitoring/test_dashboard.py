@@ -3,15 +3,13 @@
 from typing import get_args
 
 import numpy as np
-import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from clippool.model.result import DoubtCause
 from tests.monitoring.browsing import (
     MARKUP,
     PHONE,
     finish,
-    launch,
     needs_chromium,
     region,
     sign_in,
@@ -19,18 +17,6 @@ from tests.monitoring.browsing import (
 )
 
 pytestmark = needs_chromium
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield launch(playwright)
-
-
-@pytest.fixture
-def page(browser, cluster):
-    with strict_page(browser, cluster) as page:
-        yield page
 
 
 def test_it_needs_a_read_token_and_forgets_it(page, cluster):
@@ -165,9 +151,8 @@ def test_every_missing_shard_failure_and_flagged_report_can_be_reached(page, clu
     expect(region(page, "Flagged reports").locator("tbody tr")).to_have_count(len(flagged))
     failures = region(page, "Failures")
     failures.get_by_role("button", name="Show the other").click()
-    if failures.get_by_role("button", name="Look up").count():
-        failures.get_by_role("button", name="Look up").click()
     expect(failures.locator("tbody tr")).to_have_count(len(missing))
+    expect(failures.get_by_role("button")).to_have_count(0)
     page.get_by_label("Shard", exact=True).fill("596")
     page.keyboard.press("Enter")
     expect(region(page, "Shards").get_by_role("status")).to_have_text(job.explain(596).text)
@@ -250,7 +235,7 @@ def test_jobs_are_found_by_name_label_and_status_with_a_labels_results_over_time
     page.get_by_label("Status").select_option("cancelled")
     expect(region(page, "Jobs")).to_contain_text("None matches")
     page.get_by_label("Status").select_option("final")
-    page.get_by_role("link", name=f"model: {name}").first.click()
+    page.get_by_role("link", name=f"model={name}").first.click()
     marks = region(page, "Results over time").get_by_role("link")
     expect(marks).to_have_count(3)
     heights = [mark.bounding_box()["y"] for mark in marks.all()]

@@ -66,3 +66,19 @@ def test_the_loss_of_the_serving_node_shows_and_another_is_offered(tls, fault):
     page.get_by_label("Read token").fill(cluster.tokens["read"])
     page.keyboard.press("Enter")
     expect(page.locator("#health")).to_have_text("2 of 3 nodes healthy")
+
+
+def test_with_no_quorum_a_banned_worker_stays_listed_under_a_warning(tls):
+    cluster, page = tls
+    with clippool.Client(cluster.urls, cluster.token, ca=cluster.env()["CLIPPOOL_CA"]) as client:
+        client.ban("rogue")
+    sign_in(page, cluster)
+    troubled = region(page, "Slow and suspect workers")
+    expect(troubled).to_contain_text("roguebanned")
+    cluster.kill(*cluster.names[1:])
+    expect(troubled).to_contain_text("Part of the cluster does not answer")
+    expect(troubled).to_contain_text("roguebanned")
+    page.get_by_role("link", name="Workers").click()
+    expect(region(page, "Workers")).to_contain_text("Part of the cluster does not answer")
+    expect(region(page, "Workers")).to_contain_text("roguebanned")
+    expect(page.get_by_role("alert")).to_be_hidden()

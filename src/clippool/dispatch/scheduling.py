@@ -241,11 +241,21 @@ class Scheduling:
         del self._queues[reducer]
 
     async def workers(self) -> bytes:
-        answers, _ = await asyncio.gather(self._ask_all(_Statuses()), self._verdicts.refresh())
+        async def refresh() -> bool:
+            with suppress(Unavailable):  # with no quorum, the verdicts that were last read are still of use
+                await self._verdicts.refresh()
+                return True
+            return False
+
+        answers, is_fresh = await asyncio.gather(self._ask_all(_Statuses()), refresh())
         workers = [
             one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
         ]
-        verdicts, closed_jobs, is_partial = self._verdicts.all, {}, None in answers
+        verdicts, closed_jobs, is_partial = (
+            self._verdicts.all,
+            {},
+            None in answers or not (answers and is_fresh),
+        )
         for name in verdicts.keys() - {worker.name for worker in workers}:
             verdict = verdicts[name]
             workers.append(

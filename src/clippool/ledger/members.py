@@ -13,6 +13,7 @@ from clippool.model.errors import Unavailable
 
 CALL_TIMEOUT_S = 2.0
 STATUS_TIMEOUT_S = 0.5
+_NO_ANSWER = grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED
 
 _OPTIONS = {
     "grpc.enable_http_proxy": 0,
@@ -54,7 +55,10 @@ class Member:
             send = self._channel.unary_unary(f"/etcdserverpb.{_SERVICES[method]}/{method}")
             answer = await send(request.SerializeToString(), timeout=timeout_s)
         except grpc.aio.AioRpcError as error:
-            raise Unavailable(f"the ledger on {self.name}: {error.details()}") from None
+            # etcd's own errors are sentences. gRPC's are about its sockets and resolvers.
+            if (details := error.details() or "").startswith("etcdserver:") or error.code() not in _NO_ANSWER:
+                raise Unavailable(f"the ledger on {self.name}: {details}") from None
+            raise Unavailable(f"the ledger on {self.name} does not answer") from error
         except (grpc.aio.UsageError, asyncio.CancelledError):
             if (task := asyncio.current_task()) and task.cancelling():
                 raise

@@ -49,6 +49,9 @@ class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
     labels: dict[str, str] | None
     interval: tuple[float, float] | None = None
     owner: str | None = None
+    # Both are None for a job that closed before release 0.5.0.
+    metric: str | None = None  # the one that `estimate` is of; "" if the job names none
+    rollout_coverage: float | None = None  # the least of any metric, once the job has closed
 
 
 class JobPage(msgspec.Struct, frozen=True):

@@ -132,6 +132,10 @@ def running(entry: Entry) -> Job:
     return Job(id=entry.id, status="running", spec=entry.spec, accepted_at=accepted_at, owner=entry.owner)
 
 
+def _least_coverage(result: Result) -> float | None:
+    return min((one.rollout_coverage for one in result.metrics.values()), default=result.rollout_coverage)
+
+
 def summary_of(job: Job) -> JobSummary:
     result = job.result
     return JobSummary(
@@ -144,4 +148,6 @@ def summary_of(job: Job) -> JobSummary:
         labels=job.spec.labels,
         interval=result.interval if result else None,
         owner=job.owner,
+        metric=next(iter(job.spec.metrics or ()), ""),
+        rollout_coverage=_least_coverage(result) if result else None,
     )

@@ -6,6 +6,21 @@ const MAX_CACHED_JOBS = 100;
 
 const closedJobs = new Map();
 
+// A peek pools a whole job, so peeks get at most this share of the time that a page is open.
+const PEEK_SHARE = 0.02;
+
+// Gives a function that starts `work`, unless it is running or has had its share of the time.
+export function rationed(work) {
+  let dueAt = 0;
+  return async (...given) => {
+    const started = performance.now();
+    if (started < dueAt) return;
+    dueAt = Infinity;
+    await work(...given);
+    dueAt = started + (performance.now() - started) / PEEK_SHARE;
+  };
+}
+
 export class Problem extends Error {
   constructor(status, detail) {
     super(detail);
@@ -21,14 +36,14 @@ export function forgetToken() {
   closedJobs.clear();
 }
 
-export async function get(path, timeoutMs = TIMEOUT_MS) {
+export async function get(path, timeoutMs = TIMEOUT_MS, parse = JSON.parse) {
   const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
   if (!/^[!-~]+$/.test(token)) throw new Problem(401, "a token has only printable ASCII characters");
   let answer, body;
   try {
     const headers = { Authorization: `Bearer ${token}` };
     answer = await fetch(`v1/${path}`, { headers, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
-    body = await answer.json();
+    body = (answer.ok ? parse : JSON.parse)(await answer.text());
   } catch {
     throw new Problem(answer?.status ?? 0, "this node does not answer");
   }
@@ -36,10 +51,24 @@ export async function get(path, timeoutMs = TIMEOUT_MS) {
   return body;
 }
 
+// The first metric leads, but JavaScript moves a key such as "5" to the front of its object. So the names
+// are listed in `metricNames`, from a second reading in which no key is a number.
+function parseJob(text) {
+  const job = JSON.parse(text);
+  job.metricNames = Object.keys(job.spec.metrics ?? {});
+  if (job.metricNames.some((name) => /^\d+$/.test(name))) {
+    const marked = text.replace(/"((?:[^"\\]|\\.)*)"(:?)/g, (all, key, colon) => (colon ? `"_${key}":` : all));
+    job.metricNames = Object.keys(JSON.parse(marked)._spec._metrics).map((name) => name.slice(1));
+  }
+  return job;
+}
+
 // A closed job never changes, so it is fetched once.
 export async function getJob(id) {
-  const job = closedJobs.get(id) ?? (await get(`jobs/${encodeURIComponent(id)}`));
+  const job = closedJobs.get(id) ?? (await get(`jobs/${encodeURIComponent(id)}`, TIMEOUT_MS, parseJob));
   if (job.result) closedJobs.set(id, job);
   if (closedJobs.size > MAX_CACHED_JOBS) closedJobs.delete(closedJobs.keys().next().value);
   return job;
 }
+
+export const getPeek = (id) => get(`jobs/${encodeURIComponent(id)}/peek`).catch(() => null);

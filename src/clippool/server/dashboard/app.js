@@ -13,12 +13,22 @@ import { workersPage } from "./workers.js";
 
 const REFRESH_MS = 2000;
 const CLUSTER_TIMEOUT_MS = 3000;
+const MAX_PLACES = 20;
 
 const main = document.querySelector("main");
 const byId = (id) => document.getElementById(id);
 const filters = byId("filters");
 let leave = () => {};
 let redraw = () => {};
+
+// The lists that the reader has left, by their entries in the tab's history, so that Back finds each as it was.
+const places = new Map();
+history.scrollRestoration = "manual";
+
+function entryKey() {
+  if (!history.state) history.replaceState(Math.random(), "");
+  return history.state;
+}
 
 function say(problem, ...links) {
   byId("problem").hidden = !problem;
@@ -57,18 +67,24 @@ function open() {
   byId("sign-in").hidden = hasToken();
   byId("sign-out").hidden = byId("find").hidden = byId("pages").hidden = !hasToken();
   if (!hasToken() || !/^(#\/?(\?.*)?)?$/.test(location.hash)) filters.hidden = true;
-  if (!hasToken()) return byId("token").focus();
+  if (!hasToken()) {
+    places.clear();
+    return byId("token").focus();
+  }
 
-  const page = pageOf(location.hash);
+  const key = entryKey();
+  const fresh = { page: pageOf(location.hash), cluster: null, shown: new Map(), top: 0 };
+  const { page, cluster, shown, top } = places.get(key) ?? fresh;
   let left = false;
-  leave = () => (left = true);
-  const view = {
-    cluster: null,
-    isLost: false,
-    shown: new Map(),
-    redraw: () => left || patch(main, present(page.draw(view))),
+  const view = { cluster, isLost: false, shown, hasLeft: () => left };
+  redraw = view.redraw = () => left || patch(main, present(page.draw(view)));
+  leave = () => {
+    if (!left && page.isList) places.set(key, { page, cluster: view.cluster, shown, top: scrollY });
+    if (places.size > MAX_PLACES) places.delete(places.keys().next().value);
+    left = true;
   };
-  redraw = view.redraw;
+  redraw();
+  scrollTo(0, top);
 
   // Each has a loop of its own, so that a call that hangs never leaves the nodes' health standing.
   const errors = new Map();

@@ -21,6 +21,7 @@ export function notice(title, ...children) {
   element.classList.add("notice");
   return element;
 }
+export const warning = (text) => html("p", { class: "warning" }, text);
 export const quiet = (...children) => html("p", { class: "quiet" }, children);
 export const badge = (text, kind = text) => html("span", { class: `badge ${kind}` }, text);
 export const button = (label, onclick, attributes = {}) =>
@@ -32,7 +33,7 @@ export const labelBadges = (labels) =>
     html(
       "a",
       { class: "badge label", href: `#/?${new URLSearchParams({ label: `${name}=${value}` })}` },
-      `${name}: ${value}`,
+      `${name}=${value}`,
     ),
   );
 
@@ -56,8 +57,9 @@ export function table(headings, rows) {
   );
 }
 
-// Long lists start short. `view` remembers how much of each the reader has asked for.
-export function inParts(view, name, items, first, draw) {
+// Long lists start short. `view` remembers how much of each the reader has asked for. Where an item
+// stands for several things, as a range does for its shards, `size` counts those.
+export function inParts(view, name, items, first, draw, size = (some) => some.length) {
   const shown = view.shown.get(name) ?? first;
   const left = items.length - shown;
   const step = Math.min(left, Math.max(3 * shown, 1000));
@@ -65,13 +67,19 @@ export function inParts(view, name, items, first, draw) {
     view.shown.set(name, shown + step);
     view.redraw();
   };
-  const label = step === left ? `Show the other ${whole(left)}` : `Show ${whole(step)} more of ${whole(left)}`;
+  const [next, rest] = [items.slice(shown, shown + step), items.slice(shown)].map((some) => whole(size(some)));
+  const label = step === left ? `Show the other ${rest}` : `Show ${next} more of ${rest}`;
   return [draw(items.slice(0, shown)), left > 0 && button(label, more, { "data-key": name })];
 }
 
 export const whole = (number) => number.toLocaleString("en-US");
 export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
-export const time = (iso) => new Date(iso).toLocaleString("sv-SE");
+const TIMES = new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium" });
+const DATES = new Intl.DateTimeFormat("sv-SE", { dateStyle: "short" });
+const ZONES = new Intl.DateTimeFormat("en-GB", { timeZoneName: "short" });
+const zone = (at) => ZONES.formatToParts(at).find(({ type }) => type === "timeZoneName").value;
+export const time = (iso) => `${TIMES.format(new Date(iso))} ${zone(new Date(iso))}`;
+export const date = (iso) => `${DATES.format(new Date(iso))} ${zone(new Date(iso))}`;
 
 // Rounded down, so that only full coverage reads as 100%.
 export const percent = (share) => `${Math.floor(share * 10_000 + 1e-6) / 100}%`;
@@ -90,6 +98,10 @@ export function figure(value, stderr) {
 export const sizeOf = (ranges) => ranges.reduce((sum, [first, last]) => sum + last - first + 1, 0);
 
 export const listRanges = (ranges) => ranges.map(([a, b]) => (a === b ? `${a}` : `${a}–${b}`)).join(", ");
+
+// A shard's id, and its task's name if the job gives one.
+export const shardLabel = ({ shard_names }, shard) =>
+  shard_names?.[shard] ? `${shard} (${shard_names[shard]})` : `${shard}`;
 
 export function* idsIn(ranges) {
   for (const [first, last] of ranges) for (let shard = first; shard <= last; shard++) yield shard;

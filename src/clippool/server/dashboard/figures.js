@@ -25,10 +25,17 @@ function tile(name, value, detail) {
   return html("section", { class: "card tile", "aria-label": name, "data-key": name }, parts);
 }
 
-function coverageTile({ spec, result, progress }) {
+// The figure is the one that `min_coverage` tests: the share of rollouts with a score, for the worst metric.
+function coverageTile({ spec, result, progress, metricNames }, peek) {
   const { coverage, counted, rollout_coverage } = result ?? progress;
-  const scored = (rollout_coverage ?? coverage) < coverage ? `; ${percent(rollout_coverage)} of rollouts` : "";
-  return tile("Coverage", percent(coverage), `${whole(sizeOf(counted))} of ${count(spec.shards, "shard")}${scored}`);
+  const shares = [[metricNames[0], rollout_coverage ?? coverage]];
+  if (result || peek?.coverage === coverage) {
+    shares.push(...Object.entries((result ?? peek).metrics ?? {}).map(([name, one]) => [name, one.rollout_coverage]));
+  }
+  const [metric, least] = shares.reduce((worst, one) => (one[1] < worst[1] ? one : worst));
+  const shards = `${whole(sizeOf(counted))} of ${count(spec.shards, "shard")}`;
+  const why = ` reported, but some rollouts have no score${metricNames.length > 1 ? ` for ${metric}` : ""}`;
+  return tile("Coverage", percent(least), least < coverage - 1e-9 ? shards + why : shards);
 }
 
 export function tiles(job, peek) {
@@ -36,16 +43,17 @@ export function tiles(job, peek) {
   if (status !== "final") {
     const why = status === "cancelled" ? "The job was cancelled" : `Needs ${percent(spec.min_coverage)} coverage`;
     const left = peek?.time_left_s && tile("Time left", duration(peek.time_left_s), "If the pace so far holds");
-    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), left];
+    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job, peek), left];
   }
   const { estimate, stderr, interval, plain_mean, clip_bound, other_reading } = result;
-  const [first] = Object.keys(spec.metrics ?? {});
+  const [first] = job.metricNames;
+  const isFar = Math.abs(plain_mean - estimate) > 1e5 * stderr;
   const within = interval ? `95% interval ${span(interval, stderr)}` : "Too few shards for an interval";
   return [
     tile("Estimate", figure(estimate, stderr), first ? `${first}: ${within}` : within),
     typeof other_reading === "number" &&
       tile("Other reading", figure(other_reading, stderr), "If the undecided shards were judged the other way"),
-    tile("Plain mean", figure(plain_mean, stderr), "With no report clipped"),
+    tile("Plain mean", isFar ? short(plain_mean) : figure(plain_mean, stderr), "With no report clipped"),
     tile("Clip bound", clip_bound === null ? "None" : short(clip_bound, 2), "The most that one report can move it"),
     coverageTile(job),
   ];
@@ -75,9 +83,10 @@ function figureCells(name, one) {
   return [name, shown(one), span(one.interval, one.stderr), percent(one.rollout_coverage)];
 }
 
-export function metricsCard({ metrics = {} }, title = "Metrics") {
+export function metricsCard({ metrics = {} }, names, title = "Metrics") {
   const hasDoubt = Object.values(metrics).some((one) => typeof one.other_reading === "number");
-  const rows = Object.entries(metrics).map(([name, one]) => [
+  const listed = names.filter((name) => metrics[name]).map((name) => [name, metrics[name]]);
+  const rows = listed.map(([name, one]) => [
     ...figureCells(name, one),
     ...(hasDoubt ? [one.other_reading === null ? "" : figure(one.other_reading, one.stderr)] : []),
   ]);
@@ -97,7 +106,7 @@ const mapValues = (object, change) =>
   Object.fromEntries(Object.entries(object).map(([name, one]) => [name, change(one)]));
 const asFigures = (one) => ({ ...one, estimate: one.provisional_estimate, interval: one.provisional_interval });
 
-export function provisionalCards(view, peek) {
+export function provisionalCards(view, peek, metricNames) {
   if (!peek || peek.provisional_estimate === null) return null;
   const soFar = asFigures(peek);
   const within = soFar.interval ? `, within ${span(soFar.interval)}` : "";
@@ -107,7 +116,7 @@ export function provisionalCards(view, peek) {
       html("p", {}, `About ${shown(soFar)} so far${within}.`),
       quiet("This is no result: later reports will change it."),
     ),
-    metricsCard({ metrics: mapValues(peek.metrics, asFigures) }, "Metrics, provisional"),
+    metricsCard({ metrics: mapValues(peek.metrics, asFigures) }, metricNames, "Metrics, provisional"),
     groupsCard(view, { by_group: mapValues(peek.by_group, asFigures) }, "Groups, provisional"),
   ];
 }

@@ -1,7 +1,7 @@
 // Each report's estimate against the standard error that it claims. Honest ones fall inside the funnel.
 // Reports that land on one spot share a mark, so the drawing's size does not grow with the job.
 
-import { count, html, short, svg, whole } from "./dom.js";
+import { count, html, shardLabel, short, svg, whole } from "./dom.js";
 import { line, plotWidth, scale, text, ticks, xAxis } from "./plots.js";
 
 const [HEIGHT, LEFT, TOP, BOTTOM] = [400, 58, 12, 356];
@@ -34,12 +34,15 @@ function kindsOf(flags = []) {
   return kinds.length ? kinds : ["counted"];
 }
 
-// All the values, unless some lie so far out that they would squeeze the others into a line.
-function extent(values) {
-  const sorted = Float64Array.from(values).sort();
-  const tail = Math.min(Math.ceil(sorted.length / 20), (sorted.length - 1) >> 2);
-  const [low, high] = [sorted[tail], sorted.at(-1 - tail)];
-  const reach = 4 * (high - low) || Infinity;
+// All the values, unless some lie so far out that they would squeeze the others into a line. The reports with
+// no flag set the scale, however many have one.
+function extent(reports, flags, valueOf) {
+  const inOrder = (some) => Float64Array.from(some, valueOf).sort();
+  const unflagged = reports.filter(({ shard }) => kindsOf(flags.get(shard))[0] === "counted");
+  const [sorted, usual] = [inOrder(reports), inOrder(unflagged.length ? unflagged : reports)];
+  const tail = Math.min(Math.ceil(usual.length / 20), (usual.length - 1) >> 2);
+  const [low, high] = [usual[tail], usual.at(-1 - tail)];
+  const reach = 4 * (high - low || usual.at(-1) - usual[0] || Math.abs(low) || 1);
   return [sorted.find((value) => value >= low - reach), sorted.findLast((value) => value <= high + reach)];
 }
 
@@ -102,7 +105,7 @@ function legend(totals) {
 }
 
 // One line for each worker and verdict, the gravest first, so that a mark never passes for another worker's.
-function describe(reports, flags) {
+function describe(reports, flags, spec) {
   const alike = new Map();
   for (const report of reports) {
     const kinds = kindsOf(flags.get(report.shard));
@@ -115,14 +118,14 @@ function describe(reports, flags) {
     const { shard, worker, estimate, n } = report;
     const claim = `estimate ${short(estimate)}, standard error ${short(errorOf(report), 2)}, n ${short(n, 9)}`;
     const more = size > 1 ? ` (and ${whole(size - 1)} more of its reports)` : "";
-    return `Shard ${shard}${worker && ` from ${worker}`}, ${kinds.map(nameOf).join(" and ")}: ${claim}${more}`;
+    return `Shard ${shardLabel(spec, shard)}${worker && ` from ${worker}`}, ${kinds.map(nameOf).join(" and ")}: ${claim}${more}`;
   });
   const rest = sorted.slice(MAX_LINES).reduce((sum, { size }) => sum + size, 0);
   return [...lines, ...(rest ? [`And ${count(rest, "other report")} here.`] : [])].join("\n");
 }
 
 // The handlers find their elements from the event, since a redraw keeps the old ones.
-function reading(spots, flags) {
+function reading(spots, flags, spec) {
   let at = -1;
   function show(plot, place) {
     const spot = spots[(at = place)];
@@ -132,6 +135,7 @@ function reading(spots, flags) {
       ? describe(
           near.flatMap(({ reports }) => reports),
           flags,
+          spec,
         )
       : HINT;
   }
@@ -149,12 +153,12 @@ function reading(spots, flags) {
   return { onpointerdown, onpointermove: onpointerdown, onkeydown, tabindex: 0 };
 }
 
-export function funnelPlot(reports, flags, center) {
+export function funnelPlot(reports, flags, center, spec) {
   const width = plotWidth(720);
   const right = width - 12;
-  const [low, high] = extent(reports.map(({ estimate }) => estimate));
+  const [low, high] = extent(reports, flags, ({ estimate }) => estimate);
   const x = scale(Math.min(low, center), Math.max(high, center), LEFT, right);
-  const y = scale(0, extent(reports.map(errorOf))[1] || (x.high - x.low) / 4, TOP, BOTTOM);
+  const y = scale(0, extent(reports, flags, errorOf)[1] || (x.high - x.low) / 4, TOP, BOTTOM);
   const [spots, totals] = gather(reports, flags, x, y, right);
   const attributes = {
     viewBox: `0 0 ${width} ${HEIGHT}`,
@@ -164,7 +168,7 @@ export function funnelPlot(reports, flags, center) {
   const cursor = svg("path", { class: "cursor" });
   const plot = svg(
     "svg",
-    { ...attributes, ...reading(spots, flags) },
+    { ...attributes, ...reading(spots, flags, spec) },
     frame(x, y, center, right),
     marks(spots),
     cursor,

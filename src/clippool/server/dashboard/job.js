@@ -1,8 +1,8 @@
 // One job's page.
 
-import { get, getJob } from "./api.js";
+import { get, getJob, getPeek, rationed } from "./api.js";
 import { badge, button, card, count, html, idsIn, inParts, labelBadges, notice, quiet } from "./dom.js";
-import { short, sizeOf, table, time, withCode } from "./dom.js";
+import { shardLabel, short, sizeOf, table, time, withCode } from "./dom.js";
 import { doubtCard, groupsCard, metricsCard, provisionalCards, tiles } from "./figures.js";
 import { funnelPlot } from "./funnel.js";
 import { intervalPlot } from "./plots.js";
@@ -12,8 +12,6 @@ const MAX_REPORTS_LOADED_UNASKED = 200_000;
 const REPORTS_TIMEOUT_MS = 120_000;
 const FIRST_REPORTS = 20;
 const FIRST_WORKERS = 30;
-// A peek pools the whole job, so it gets at most this share of the time that the page is open.
-const PEEK_SHARE = 0.02;
 
 const CLOSED_BY = {
   all_shards: "every shard reported",
@@ -34,6 +32,8 @@ function heading({ id, status, spec, accepted_at, owner, result, progress }) {
     quiet(
       `Accepted ${time(accepted_at)}${owner ? ` from ${owner}` : ""}. ${story}`,
       progress?.map_ended && " The map phase has ended.",
+      spec.own_scores && " Its scores are the team's own, so far ones are flagged and not cut.",
+      spec.equal_groups && " Its groups weigh alike, whatever their sizes.",
     ),
   );
 }
@@ -82,11 +82,11 @@ function flagsByShard(flags) {
   return found;
 }
 
-function flaggedCard(view, reports, flags, center) {
+function flaggedCard(view, spec, reports, flags, center) {
   const distance = (report) => Math.abs(report.estimate - center);
   const flagged = reports.filter(({ shard }) => flags.has(shard)).sort((a, b) => distance(b) - distance(a));
   const row = ({ shard, worker, estimate, precision, n }) => [
-    `${shard}`,
+    shardLabel(spec, shard),
     worker,
     short(estimate),
     precision === null ? "no spread" : short(precision),
@@ -106,9 +106,8 @@ const ofMetric = (reports, metric) =>
   reports.flatMap((report) => (report.metrics[metric] ? [{ ...report, ...report.metrics[metric] }] : []));
 
 export function jobPage(id) {
-  const shardCards = shardsPart(id);
+  const { shardCards, refreshAnswer } = shardsPart(id);
   let job, peek, metric, reports, reportsNote;
-  let peekAt = 0;
 
   // The rest of the page does not wait for a large job's reports.
   async function loadReports(view) {
@@ -125,20 +124,18 @@ export function jobPage(id) {
     reportsNote = () => [quiet(text), button(label, () => loadReports(view))];
   }
 
-  async function loadPeek(view) {
-    const started = performance.now();
-    peekAt = Infinity;
-    peek = await get(`jobs/${id}/peek`).catch(() => null);
-    peekAt = started + (performance.now() - started) / PEEK_SHARE;
+  const loadPeek = rationed(async (view) => {
+    peek = await getPeek(id);
     if (job.progress) view.redraw();
-  }
+  });
 
   async function load(view) {
     if (job?.result) return false;
     job = await getJob(id);
-    if (job.progress && performance.now() >= peekAt) loadPeek(view);
+    if (job.progress) loadPeek(view);
+    await refreshAnswer();
     if (job.status === "final") {
-      [metric] = Object.keys(job.spec.metrics ?? {});
+      [metric] = job.metricNames;
       const size = sizeOf(job.result.counted);
       if (size <= MAX_REPORTS_LOADED_UNASKED) loadReports(view);
       else offerReports(view, `${count(size, "report")} are a large download.`, "Load them");
@@ -154,7 +151,7 @@ export function jobPage(id) {
       "aria-label": "The metric shown below",
       "data-key": "metric",
     };
-    return metric !== undefined && html("div", attributes, Object.keys(job.spec.metrics).map(choice));
+    return metric !== undefined && html("div", attributes, job.metricNames.map(choice));
   }
 
   function finalParts(view) {
@@ -165,12 +162,12 @@ export function jobPage(id) {
     const funnel = !hasFigures
       ? quiet("No report scored this metric.")
       : own
-        ? funnelPlot(own, flags, figures.estimate)
+        ? funnelPlot(own, flags, figures.estimate, job.spec)
         : reportsNote();
     const [shards, failures] = shardCards(view, job);
     const side = [hasFigures && card("Estimate and plain mean", intervalPlot(figures)), workersCard(view, job), shards];
     return [
-      metricsCard(job.result),
+      metricsCard(job.result, job.metricNames),
       metricChoice(view),
       doubtCard(figures),
       groupsCard(view, figures),
@@ -181,7 +178,7 @@ export function jobPage(id) {
         html("div", { class: "stack" }, side),
       ),
       failures,
-      own && hasFigures && flaggedCard(view, own, flags, figures.estimate),
+      own && hasFigures && flaggedCard(view, job.spec, own, flags, figures.estimate),
     ];
   }
 
@@ -194,7 +191,8 @@ export function jobPage(id) {
       html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, seen)),
     ];
     if (job.status === "final") return [top, finalParts(view)];
-    return [top, provisionalCards(view, seen), shardCards(view, job), job.progress && workersCard(view, job, seen)];
+    const figures = job.result ? metricsCard(job.result, job.metricNames) : provisionalCards(view, seen, job.metricNames);
+    return [top, figures, shardCards(view, job), job.progress && workersCard(view, job, seen)];
   }
   return { load, draw };
 }

@@ -1,15 +1,16 @@
 // The first page: jobs and the search among them, nodes, and the workers that need a look.
 
-import { get, getJob } from "./api.js";
+import { get, getJob, getPeek, rationed } from "./api.js";
 import { badge, card, count, figure, html, inParts, jobLink, labelBadges, percent, quiet } from "./dom.js";
-import { scaleOf, span, table, time, whole, withCode } from "./dom.js";
+import { scaleOf, span, table, time, warning, whole, withCode } from "./dom.js";
 import { nodesCard } from "./nodes.js";
 import { historyPlot } from "./plots.js";
-import { getWorkers, isTroubled, standingBadge } from "./workers.js";
+import { FLEET_IS_PARTIAL, getWorkers, isTroubled, standingBadge } from "./workers.js";
 
 const JOBS_PER_PAGE = 50;
 const JOBS_IN_HISTORY = 500;
 const JOBS_ASKED_FOR_WORKERS = 20;
+const RUNNING_JOBS_PEEKED = 200;
 const FIRST_WORKERS = 6;
 const FILTERS = ["search", "label", "status", "days"];
 
@@ -20,42 +21,55 @@ function getJobs(query, changes) {
   return get(`jobs?${new URLSearchParams(Object.entries(asked).filter(([, value]) => value))}`);
 }
 
-function workersCard(view, jobs, fleet) {
+// `suspects` has the names that a peek gave, for each running job.
+function workersCard(view, jobs, suspects, fleet) {
   const found = new Map();
-  for (const job of jobs) {
-    const kind = job.result ? "suspect" : "slow";
-    for (const name of job.result?.suspect_workers ?? job.progress?.slow_workers ?? []) {
+  function add(kind, id, names) {
+    for (const name of names ?? []) {
       const key = `${kind} ${name}`;
       if (!found.has(key)) found.set(key, { key, name, kind, ids: [] });
-      found.get(key).ids.push(job.id);
+      found.get(key).ids.push(id);
     }
+  }
+  const closed = new Set(jobs.filter(({ result }) => result).map(({ id }) => id));
+  for (const [id, names] of suspects) if (!closed.has(id)) add("suspect so far", id, names);
+  for (const { id, result, progress } of jobs) {
+    add("suspect", id, result?.suspect_workers);
+    add("slow", id, progress?.slow_workers);
   }
   const ofJobs = [...found.values()].sort((a, b) => b.ids.length - a.ids.length);
   const rows = [
-    ...fleet.filter(isTroubled).map((worker) => ({
-      key: `${worker.name} ${worker.task}`,
+    ...fleet.workers.filter(isTroubled).map((worker) => ({
+      key: `${worker.name} ${worker.task ?? ""}`,
       cells: [worker.name, standingBadge(worker), html("a", { href: "#/workers" }, "across jobs")],
     })),
     ...ofJobs.map(({ key, name, kind, ids }) => ({
       key,
-      cells: [name, badge(kind), [jobLink(ids[0]), ids.length > 1 && ` and ${ids.length - 1} more`]],
+      cells: [name, badge(kind, kind === "slow" ? "warn" : "bad"), [jobLink(ids[0]), ids.length > 1 && ` and ${ids.length - 1} more`]],
     })),
   ];
   return card(
     "Slow and suspect workers",
+    fleet.partial && warning(FLEET_IS_PARTIAL),
     rows.length && inParts(view, "workers", rows, FIRST_WORKERS, (some) => table(["Worker", "Finding", "Jobs"], some)),
-    quiet(`${rows.length || "None"} in the fleet and the first ${count(jobs.length, "job")} below.`),
+    quiet(
+      `${rows.length || "None"} found in the fleet, the first ${count(jobs.length, "job")} below, ` +
+        `and a look at ${count(suspects.size, "running job")}.`,
+    ),
   );
 }
 
-function jobRow(job, waitingFor) {
-  const meter = html("progress", { value: job.coverage, class: job.status, "aria-hidden": true });
+function jobRow(job, progress) {
+  const waitingFor = progress?.waiting_for;
+  const coverage = Math.min(job.coverage, job.rollout_coverage ?? progress?.rollout_coverage ?? 1);
+  const meter = html("progress", { value: coverage, class: job.status, "aria-hidden": true });
+  const metric = job.metric && html("span", { class: "quiet" }, ` ${job.metric}`);
   const cells = [
     [jobLink(job.id), labelBadges(job.labels), waitingFor && quiet(withCode(waitingFor))],
     badge(job.status),
-    job.coverage === null ? "unknown" : [meter, percent(job.coverage)],
+    job.coverage === null ? "unknown" : [meter, percent(coverage)],
     whole(job.shards),
-    job.estimate === null ? "" : figure(job.estimate, scaleOf(job.interval)),
+    job.estimate === null ? "" : [figure(job.estimate, scaleOf(job.interval)), metric],
     span(job.interval),
     time(job.accepted_at),
   ];
@@ -67,14 +81,14 @@ function jobsCard(page, jobs, query, isFiltered) {
     const kept = [...query].filter(([name]) => name !== "cursor");
     return html("a", { href: `#/?${new URLSearchParams(cursor ? [...kept, ["cursor", cursor]] : kept)}` }, label);
   };
-  const waiting = new Map(jobs.map(({ id, progress }) => [id, progress?.waiting_for]));
-  const rows = page.jobs.map((job) => jobRow(job, job.status === "running" && waiting.get(job.id)));
+  const progressOf = new Map(jobs.map(({ id, progress }) => [id, progress]));
+  const rows = page.jobs.map((job) => jobRow(job, job.status === "running" ? progressOf.get(job.id) : null));
   const none = isFiltered
     ? quiet("None matches.")
     : quiet("None yet. Start one with ", html("code", {}, "clippool submit"), ".");
   return card(
     "Jobs",
-    page.partial && quiet("Part of the cluster did not answer, so some jobs may be left out."),
+    page.partial && warning("Part of the cluster did not answer, so some jobs may be left out."),
     rows.length ? table(["Job", "Status", "Coverage", "Shards", "Estimate", "95% interval", "Accepted"], rows) : none,
     html("nav", {}, query.has("cursor") && link(null, "Newest"), page.next && link(page.next, "Older")),
   );
@@ -82,33 +96,63 @@ function jobsCard(page, jobs, query, isFiltered) {
 
 function historyCard(label, { jobs, next }) {
   const which = `${next ? "The latest " : ""}${count(jobs.length, "final job")} with ${label}`;
-  return card(
-    "Results over time",
-    quiet(`${which}. Bars are 95% intervals.`),
-    historyPlot(jobs.filter(({ estimate }) => estimate !== null).reverse()),
-  );
+  const scored = jobs.filter(({ estimate }) => estimate !== null).reverse();
+  const metrics = [...new Set(scored.map(({ metric }) => metric ?? null))];
+  const plots = metrics.map((metric) => {
+    const own = scored.filter((job) => (job.metric ?? null) === metric);
+    const name = metric === null ? "Jobs of an older release, whose metrics may differ" : metric || "Unnamed metric";
+    return [(metric !== "" || metrics.length > 1) && html("h3", {}, name), historyPlot(own, metric !== null)];
+  });
+  return card("Results over time", quiet(`${which}. Bars are 95% intervals.`), plots);
 }
 
 export function overviewPage(query) {
   const isFiltered = FILTERS.some((name) => query.get(name));
-  let [page, history, jobs, fleet] = [null, null, [], []];
-  async function load(view) {
+  let [page, history, jobs] = [null, null, []];
+  let fleet = { workers: [], partial: false };
+  const suspects = new Map();
+
+  // Only a peek knows the suspects of a running job. They are made one at a time, and nothing waits for them.
+  const loadSuspects = rationed(async (view) => {
+    const running = await get(`jobs?status=running&limit=${RUNNING_JOBS_PEEKED}`).catch(() => null);
+    if (!running) return;
+    const ids = running.jobs.filter(({ coverage }) => coverage).map(({ id }) => id);
+    for (const id of suspects.keys()) if (!running.partial && !ids.includes(id)) suspects.delete(id);
+    for (const id of ids) {
+      if (view.hasLeft()) return;
+      const peek = await getPeek(id);
+      if (peek) suspects.set(id, peek.suspect_workers);
+    }
+    view.redraw();
+  });
+
+  async function loadFleet(view) {
+    fleet = await getWorkers(fleet.workers).catch(() => ({ ...fleet, partial: true }));
+    view.redraw();
+  }
+
+  async function loadJobs(view) {
     [page, history] = await Promise.all([
       getJobs(query, { limit: JOBS_PER_PAGE, cursor: query.get("cursor") }),
       query.get("label") && getJobs(query, { limit: JOBS_IN_HISTORY, status: "final" }),
     ]);
     view.redraw();
+    if (!isFiltered) loadSuspects(view);
     const asked = page.jobs.slice(0, JOBS_ASKED_FOR_WORKERS).map((job) => getJob(job.id));
-    const [workers, ...answers] = await Promise.allSettled([isFiltered ? null : getWorkers(), ...asked]);
-    [fleet, jobs] = [workers.value?.workers ?? [], answers.flatMap((answer) => answer.value ?? [])];
+    jobs = (await Promise.allSettled(asked)).flatMap((answer) => answer.value ?? []);
+  }
+
+  async function load(view) {
+    const loadingFleet = isFiltered || loadFleet(view);
+    await loadJobs(view).finally(() => loadingFleet);
     return true;
   }
   const draw = (view) => [
     !isFiltered &&
       view.cluster &&
-      html("div", { class: "columns" }, nodesCard(view), page && workersCard(view, jobs, fleet)),
+      html("div", { class: "columns" }, nodesCard(view), (page || fleet.partial) && workersCard(view, jobs, suspects, fleet)),
     history?.jobs.length && historyCard(query.get("label"), history),
     page && jobsCard(page, jobs, query, isFiltered),
   ];
-  return { load, draw, showsNodes: true };
+  return { load, draw, showsNodes: true, isList: true };
 }

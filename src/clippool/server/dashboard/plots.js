@@ -1,8 +1,9 @@
 // Scales and axes, and the two small plots.
 
-import { figure, html, short, svg, time, whole } from "./dom.js";
+import { date, figure, html, short, svg, time, whole } from "./dom.js";
 
-const STRIP_CELLS = 400;
+const STRIP_CELLS = 100;
+const LEAST_MARK = 0.08; // of the strip's height
 
 // A linear map to pixels, with a margin so that no mark sits on the frame.
 export function scale(low, high, from, to, marginShare = 0.05) {
@@ -78,8 +79,16 @@ export function intervalBars(figures) {
   );
 }
 
-// Final jobs, oldest first. Each mark is a link to its job.
-export function historyPlot(jobs) {
+function stepBetweenMarks(event) {
+  const next = { ArrowLeft: event.target.previousSibling, ArrowRight: event.target.nextSibling }[event.key];
+  if (next?.nodeName !== "a") return;
+  event.preventDefault();
+  next.focus();
+}
+
+// Final jobs of one metric, oldest first. Each mark is a link to its job. Tab stops at the latest, and the
+// arrow keys reach the others.
+export function historyPlot(jobs, isJoined) {
   const [width, left, bottom] = [plotWidth(1200), 52, 200];
   const times = jobs.map((job) => Date.parse(job.accepted_at));
   const x = jobs.length > 1 ? scale(times[0], times.at(-1), left, width - 8, 0.03) : () => (left + width) / 2;
@@ -89,36 +98,58 @@ export function historyPlot(jobs) {
     const [px, label] = [x(times[at]), `${id}: ${short(estimate)}`];
     const bar = interval && line(px, y(interval[0]), px, y(interval[1]), "bar thin");
     const dot = svg("circle", { cx: px, cy: y(estimate), r: 5 });
+    const tabindex = at === jobs.length - 1 ? 0 : -1;
     return svg(
       "a",
-      { href: `#/jobs/${id}`, "aria-label": label, "data-key": id, class: "ours" },
+      { href: `#/jobs/${id}`, "aria-label": label, "data-key": id, class: "ours", tabindex },
       svg("title", {}, label),
       bar,
       dot,
     );
   });
+  const attributes = { role: "group", "aria-label": "Estimates by the time of their jobs" };
+  const points = jobs.map((job, at) => `${x(times[at])},${y(job.estimate)}`).join(" ");
+  const when = width < 480 ? date : time;
   return svg(
     "svg",
-    { viewBox: `0 0 ${width} ${bottom + 24}`, role: "group", "aria-label": "Estimates by the time of their jobs" },
+    { ...attributes, viewBox: `0 0 ${width} ${bottom + 24}`, onkeydown: stepBetweenMarks },
     ticks(y, 5).map((value) => [
       line(left, y(value), width, y(value), "grid"),
       text(left - 8, y(value) + 4, short(value, 12), "end"),
     ]),
-    svg("polyline", { points: jobs.map((job, at) => `${x(times[at])},${y(job.estimate)}`).join(" "), class: "trend" }),
+    isJoined && svg("polyline", { points, class: "trend" }),
     marks,
-    text(left, bottom + 18, time(times[0]).slice(0, -3), "begin"),
-    jobs.length > 1 && text(width, bottom + 18, time(times.at(-1)).slice(0, -3), "end"),
+    text(left, bottom + 18, when(times[0]), "begin"),
+    jobs.length > 1 && text(width, bottom + 18, when(times.at(-1)), "end"),
   );
 }
 
-// A cell shows a gap if any of its shards is missing, so one shard in a million is still seen.
-export function coverageStrip(missing, shards, kind) {
+// For each cell of the strip, the share of its shards that are in the ranges.
+function sharesOf(ranges, shards, cells) {
+  const shares = new Float64Array(cells);
+  const startOf = (cell) => Math.ceil((cell * shards) / cells);
+  for (const [first, last] of ranges) {
+    for (let cell = Math.floor((first * cells) / shards); cell < cells && startOf(cell) <= last; cell++) {
+      const [from, to] = [startOf(cell), startOf(cell + 1)];
+      shares[cell] += (Math.min(last + 1, to) - Math.max(first, from)) / (to - from);
+    }
+  }
+  return shares;
+}
+
+// A cell is filled to the share of its shards that are missing, from below, and that are short of scores, from
+// above. No mark is thinner than `LEAST_MARK`, so one shard in a million is still seen.
+export function coverageStrip(missing, short, shards, kind) {
   const cells = Math.min(shards, STRIP_CELLS);
-  const gaps = new Uint8Array(cells);
-  const cellOf = (shard) => Math.floor((shard * cells) / shards);
-  for (const [first, last] of missing) gaps.fill(1, cellOf(first), cellOf(last) + 1);
-  const d = [...gaps].map((gap, at) => (gap ? `M${at} 0h1v1h-1z` : "")).join("");
+  function marks(ranges, kind, edge, direction) {
+    const bar = (share, at) => `M${at} ${edge}h1v${direction * Math.max(share, LEAST_MARK).toFixed(3)}h-1z`;
+    const d = [...sharesOf(ranges, shards, cells)].map((share, at) => (share ? bar(share, at) : "")).join("");
+    return svg("path", { d, class: kind });
+  }
   const attributes = { viewBox: `0 0 ${cells} 1`, preserveAspectRatio: "none", class: "strip", "aria-hidden": true };
   const ends = [html("span", {}, "0"), html("span", {}, whole(shards - 1))];
-  return [svg("svg", attributes, svg("path", { d, class: kind })), html("div", { class: "ends quiet" }, ends)];
+  return [
+    svg("svg", attributes, marks(short, "short", 0, 1), marks(missing, kind, 1, -1)),
+    html("div", { class: "ends quiet" }, ends),
+  ];
 }

@@ -1,100 +1,85 @@
 // A job's missing shards and failures, and what became of any one shard.
 
 import { get } from "./api.js";
-import { button, card, html, idsIn, inParts, listRanges, quiet, sizeOf, table, whole } from "./dom.js";
+import { badge, card, count, html, idsIn, inParts, listRanges, quiet, shardLabel, sizeOf } from "./dom.js";
+import { table, whole } from "./dom.js";
 import { coverageStrip } from "./plots.js";
 
 const FIRST_RANGES = 60;
+const FIRST_NAMES = 12;
 const FIRST_FAILURES = 10;
-const LISTED_FAILURES = 100; // the most that a job lists
-const LOOKED_UP_AT_ONCE = 100;
-const CALLS_AT_ONCE = 5;
 
 const verbatim = (text) => html("span", { class: "verbatim" }, text);
 
-function ranges(view, name, set) {
+// Shards as ranges, or one by one where the job names their tasks.
+function listing(view, spec, name, set, kind = "") {
+  const isNamed = set[0]?.[0] < spec.shard_names?.length;
+  const items = isNamed ? [...idsIn(set)] : set;
   const draw = (some) =>
     html(
       "p",
       { "data-key": name },
-      html("b", {}, `${whole(sizeOf(set))} ${name}: `),
-      listRanges(some),
-      some.length < set.length && ", …",
+      html("b", { class: kind }, `${whole(sizeOf(set))} ${name}: `),
+      isNamed ? some.map((shard) => [badge(shardLabel(spec, shard), "label"), " "]) : listRanges(some),
+      some.length < items.length && (isNamed ? "…" : ", …"),
     );
-  return set.length && inParts(view, name, set, FIRST_RANGES, draw);
+  if (!set.length) return null;
+  return isNamed ? inParts(view, name, items, FIRST_NAMES, draw) : inParts(view, name, set, FIRST_RANGES, draw, sizeOf);
 }
 
-// A job lists only so many failures. The rest are fetched shard by shard, when the reader asks.
+function failuresCard(view, spec, failures) {
+  const row = ({ shard, attempt, worker, error }) => [shardLabel(spec, shard), `${attempt}`, worker, verbatim(error)];
+  const draw = (some) => table(["Shard", "Attempt", "Worker", "Failure"], some.map(row));
+  return failures.length && card("Failures", inParts(view, "failures", failures, FIRST_FAILURES, draw));
+}
+
+// While the job runs, the page asks again at each refresh about the shard that the reader last named.
 export function shardsPart(id) {
-  const lookedUp = new Map();
-  let answer = "";
-  const explain = (shard) => get(`jobs/${id}/shards/${shard}`);
+  let [asked, answer] = [null, ""];
 
-  async function lookUp(view, shards) {
-    try {
-      for (let at = 0; at < shards.length; at += CALLS_AT_ONCE) {
-        for (const story of await Promise.all(shards.slice(at, at + CALLS_AT_ONCE).map(explain))) {
-          lookedUp.set(story.shard, story.failures);
-        }
-      }
-    } catch (error) {
-      answer = error.message;
-    }
-    view.shown.set("failures", Infinity);
-    view.redraw();
+  async function refreshAnswer() {
+    if (asked === null) return;
+    const shard = asked;
+    const text = await get(`jobs/${id}/shards/${shard}`).then(
+      ({ text }) => text,
+      ({ message }) => message,
+    );
+    if (shard === asked) answer = text;
   }
 
-  function failuresOf(view, { missing, failures }) {
-    const listed = new Set(failures.map(({ shard }) => shard));
-    const unknown = [];
-    for (const shard of failures.length >= LISTED_FAILURES ? idsIn(missing) : []) {
-      if (!listed.has(shard) && !lookedUp.has(shard) && unknown.push(shard) === LOOKED_UP_AT_ONCE) break;
-    }
-    const all = [...failures, ...[...lookedUp.values()].flat().filter(({ shard }) => !listed.has(shard))];
-    const row = ({ shard, attempt, worker, error }) => [`${shard}`, `${attempt}`, worker, verbatim(error)];
-    const draw = (some) => table(["Shard", "Attempt", "Worker", "Failure"], some.map(row));
-    const [rows, more] = inParts(view, "failures", all, FIRST_FAILURES, draw);
-    const fetchMore =
-      unknown.length && button(`Look up ${unknown.length} more missing shards`, () => lookUp(view, unknown));
-    return all.length && card("Failures", rows, more || fetchMore);
-  }
-
-  function askForm(view, shards) {
+  function askForm(view, { shard_names }) {
     async function onsubmit(event) {
       event.preventDefault();
-      const shard = event.target.querySelector("input").valueAsNumber;
-      answer = await explain(shard).then(
-        ({ text }) => text,
-        ({ message }) => message,
-      );
+      const typed = event.target.querySelector("input").value.trim();
+      const named = shard_names?.indexOf(typed) ?? -1;
+      asked = /^\d+$/.test(typed) ? typed : named < 0 ? null : named;
+      answer = asked === null ? `No shard has the id or name ${typed}.` : "";
+      await refreshAnswer();
       view.redraw();
     }
-    const field = html("input", {
-      type: "number",
-      min: 0,
-      max: shards - 1,
-      required: "",
-      "aria-label": "Shard",
-      placeholder: "Shard",
-    });
+    const placeholder = shard_names ? "Id or name" : "Shard";
+    const inputmode = shard_names ? "text" : "numeric";
+    const field = html("input", { required: "", "aria-label": "Shard", placeholder, inputmode, spellcheck: false });
     return [
       html("form", { class: "choices", onsubmit }, field, html("button", {}, "Explain")),
       html("p", { role: "status", "data-key": "answer" }, verbatim(answer)),
     ];
   }
 
-  return (view, { spec, result, progress }) => {
-    const state = result ?? progress;
+  function shardCards(view, { spec, result, progress }) {
+    const { missing, short = [], unscored, failures } = result ?? progress;
     const shards = card(
       "Shards",
-      coverageStrip(state.missing, spec.shards, result ? "missing" : "awaited"),
-      ranges(view, "missing", state.missing) || quiet("None is missing."),
-      ranges(view, "short of scores", progress?.short ?? []),
+      coverageStrip(missing, short, spec.shards, result ? "missing" : "awaited"),
+      listing(view, spec, "missing", missing, result ? "missing" : "") || quiet("Every shard has reported."),
+      listing(view, spec, "short of scores", short, "short"),
+      unscored && quiet(`No score came from ${count(unscored, "rollout")}.`),
       (result?.redone ?? []).map(({ generation, shards }) =>
-        ranges(view, `redone in generation ${generation}`, shards),
+        listing(view, spec, `redone in generation ${generation}`, shards),
       ),
-      askForm(view, spec.shards),
+      askForm(view, spec),
     );
-    return [shards, failuresOf(view, state)];
-  };
+    return [shards, failuresCard(view, spec, failures)];
+  }
+  return { shardCards, refreshAnswer };
 }

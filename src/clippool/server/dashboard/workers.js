@@ -1,7 +1,7 @@
 // The workers that `clippool worker` runs, and their standing across jobs.
 
 import { get } from "./api.js";
-import { badge, card, count, html, inParts, jobLink, quiet, short, table, whole } from "./dom.js";
+import { badge, card, count, html, inParts, jobLink, quiet, short, table, warning, whole } from "./dom.js";
 
 const FIRST_ROWS = 100;
 const FIRST_JOBS = 3;
@@ -22,15 +22,21 @@ const rankOf = ({ standing }) => Object.keys(STANDINGS).indexOf(standing);
 export const isTroubled = ({ standing }) => ["bad", "warn"].includes(STANDINGS[standing]);
 export const standingBadge = ({ standing }) => badge(standing, STANDINGS[standing]);
 
-export async function getWorkers() {
+export const FLEET_IS_PARTIAL =
+  "Part of the cluster does not answer, so workers may be left out, and some are shown as last seen.";
+
+// A worker in trouble stays listed until a whole answer says otherwise.
+export async function getWorkers(known) {
   const fleet = await get("workers");
+  const names = new Set(fleet.workers.map(({ name }) => name));
+  if (fleet.partial) fleet.workers.push(...known.filter((one) => isTroubled(one) && !names.has(one.name)));
   fleet.workers.sort((a, b) => rankOf(a) - rankOf(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
   return fleet;
 }
 
 function row(view, worker) {
   const { name, task, task_version, live, slots, shards, failures, speed, reason, closed_jobs } = worker;
-  const key = `${name} ${task}`;
+  const key = `${name} ${task ?? ""}`;
   const jobs = inParts(view, key, closed_jobs, FIRST_JOBS, (ids) => html("span", { class: "names" }, ids.map(jobLink)));
   const cells = [
     name,
@@ -56,8 +62,8 @@ export function workersPage() {
           ? quiet(
               `${count(fleet.workers.filter((worker) => worker.live).length, "worker")} live. The worst standing comes first.`,
             )
-          : quiet("None. Start one with ", html("code", {}, "clippool worker"), "."),
-        fleet.partial && quiet("Part of the cluster did not answer, so some may be left out."),
+          : !fleet.partial && quiet("None. Start one with ", html("code", {}, "clippool worker"), "."),
+        fleet.partial && warning(FLEET_IS_PARTIAL),
         fleet.workers.length &&
           inParts(view, "workers", fleet.workers, FIRST_ROWS, (some) =>
             table(
@@ -67,5 +73,5 @@ export function workersPage() {
           ),
       ),
   ];
-  return { load: async () => (fleet = await getWorkers()), draw };
+  return { load: async () => (fleet = await getWorkers(fleet?.workers ?? [])), draw, isList: true };
 }
