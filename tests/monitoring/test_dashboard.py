@@ -133,9 +133,9 @@ def test_a_refresh_keeps_focus_selection_and_sideways_scroll(page, cluster, clie
 
 
 def test_every_missing_shard_failure_and_flagged_report_can_be_reached(page, cluster, client, name):
-    job = client.submit(name, shards=3000, deadline_s=600, min_coverage=0.9, close="manual")
+    job = client.submit(name, shards=6000, deadline_s=600, min_coverage=0.9, close="manual")
     missing, greedy = np.arange(0, 600, 4), np.arange(2001, 2900, 6)
-    shards = np.setdiff1d(np.arange(3000), missing)
+    shards = np.setdiff1d(np.arange(6000), missing)
     with client.reporter("w") as reporter:
         for shard in missing:
             reporter.fail(name, shard, f"reason {shard}.")

@@ -18,6 +18,7 @@ const DOUBTS = {
   sizes: "n varies with the score. If each shard should count alike, set weighting to shards.",
   precision: "The mean by precision differs from the mean by n.",
   missing: "Some shards or rollouts gave no score. Run them again.",
+  stopped: "The job stopped early, so the interval allows for the repeated tests and for the shards that never ran.",
 };
 
 function tile(name, value, detail) {
@@ -47,13 +48,13 @@ export function tiles(job, peek) {
   }
   const { estimate, stderr, interval, plain_mean, clip_bound, other_reading } = result;
   const [first] = job.metricNames;
-  const isFar = Math.abs(plain_mean - estimate) > 1e5 * stderr;
+  const isHuge = Math.abs(plain_mean) > 1e8 * stderr; // in full, it would not fit a phone's tile
   const within = interval ? `95% interval ${span(interval, stderr)}` : "Too few shards for an interval";
   return [
     tile("Estimate", figure(estimate, stderr), first ? `${first}: ${within}` : within),
     typeof other_reading === "number" &&
       tile("Other reading", figure(other_reading, stderr), "If the undecided shards were judged the other way"),
-    tile("Plain mean", isFar ? short(plain_mean) : figure(plain_mean, stderr), "With no report clipped"),
+    tile("Plain mean", isHuge ? short(plain_mean, 6) : figure(plain_mean, stderr), "With no report clipped"),
     tile("Clip bound", clip_bound === null ? "None" : short(clip_bound, 2), "The most that one report can move it"),
     coverageTile(job),
   ];
