@@ -3,6 +3,8 @@ import pytest
 import clippool
 from clippool.cli import render
 from clippool.model.job import Failure, Result
+from clippool.model.result import Doubt, GroupResult, MetricResult
+from clippool.model.shardset import ShardSet
 
 
 @pytest.mark.parametrize(
@@ -35,3 +37,28 @@ def test_a_large_result_fits_a_screen_and_a_workers_text_cannot_forge_a_line(cap
     assert max(map(len, lines)) < 80
     assert [line.split() for line in lines if line.startswith("estimate")] == [["estimate", "none"]]
     assert all(line.isprintable() for line in lines)
+
+
+WHOLE = {"coverage": 1.0, "rollout_coverage": 1.0}
+FIGURES = {"estimate": 0.5, "stderr": 0.01, "interval": (0.4, 0.6), **WHOLE}
+
+
+def printed(capsys, **fields):
+    render.print_result(Result(counted=ShardSet([[0, 99]]), missing=ShardSet(), **FIGURES, **fields))
+    return capsys.readouterr().out
+
+
+def test_a_second_metrics_cut_is_shown(capsys):
+    cost = MetricResult(flags={"downweighted": ShardSet([[7, 8]]), "outlying": ShardSet()}, **FIGURES)
+    text = printed(capsys, metrics={"pass": MetricResult(**FIGURES), "cost": cost})
+    assert "2 shards: 7-8  (in cost)" in text and "outlying" not in text
+
+
+@pytest.mark.parametrize(
+    "cause", ["workers_cut", "workers_counted", "workers_differ", "far_cut", "far_counted", "precision"]
+)
+def test_only_a_job_without_groups_is_advised_to_declare_them(capsys, cause):
+    doubts = [Doubt(cause, 0.1, 0.1)]
+    assert "declare" in printed(capsys, doubts=doubts)
+    text = printed(capsys, doubts=doubts, by_group={"math": GroupResult(share=1, **FIGURES)})
+    assert "is wide because" in text and "declare" not in text

@@ -37,6 +37,14 @@ _CAUSES = {
         "declare the suites as groups, or choose with --weighting",
     ),
 }
+_WITH_GROUPS = {  # in place of the advice to declare them
+    "workers_cut": "run their shards again elsewhere, or pass --assignment random if shards were dealt at random",
+    "workers_counted": "check those workers, and run their shards again elsewhere",
+    "workers_differ": "look for workers that are set up differently",
+    "far_cut": "run those shards again",
+    "far_counted": "run those shards again",
+    "precision": "choose with --weighting",
+}
 
 
 def is_noticeable(doubt: Doubt, stderr: float | None) -> bool:
@@ -50,6 +58,8 @@ def explain_doubts(
     doubts = [doubt for doubt in result.doubts if is_noticeable(doubt, result.stderr)]
     if largest := next((doubt for doubt in doubts if doubt.cause != "missing"), None):
         cause, remedy = _CAUSES[largest.cause]
+        if result.by_group:
+            remedy = _WITH_GROUPS.get(largest.cause, remedy)
         other = (
             "" if result.other_reading is None else f" (the other reading is {shown(result.other_reading)})"
         )

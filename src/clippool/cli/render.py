@@ -135,6 +135,17 @@ def _estimate_fields(result: Result) -> Fields:
     return fields
 
 
+def _flag_fields(result: Result) -> Fields:
+    """The first metric's flags, and then each other metric's, under its name."""
+    others = [(f"  (in {name})", metric.flags) for name, metric in list(result.metrics.items())[1:]]
+    return [
+        (flag.replace("_", " "), shard_list(shards) + which)
+        for which, flags in [("", result.flags), *others]
+        for flag, shards in flags.items()
+        if shards
+    ]
+
+
 def _worker_fields(result: Result) -> Fields:
     named = [
         ("suspect workers", result.suspect_workers, ""),
@@ -180,7 +191,7 @@ def print_result(result: Result, title: str | None = None, *, as_json: bool = Fa
         return
     fields = [("metric", name) for name in list(result.metrics)[:1]]
     fields += _estimate_fields(result) + _coverage_fields(result)
-    fields += [(name.replace("_", " "), shard_list(ids)) for name, ids in result.flags.items() if ids]
+    fields += _flag_fields(result)
     if result.short:
         fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
     fields += _worker_fields(result) + _failure_fields(result.failures)

@@ -20,6 +20,13 @@ const DOUBTS = {
   missing: "Some shards or rollouts gave no score. Run them again.",
   stopped: "The job stopped early, so the interval allows for the repeated tests and for the shards that never ran.",
 };
+// In place of the advice to declare them.
+const DOUBTS_WITH_GROUPS = {
+  workers_cut: "Workers unlike the rest were cut, but may have been dealt the hard shards. Run their shards again elsewhere.",
+  workers_counted: "Workers unlike the rest were counted, but may be broken. Run their shards again.",
+  workers_differ: "Workers disagree more than chance allows. Look for workers set up differently.",
+  far_counted: "A set of far reports was counted, but may be lies. Run those shards again.",
+};
 
 function tile(name, value, detail) {
   const parts = [html("h2", {}, name), html("strong", {}, value), quiet(detail)];
@@ -54,14 +61,15 @@ export function tiles(job, peek) {
     tile("Estimate", figure(estimate, stderr), first ? `${first}: ${within}` : within),
     typeof other_reading === "number" &&
       tile("Other reading", figure(other_reading, stderr), "If the undecided shards were judged the other way"),
-    tile("Plain mean", isHuge ? short(plain_mean, 6) : figure(plain_mean, stderr), "With no report clipped"),
+    tile("Plain mean", isHuge ? short(plain_mean) : figure(plain_mean, stderr), "With no report clipped"),
     tile("Clip bound", clip_bound === null ? "None" : short(clip_bound, 2), "The most that one report can move it"),
     coverageTile(job),
   ];
 }
 
 // Only doubts that add more than a standard error to the interval are worth a reader's time.
-export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags }) {
+export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags, by_group = {} }) {
+  const sentences = Object.keys(by_group).length ? { ...DOUBTS, ...DOUBTS_WITH_GROUPS } : DOUBTS;
   const large = doubts.filter(
     ({ below, above }, at) => Math.max(below, above) > stderr || (!at && other_reading !== null),
   );
@@ -73,7 +81,7 @@ export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags 
   return notice(
     "Why the interval is wide",
     readings && html("p", {}, readings),
-    large.map(({ cause }) => html("p", {}, DOUBTS[cause] ?? cause)),
+    large.map(({ cause }) => html("p", {}, sentences[cause] ?? cause)),
   );
 }
 
