@@ -38,7 +38,7 @@ _CAUSES = {
     ),
 }
 _WITH_GROUPS = {  # in place of the advice to declare them
-    "workers_cut": "run their shards again elsewhere, or pass --assignment random if shards were dealt at random",
+    "workers_cut": "run their shards again elsewhere, or pass --assignment random if that is true",
     "workers_counted": "check those workers, and run their shards again elsewhere",
     "workers_differ": "look for workers that are set up differently",
     "far_cut": "run those shards again",

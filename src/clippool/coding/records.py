@@ -22,7 +22,7 @@ _SIGNATURE_BYTES = 8
 
 
 class _Code:
-    """The library's fragment headers depend only on the index, so they are never sent, nor trusted."""
+    """A Reed-Solomon code. The library's fragment headers depend only on the index, so they are not sent."""
 
     def __init__(self, data: int, parity: int, width: int) -> None:
         self._driver = ECDriver(k=data, m=parity, ec_type="liberasurecode_rs_vand")

@@ -1,1 +1,1 @@
-"""The replicated store that holds accepted jobs and their results."""
+"""etcd, as the store for what seldom changes: the nodes, the partition map, tokens and workers' verdicts."""

@@ -1,4 +1,4 @@
-"""The ledger's own upkeep: who its members are, who leads, and the cluster's `Membership`."""
+"""Administration of the ledger: its members, its leader, and the cluster's `Membership`."""
 
 import asyncio
 import contextlib
@@ -18,8 +18,9 @@ from clippool.model.errors import Conflict, Unavailable
 MAX_SWAP_TRIES = 10
 
 
-class Seat(NamedTuple):
-    """A member as etcd lists it. Of `node`, only the address is sure: a member is named once it has run."""
+class MemberInfo(NamedTuple):
+    """A member as etcd lists it. Only `node`'s address is reliable, since etcd names a member once it has
+    run."""
 
     id: int
     node: Node
@@ -36,18 +37,18 @@ def peer_url(node: Node) -> str:
     return f"https://{node.address(node.ledger_peer_port)}"
 
 
-def seat_of(node: Node, seats: list[Seat]) -> Seat | None:
+def member_of(node: Node, seats: list[MemberInfo]) -> MemberInfo | None:
     return next((seat for seat in seats if peer_url(seat.node).lower() == peer_url(node).lower()), None)
 
 
-async def seats_known_to(member: Member) -> list[Seat]:
+async def members_known_to(member: Member) -> list[MemberInfo]:
     listed = await member.call(rpc.MemberListRequest())
     seats = []
     for each in listed.members:
         url = urlsplit(each.peerURLs[0])
         name = each.name or f"{each.ID:x}"
         node = Node(name=name, host=url.hostname, port=url.port - 2, reducers=0, ledger=True)
-        seats.append(Seat(each.ID, node, each.isLearner))
+        seats.append(MemberInfo(each.ID, node, each.isLearner))
     return sorted(seats, key=lambda seat: seat.node.name)
 
 
@@ -64,12 +65,12 @@ class LedgerAdmin(EtcdStore):
                 return Leader(member, voters.pop(member), list(voters.values()))
             if informed := next((member for member, status in voters.items() if status.leader), None):
                 # The leader may be a member that is joining or leaving, and that we were not told of.
-                self.set_nodes([seat.node for seat in await seats_known_to(informed)])
+                self.set_nodes([seat.node for seat in await members_known_to(informed)])
         raise Unavailable("the ledger has no leader")
 
-    async def seats(self) -> list[Seat]:
+    async def seats(self) -> list[MemberInfo]:
         await self.read([])
-        return await seats_known_to((await self.leader()).member)
+        return await members_known_to((await self.leader()).member)
 
     async def change_leader(self) -> None:
         """Returns once an entry has committed under a leader that was elected during this call."""
@@ -99,7 +100,7 @@ class LedgerAdmin(EtcdStore):
         return int((await self.leader()).status.header.revision)
 
     async def membership(self, default: list[Node]) -> tuple[Membership, int]:
-        """With the revision of its last change, which is 0 while `default` stands."""
+        """The membership and the revision of its last change; `default` and 0 if none is stored."""
         return await read_membership(self, fresh=True) or (Membership(nodes=default), 0)
 
     async def change_membership(

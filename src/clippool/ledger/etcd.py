@@ -1,8 +1,8 @@
 """`Store` on etcd. An answer counts once two members have given it.
 
-etcd checksums its log but not its database, so a member with one flipped bit serves a wrong key, value or
-revision without a word. Each member runs a transaction on its own database, and so can check another.
-Commits are guarded, so sending one to several members changes the ledger once.
+etcd checksums its log but not its database, so a member with one flipped bit silently serves a wrong key,
+value or revision. Each member runs a transaction on its own database, and so can check another. Commits
+are guarded, so sending one to several members changes the ledger once.
 """
 
 import asyncio
@@ -37,7 +37,8 @@ class EtcdStore:
     """Build it inside a running loop. It asks the member on the node `prefer` first.
 
     A call costs both ends milliseconds, and several parts of a reducer poll keys that seldom change. So
-    for `trust_s` after a scan has shown that nothing changed, a scan of one key gives what it gave before.
+    scans of single keys are cached for `trust_s` after any such scan has found the ledger's revision
+    unchanged.
     """
 
     def __init__(self, nodes: list[Node], tls: Tls, prefer: str = "", trust_s: float = 0) -> None:
@@ -120,7 +121,8 @@ class EtcdStore:
         raise Unavailable("no member of the ledger answers")
 
     async def _agreed(self, request: Any, meaning: Callable[[Any], T], not_before: int) -> tuple[T, int]:
-        """What two members say, and a revision that both had reached. One member alone has to be trusted."""
+        """The answer that two members agree on, and a revision that both had reached. A sole member is
+        trusted."""
         members, now = self.members, asyncio.get_running_loop().time
         turns, needed = itertools.cycle(members), min(2, len(members))
         give_up_at, trouble = now() + self.give_up_after_s, "the ledger is not answering"
@@ -135,7 +137,7 @@ class EtcdStore:
             for _ in range(needed):
                 ask()
             while members and (left_s := give_up_at - now()) > 0:
-                # The longer the ledger has been silent, the less is added to its queue.
+                # Back off as the silence lasts, so as not to add to a slow ledger's queue.
                 wait_s = min(max(ASK_ANOTHER_AFTER_S, (self.give_up_after_s - left_s) / 4), left_s)
                 done, _ = await asyncio.wait(asking, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 has_failed = False

@@ -18,7 +18,7 @@ _NO_ANSWER = grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED
 _OPTIONS = {
     "grpc.enable_http_proxy": 0,
     "grpc.max_receive_message_length": -1,
-    # A member that comes back must be found at once, and one behind a cut link must be given up.
+    # Reconnect quickly to a member that comes back, and give up on one behind a cut link.
     "grpc.use_local_subchannel_pool": 1,
     "grpc.initial_reconnect_backoff_ms": 100,
     "grpc.min_reconnect_backoff_ms": 2_000,  # despite its name, the time allowed for connecting
@@ -48,7 +48,7 @@ class Member:
         self._channel = grpc.aio.secure_channel(self.address, credentials, list(_OPTIONS.items()))
 
     async def call(self, request: Any, timeout_s: float = CALL_TIMEOUT_S) -> Any:
-        """Sends it once."""
+        """Sends the request once, with no retry."""
         name = type(request).__name__.removesuffix("Request")
         method = name.replace("Compaction", "Compact")
         try:

@@ -28,7 +28,7 @@ def unpack_membership(value: bytes) -> Membership:
 
 
 async def read_membership(store: Store, *, fresh: bool) -> tuple[Membership, int] | None:
-    """With the revision of its last change. Unless `fresh`, it may be slightly stale."""
+    """The membership and the revision of its last change. Unless `fresh`, it may be slightly stale."""
     key = MEMBERSHIP_KEY
     for stored in await (store.read([key]) if fresh else store.scan(key, key + b"\0")):
         if stored:

@@ -14,7 +14,7 @@ MAP_KEY = b"partitions"
 
 
 def pack_map(partition_map: PartitionMap) -> bytes:
-    """A release refuses a first byte that it does not know, so one that is too old cannot claim a slot."""
+    """The first byte is the format. An older release refuses a later one, and so cannot claim a slot."""
     packed = zlib.compress(msgspec.msgpack.encode(partition_map), 1)  # zlib's format has a checksum
     return bytes([partition_map.known_format - 1]) + packed
 
@@ -45,7 +45,8 @@ async def swap_map(store: Store, old: Stored | None, new: PartitionMap) -> Store
 
 
 async def change_map(store: Store, change: Callable[[PartitionMap], PartitionMap | None]) -> PartitionMap:
-    """Apply `change` to the latest map, unless it gives None. A lost answer may repeat it."""
+    """Apply `change` to the latest map, unless it returns None. It may be applied again if an answer is
+    lost."""
     stored = await read_stored_map(store, fresh=True)
     while current := unpack_map(stored):
         if not (changed := change(current)):

@@ -31,7 +31,7 @@ def unpack_tokens(value: bytes | None) -> Tokens:
 
 
 async def read_tokens(store: Store) -> Tokens:
-    """They may be slightly stale."""
+    """The named tokens, which may be slightly stale."""
     return _unpack(next(iter(await store.scan(TOKENS_KEY, TOKENS_KEY + b"\0")), None))
 
 

@@ -36,7 +36,7 @@ logger = logging.getLogger(__name__)
 
 class Sources(NamedTuple):
     ledger: OldLedger
-    reducers: Sequence[str]  # every one that may have old files, nearest first
+    reducers: Sequence[str]  # every reducer that may have old files, nearest first
     ask: Callable[[str, bytes], Awaitable[bytes]]
     expired_before_ms: int
     accept_loss: bool
@@ -52,7 +52,8 @@ class OpenJob(NamedTuple):
 async def _ask_all(
     sources: Sources, reducer: str, request: GetCounted | GetOpen, kind: type[list[T]]
 ) -> list[T]:
-    """An answer covers as many jobs as fit in a message."""
+    """Repeat the request until every job is answered, since an answer has only as many as fit in a
+    message."""
     answers: list[T] = []
     while len(answers) < len(request.jobs):
         rest = msgspec.structs.replace(request, jobs=request.jobs[len(answers) :])
@@ -61,7 +62,7 @@ async def _ask_all(
 
 
 async def _counted(sources: Sources, jobs: dict[int, OldClosed]) -> dict[int, OldReports]:
-    """The unexpired reports that any old disk has. A job's sealers are asked first."""
+    """The unexpired reports that any old disk has. The reducers that sealed a job are asked first."""
     found = {key: OldReports(b"", {}) for key, job in jobs.items() if job.digest == NO_REPORTS}
     kept = {key: job for key, job in jobs.items() if job.closed_ms >= sources.expired_before_ms}
     for is_sealer in (True, False):
@@ -78,7 +79,8 @@ async def _counted(sources: Sources, jobs: dict[int, OldClosed]) -> dict[int, Ol
 
 
 class _Spill:
-    """Old results on disk, to be taken in order of time, which keeps listings quick and expiry prompt."""
+    """Old results in a temporary file, to be copied in order of closing. That keeps listings and expiry
+    quick."""
 
     def __init__(self, file: IO[bytes]) -> None:
         self._file = file
@@ -132,7 +134,7 @@ async def _copy_page(sources: Sources, page: dict[int, OldClosed], archive: Arch
         reports = copies[key].upgraded() if key in copies else None
         return key, page[key].upgraded(reports), reports
 
-    done = {  # before a crash
+    done = {  # already copied, before a crash
         key
         for key, saved in (await _read_back(archive, [key for key in page if key in archive])).items()
         if saved.packed.counted or saved.closed.closed_ms < sources.expired_before_ms
@@ -160,7 +162,8 @@ def _id_in(prefix: bytes, value: bytes) -> str:
 async def _readable(
     sources: Sources, prefix: bytes, partitions: Collection[int]
 ) -> AsyncIterator[tuple[int, bytes]]:
-    """A value that most of the ledger holds in a damaged form is given up only on an operator's word."""
+    """Yields the values that decode. A damaged one stops the upgrade, unless an operator has accepted
+    loss."""
     async for key, value in sources.ledger.jobs(prefix, partitions):
         try:
             if key_of(_id_in(prefix, value)) != key:
@@ -181,7 +184,7 @@ async def copy_open(
     partitions: Collection[int],
     take: Callable[[OpenJob], Awaitable[None]],
 ) -> int:
-    """Each gets the reports of every old disk, so that it does not matter which of them were current."""
+    """Each job gets the reports of every old disk, so it does not matter which disks were up to date."""
     entries = {key: load(value, OldEntry) async for key, value in _readable(sources, OPEN, partitions)}
     page, shards = {}, 0
     for done, (key, entry) in enumerate(entries.items(), 1):

@@ -1,4 +1,4 @@
-"""One reducer's old files, and the questions that other reducers ask about them."""
+"""Reads one reducer's files of release 0.3, and answers other reducers' requests for their contents."""
 
 import sqlite3
 import threading
@@ -13,9 +13,9 @@ from clippool.migration.values import OldReports, OldSlot, sound_reports
 from clippool.model.files import sync_folder
 
 FENCE = "this folder needs a later release of clippool.log"
-MAX_ANSWER_BYTES = 4 * 2**20  # passed by one job at most
-# These say nothing of whether there is a copy, so its job must not be taken for lost.
-PASSING_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM
+MAX_ANSWER_BYTES = 4 * 2**20  # an answer ends with the job that passes this
+# These errors are temporary, so they must not be taken to mean that a job's copy is lost.
+TEMPORARY_ERRORS = sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_NOMEM
 
 
 class Present(msgspec.Struct, tag=True):
@@ -38,11 +38,11 @@ class Held(msgspec.Struct):
     reports: OldReports
     notes: list[Note]
     age_s: float
-    is_whole: bool  # it had a slot, and has all that the slot saved
+    is_whole: bool  # the disk had a slot in the job, and has every report that the slot saved
 
 
 def shut_out_old_release(folder: Path) -> None:
-    """Release 0.3 takes the name of each log file for a number, and does so before it opens a port."""
+    """Add a log file whose name is not a number. Release 0.3 fails on it before it opens a port."""
     if not (path := folder / "log" / FENCE).exists():
         path.parent.mkdir(exist_ok=True)
         path.touch()
@@ -61,18 +61,18 @@ def remove_old_files(folder: Path) -> None:
 
 
 @contextmanager
-def _passing_over_damage(path: Path) -> Iterator[None]:
+def _ignoring_damage(path: Path) -> Iterator[None]:
     try:
         yield
     except sqlite3.Error as error:
-        if getattr(error, "sqlite_errorcode", 0) & 0xFF in PASSING_ERRORS:
+        if getattr(error, "sqlite_errorcode", 0) & 0xFF in TEMPORARY_ERRORS:
             raise OSError(f"{path}: {error}") from error
     except UnicodeDecodeError:  # SQLite's message quotes a damaged schema
         pass
 
 
 def _archived(path: Path, db: sqlite3.Connection, key: int, digest: bytes) -> OldReports | None:
-    with _passing_over_damage(path):
+    with _ignoring_damage(path):
         query = "SELECT CAST(reports AS BLOB) FROM counted WHERE key = ?"
         if found := db.execute(query, [key.to_bytes(8, "big")]).fetchone():
             return sound_reports(found[0], digest)
@@ -106,7 +106,7 @@ class OldDisk:
         with ExitStack() as stack:
             archives = []
             for path in self._archives:
-                with _passing_over_damage(path):  # writable, to roll back what a kill left half done
+                with _ignoring_damage(path):  # writable, to roll back what a kill left half done
                     archives.append((path, stack.enter_context(closing(sqlite3.connect(path)))))
             for key, digest in request.jobs:
                 copies = (_archived(path, db, key, digest) for path, db in archives)

@@ -171,7 +171,7 @@ class OldLog:
         return merged([_unsqueezed(job.runs, self._names), *job.copies])
 
     def is_whole(self, key: int, slot: OldSlot) -> bool:
-        """False if this disk is known to lack reports that the slot's holders saved."""
+        """False if this disk is known to lack reports that were saved under the slot."""
         if not slot.incarnation:
             return not slot.blank
         has_run = self._intact and slot.incarnation in self._incarnations

@@ -1,6 +1,7 @@
-"""How far the migration is. It is in etcd where release 0.3 looks for open jobs, in a format that it refuses.
+"""The migration's progress. It is stored where release 0.3 looks for open jobs, in a format that 0.3
+refuses.
 
-So from the first write on, an old reducer ends with "needs a later release", before it touches its files.
+So from the first write on, an old reducer exits with "needs a later release" before it touches its files.
 """
 
 from collections.abc import Callable
@@ -19,7 +20,8 @@ FORMAT = b"\x02"
 
 class State(msgspec.Struct, frozen=True):
     stage: Literal["copying", "verified", "freed"]
-    expired_before_ms: int = 0  # one time for all, so that every replica makes the same of each job
+    # One cut-off for all reducers, so that replicas agree on which reports have expired.
+    expired_before_ms: int = 0
     verified_by: list[str] = []  # the reducers that have read their own copy back
 
 
@@ -32,7 +34,7 @@ def _unpacked(stored: Stored | None) -> State | None:
 
 
 async def change_state(store: Store, change: Callable[[State | None], State | None]) -> State | None:
-    """Apply `change` until it gives None, or what stands. Returns the state."""
+    """Apply `change` until it returns None or changes nothing. Returns the state."""
     [stored] = await store.read([KEY])
     while (changed := change(state := _unpacked(stored))) and changed != state:
         value = FORMAT + twice(msgspec.msgpack.encode(changed))

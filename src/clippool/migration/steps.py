@@ -57,7 +57,8 @@ class Migration:
         self._folder, self._tls, self._reducer, self._name = folder, tls, reducer, reducer.name
         self._change = partial(change_state, reducer.ports.store)
         self._disk: OldDisk | None = None
-        # By open job, its age when release 0.3 stopped. These are from a start that was interrupted.
+        # Each open job's age when release 0.3 stopped. Any jobs found here were imported by an interrupted
+        # start.
         self._ages_s = {
             key: reducer.started_at - job.opened_at for key, job in reducer.state.jobs.items() if job.entry
         }
@@ -69,10 +70,10 @@ class Migration:
                 state = await self._advance()
                 break
             except Unavailable as error:
-                self._say(str(error))
+                self._set_waiting(str(error))
                 await asyncio.sleep(RETRY_S)
             except OSError as error:
-                self._say(f"its disk: {error}")
+                self._set_waiting(f"its disk: {error}")
                 await asyncio.sleep(SLOW_RETRY_S)
         self._disk = self._reducer.preparing = None
         if not self._reducer.maps.current.run_of(self._name).incarnation:
@@ -88,14 +89,14 @@ class Migration:
                 job.opened_at = now - self._ages_s[key]
                 job.resume(now)
 
-    def _say(self, reason: str) -> None:
+    def _set_waiting(self, reason: str) -> None:
         self._reducer.preparing = f"the upgrade, which waits for {reason}"
 
     def _ledger(self) -> AbstractAsyncContextManager[OldLedger]:
         return old_ledger(self._reducer.maps.membership.nodes, self._tls, node_of(self._name))
 
     def _everyone(self) -> list[str]:
-        """The reducers that are waited for, this one and its node's first."""
+        """The reducers that the migration waits for: this one first, then its node's, then the rest."""
         maps = self._reducer.maps
         placed = {name for placement in maps.current.placements for name in placement.reducers}
         names = placed.union(reducers_of(maps.membership.nodes)).difference(maps.current.given_up) | {
@@ -136,7 +137,8 @@ class Migration:
         return State("copying", now_ms - int(self._reducer.tuning.keep_reports_s * 1000))
 
     async def _drop_removed_nodes(self) -> None:
-        """A node that ran this release and was rolled back left a map, which 0.3 does not keep current."""
+        """Drop nodes that were removed under 0.3 after a rollback, since 0.3 does not update the partition
+        map."""
         stored = await read_membership(self._reducer.ports.store, fresh=True)
         nodes = stored[0].nodes if stored else self._reducer.maps.membership.nodes
 
@@ -160,12 +162,15 @@ class Migration:
         reducer, current = self._reducer, self._reducer.maps.current
         partitions = {p for placed, some in current.grouped if self._name in placed.reducers for p in some}
         accept_loss = current.accept_loss_before > 0
-        for name in self._everyone():  # a retry starts from the top, so it should not be for this
+        # Check that all answer first, since a failure would restart the whole copy.
+        for name in self._everyone():
             await self._ask(name, msgspec.msgpack.encode(GetOpen([])), SLOW_RETRY_S)
         async with self._ledger() as ledger:
             sources = Sources(ledger, self._everyone(), self._ask, state.expired_before_ms, accept_loss)
             opened = await copy_open(sources, partitions, self._import)
-            closed = await copy_closed(sources, partitions, reducer.ports.archive, self._folder, self._say)
+            closed = await copy_closed(
+                sources, partitions, reducer.ports.archive, self._folder, self._set_waiting
+            )
         await reducer.driver.durable()
         logger.info("copied and verified %d closed jobs and %d open ones from release 0.3", closed, opened)
 
@@ -201,7 +206,7 @@ class Migration:
             logger.warning(
                 "%s has files of release 0.3 that no upgrade has read; delete them if you like", self._folder
             )
-        # Any reducer may free the keys. They take turns, since the first nearly always gets it done.
+        # Any reducer may free the keys. Their starts are staggered, since the first nearly always succeeds.
         delay_s = sorted(self._everyone()).index(self._name) * ANSWER_TIMEOUT_S
         while state.stage != "freed":
             await asyncio.sleep(delay_s)

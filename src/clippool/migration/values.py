@@ -56,7 +56,8 @@ class OldReports(msgspec.Struct, array_like=True, tag="Reports"):
         return hashlib.sha256(self.rows).digest()
 
     def are_sound(self, digest: bytes) -> bool:
-        """The digest leaves out the names, but their keys are in it."""
+        """Checks the rows against the digest, and the names against their keys, since the digest omits
+        names."""
         return (
             self.digest() == digest
             and self.names.keys() >= set(self.array["worker"].tolist())
@@ -89,7 +90,7 @@ class OldSlot(msgspec.Struct, frozen=True, array_like=True):
     reducer: str
     incarnation: int  # of the process that held the slot; 0 if none had
     since: int = 0  # the epoch in which the slot last changed
-    blank: bool = False  # it began without the reports that its forerunner had saved
+    blank: bool = False  # it began without the reports that the slot's previous holder had saved
 
 
 class OldEntry(msgspec.Struct, frozen=True):
@@ -121,7 +122,7 @@ class OldClosed(msgspec.Struct, frozen=True, dict=True):
         return msgspec.msgpack.decode(self.packed, type=Job, ext_hook=_unpack_shards, dec_hook=decode_extra)
 
     def upgraded(self, reports: Reports | None) -> Closed:
-        """The body is the bytes that 0.3 served. With no reports, it keeps a digest that none will match."""
+        """The body stays the bytes that 0.3 served. If the reports are gone, the old digest is kept."""
         body = to_json(msgspec.msgpack.decode(self.packed, ext_hook=_unpack_shards))
         accepted_ms = round(datetime.fromisoformat(self.job.accepted_at).timestamp() * 1000)
         workers = sorted(reports.names) if reports and self.job.spec.task else []

@@ -1,1 +1,2 @@
-"""What every part shares: specs, reports, results, limits and errors; and how logs and files are written."""
+"""Values that every package shares: specs, reports, results, limits and errors, and helpers for logs and
+files."""

@@ -16,7 +16,7 @@ WAITING_FILE = "waiting"  # in the node's folder, while the supervisor has a rea
 
 
 class Node(msgspec.Struct, frozen=True, kw_only=True):
-    """One machine's share. It listens on `PORTS_PER_NODE` ports, of which the first serves clients."""
+    """One machine of the cluster. It listens on `PORTS_PER_NODE` ports, of which the first serves clients."""
 
     name: str
     host: str
@@ -57,7 +57,7 @@ def host_and_port(host: str, port: int) -> str:
 
 
 class Membership(msgspec.Struct, frozen=True, kw_only=True):
-    """The ledger holds the current one. Until it does, the nodes of the config stand."""
+    """The cluster's nodes. The ledger stores them, and until it does, the config's list applies."""
 
     nodes: list[Node]
 
@@ -94,8 +94,8 @@ class ReducerSettings(msgspec.Struct, frozen=True, kw_only=True):
     ledger_tls: Tls  # etcd always asks for a client certificate
     tls: Tls | None  # for clients and peers; None only on loopback
     tuning: Tuning = Tuning()
-    # Random, and the same only for starts between which one supervisor has watched over this reducer's log.
-    supervision_id: str  # the same across restarts for as long as the supervisor has watched over the disk
+    # Random. It stays the same while one supervisor runs and no write to this reducer's log has failed.
+    supervision_id: str
 
 
 class ReducerHealth(msgspec.Struct, frozen=True, kw_only=True):

@@ -24,7 +24,7 @@ def encode_extra(value: Any) -> Any:
 
 
 def json_ranges(shards: ShardSet) -> Iterator[bytes]:
-    """What goes between the brackets, in parts. All at once, a large set would hold the GIL for long."""
+    """A JSON list's items, in parts, because encoding a large set at once would hold the GIL for long."""
     for at in range(0, shards.range_count, RANGES_AT_ONCE):
         yield b"," * bool(at) + to_json(shards.some_ranges(at, at + RANGES_AT_ONCE))[1:-1]
 

@@ -15,7 +15,7 @@ from clippool.model.spec import Spec
 def required_column(spec: Spec, accepted_in_format: int) -> int:
     """The column, in the order of names, that each report must have a score in; -1 if any will do.
 
-    A job that was accepted while nodes of format 2 remained needs its first metric, as their pooling does.
+    Nodes of format 2 cannot pool without the first metric, so jobs accepted while any remained require it.
     """
     if not spec.metrics:
         return 0

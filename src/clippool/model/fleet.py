@@ -19,7 +19,7 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     at_ms: int = 0
     task: str | None = None
     metric: str = ""
-    bet: int = 0  # which of the reputation test's bets convicted it, and so judges its probation
+    bet: int = 0  # the index of the reputation test's bet that convicted it; its probation uses the same bet
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):

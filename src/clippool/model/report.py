@@ -14,7 +14,8 @@ from clippool.model.errors import Invalid
 # Version 1: job key, shard, attempt, estimate, precision (inf: no spread), n
 PACKED = struct.Struct("<QIIddd")
 
-# Only `unavailable` says nothing final: the report may or may not be saved, and is safe to send again.
+# Every refusal but `unavailable` is final. After that one, the report may be saved or not, and is safe to
+# resend.
 RefusalCode = Literal["invalid", "unknown_job", "not_assigned", "closed", "void", "unavailable"]
 
 

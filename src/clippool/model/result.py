@@ -114,7 +114,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     redone: list[Redone] = []
     task_code: dict[str, list[str]] = {}  # fingerprint -> workers, only where workers ran different code
     convicted_workers: list[str] = []  # by the scheduler, on the evidence of many jobs
-    unvouched_workers: list[str] = []  # took more than their share before others vouched for their speed
+    # Ran more than a fair share of shards before their speed could be trusted.
+    unvouched_workers: list[str] = []
     stop: Stop | None = None  # for a final job with a goal, met or not
     skipped: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and never reported
     unused: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and kept for `from_job`

@@ -22,7 +22,7 @@ class ShardSet(Set[int]):
 
     def __init__(self, ranges: Iterable[Sequence[int]] = ()) -> None:
         self._ranges: list[Sequence[int]] | None = list(ranges)
-        self._edges: Any = None  # the same as an array of (first, last), which a large set may have instead
+        self._edges: Any = None  # the ranges as an array of (first, last); a large set may have only this
 
     @classmethod
     def _of_edges(cls, edges: "NDArray[Any]") -> "ShardSet":

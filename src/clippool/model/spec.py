@@ -123,7 +123,7 @@ class Spec(_Fields, frozen=True):
             check_value_range(self.value_range)
         if self.from_job is not None:
             check_job_id(self.from_job)
-        if self.close is None:  # closing cannot be undone, so only a declared minimum allows a guess
+        if self.close is None:  # closing cannot be undone, so infer the end only if min_coverage was given
             is_declared = self.min_coverage is not DEFAULT_MIN_COVERAGE
             msgspec.structs.force_setattr(self, "close", "auto" if is_declared else "manual")
         if self.redundancy is None:
@@ -144,7 +144,7 @@ class Spec(_Fields, frozen=True):
 
     @property
     def new_features(self) -> list[str]:
-        """What it uses that format 1 lacks, the newest last."""
+        """The features that it uses and format 1 lacks, the newest last."""
         return list(self._formats_of_features())
 
     def _formats_of_features(self) -> dict[str, int]:
@@ -209,10 +209,10 @@ class Spec(_Fields, frozen=True):
 
 
 class StoredSpec(msgspec.Struct, frozen=True, array_like=True, dict=True):
-    """A spec in a store or between peers. It is never encoded again, so it keeps fields unknown here."""
+    """A spec in a store or between peers. It stays encoded, so that fields of a later release survive."""
 
     packed: bytes
-    format: int = FORMAT  # of the release that accepted it, whose defaults it has
+    format: int = FORMAT  # of the release that accepted it, whose defaults apply
 
     @classmethod
     def of(cls, spec: Spec, format: int = FORMAT) -> "StoredSpec":

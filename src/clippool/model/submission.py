@@ -13,7 +13,7 @@ from clippool.model.ranges import shard_set
 from clippool.model.spec import FORMAT, Metric, Name, Spec, check_job_id, check_value_range
 from clippool.model.stop import Goal
 
-# What a report means depends on these, so a job has those of the job whose reports it takes over.
+# These fields define what a report measures, so a job must share them with its `from_job`.
 SHARED_WITH_FROM_JOB = ("task", "task_version", "params", "seed", "metrics")
 
 
@@ -29,14 +29,15 @@ _Metrics = Annotated[dict[Name, MetricRequest], Meta(min_length=1, max_length=li
 
 
 class SpecRequest(Spec, frozen=True, forbid_unknown_fields=True):
-    """A spec in a request, where an unknown field is most likely a slip."""
+    """A spec in a request. An unknown field is most likely a typo, so it is refused."""
 
     metrics: _Metrics | None = None  # type: ignore[assignment]
     stop: GoalRequest | None = None
 
 
 class Submission(NamedTuple):
-    """Defaults depend on what a team left out, so that is kept until the job is known."""
+    """A parsed spec, with the fields as they were given: `from_job` and older formats fill in only the
+    others."""
 
     given: dict[str, Any]
     spec: Spec
@@ -44,7 +45,8 @@ class Submission(NamedTuple):
     @classmethod
     def parse(cls, body: bytes) -> "Submission":
         given = from_json(body, dict[str, Any])
-        if isinstance(given.get("stop"), dict):  # a copy of a job's spec has them, but only the service says
+        # A copied spec has baseline_scores, but only the service may set them.
+        if isinstance(given.get("stop"), dict):
             given["stop"].pop("baseline_scores", None)
         _check_size(given)
         _convert(given, SpecRequest)
@@ -67,7 +69,8 @@ class Submission(NamedTuple):
         return _convert(supplied | self.given | {"seed": seed}, Spec)
 
     def check_same(self, job_id: str, known: Spec, accepted_in_format: int = FORMAT) -> None:
-        """Raises `Conflict` unless this is the spec of that job, under the defaults of its day."""
+        """Raises `Conflict` unless this is the known job's spec, under the defaults of the format that
+        accepted it."""
         asked = self.completed_from(known)
         if accepted_in_format == 1 and self.given.get("close") is None:
             asked = msgspec.structs.replace(asked, close="auto")
@@ -148,7 +151,7 @@ def _check(spec: Spec) -> None:
         raise Invalid("without_workers and without_shards need from_job; an open job has redo")
     if spec.without_shards:
         shard_set(spec.without_shards, spec.shards, "without_shards")
-    if not spec.from_job:  # which may supply the metrics
+    if not spec.from_job:  # otherwise it is checked later, since from_job may supply the metrics
         check_goal(spec)
 
 

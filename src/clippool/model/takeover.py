@@ -28,14 +28,14 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
     for shard, (before, now) in enumerate(zip(old.shard_names or (), spec.shard_names or (), strict=False)):
         if before != now:
             raise Invalid(f"from_job: shard {shard} of job {old_id} is {before!r}, not {now!r}")
-    # A slip in a name would quietly keep the very reports that the team meant to discard.
+    # A mistyped name would quietly keep the very reports that the team meant to discard.
     if spec.without_workers and set(spec.without_workers).isdisjoint(old_workers):
         raise Invalid(f"without_workers: job {old_id} has no report from {spec.without_workers[0][:200]!r}")
     return spec
 
 
 def check_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> None:
-    """No shard is topped up, so a job that plans more rollouts would close at once on too few."""
+    """Refuses a larger `rollouts_per_shard`: no shard is topped up, so the job would close on too few."""
     had = old.rollouts_per_shard or (1 if old.task else None)
     if not had and spec.rollouts_per_shard:
         sizes = [(rows["values"][..., 2].max(1) + rows["unscored"]).max() for rows in reports if len(rows)]

@@ -33,7 +33,8 @@ class Caller:
 
     @property
     def team(self) -> str | None:
-        """Set if it reports only to its own jobs and those with no owner. A shared fleet's token has none."""
+        """The token's name, if it may report only to its own jobs and to unowned ones. None for a shared
+        fleet."""
         return self.name if "submit" in self.roles and "admin" not in self.roles else None
 
     @cached_property
@@ -60,7 +61,7 @@ def why_not_theirs(job_id: str, owner: str | None) -> str:
 
 
 def digest(token: str) -> bytes:
-    """Looking this up takes no time that depends on how much of a guess was right."""
+    """Tokens are looked up by hash, so that timing does not reveal how much of a guess was right."""
     return hashlib.sha256(token.encode(errors="replace")).digest()
 
 

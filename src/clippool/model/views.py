@@ -39,7 +39,7 @@ class ProvisionalMetric(Provisional, frozen=True, kw_only=True):
 
 
 class Peek(Provisional, frozen=True, kw_only=True):
-    """A job as its reports so far would have it."""
+    """Provisional figures for a running job, from its reports so far."""
 
     id: str
     provisional: bool = True

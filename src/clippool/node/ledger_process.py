@@ -179,7 +179,7 @@ class LedgerProcess:
             index = leader.status.raftAppliedIndex
             seats = await ledger.seats()
             self._folder.adopt(Roster(index, [seat.node for seat in seats if not seat.learner]))
-            seat, own = admin.seat_of(self._node, seats), await self._read_log()
+            seat, own = admin.member_of(self._node, seats), await self._read_log()
             if seat and not seat.learner:
                 # A leader remembers how far this member's log went, and would commit entries that it lacks.
                 await ledger.change_leader()
@@ -197,7 +197,7 @@ class LedgerProcess:
                     return None
                 await ledger.add_learner(self._node)
                 seats = await ledger.seats()
-        mine = admin.seat_of(self._node, seats)
+        mine = admin.member_of(self._node, seats)
         return Launch([self._node if seat is mine else seat.node for seat in seats])
 
     async def _read_nodes(self, ledger: admin.LedgerAdmin) -> list[Node]:
@@ -276,7 +276,7 @@ class LedgerProcess:
             async with admin.connect(self._folder.known.roster.voters, self._tls) as ledger:
                 await ledger.promote(own_id)
             return
-        seats = await admin.seats_known_to(member)
+        seats = await admin.members_known_to(member)
         self._folder.adopt(Roster(status.raftAppliedIndex, [seat.node for seat in seats if not seat.learner]))
         # etcd refuses writes from when it passes its quota until told otherwise, even if the quota is raised.
         if status.errors and status.dbSize < 0.9 * self._config.settings.tuning.ledger_quota_bytes:

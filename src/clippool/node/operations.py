@@ -125,7 +125,7 @@ class Operator:
             raise Invalid(f"the ledger needs {MIN_NODES} to {MAX_LEDGER_MEMBERS} members, not {len(wanted)}")
         seats = await self.ledger.seats()
         leaving = [
-            node for node in nodes if node.name not in names and (node.ledger or admin.seat_of(node, seats))
+            node for node in nodes if node.name not in names and (node.ledger or admin.member_of(node, seats))
         ]
         running = await self.link.reports(nodes)
         if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
@@ -136,7 +136,7 @@ class Operator:
 
         async def seated() -> str | None:
             voters = [seat for seat in await self.ledger.seats() if not seat.learner]
-            late = [node.name for node in wanted if not admin.seat_of(node, voters)]
+            late = [node.name for node in wanted if not admin.member_of(node, voters)]
             return f"{', '.join(late)} to join the ledger" if late else None
 
         await self._until(seated)
@@ -215,7 +215,7 @@ class Operator:
     async def _remove_seats(self, leaving: list[Node]) -> None:
         async def removed() -> None:
             seats = await self.ledger.seats()
-            for seat in filter(None, (admin.seat_of(node, seats) for node in leaving)):
+            for seat in filter(None, (admin.member_of(node, seats) for node in leaving)):
                 await self.ledger.remove(seat.id)
 
         await self._until(removed)

@@ -20,6 +20,7 @@ def tls_context(tls: Tls, side: int, *, mutual: bool = True) -> ssl.SSLContext:
 
 
 def end_if_unacknowledged(transport: asyncio.BaseTransport) -> None:
-    """After a cut link heals, a new connection beats TCP's growing back-off."""
+    """Drop a connection whose data goes unacknowledged. Once a cut link heals, reconnecting is quicker
+    than TCP's back-off."""
     if connection := transport.get_extra_info("socket"):  # uvloop has none for a transport that has closed
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS)

@@ -1,4 +1,4 @@
-"""What workers and their task's scheduler say to each other, through any reducer. It travels as JSON."""
+"""The JSON messages between workers and their task's scheduler. Any reducer relays them."""
 
 from typing import Annotated, Literal
 
@@ -20,7 +20,7 @@ Seconds = Annotated[float, Meta(ge=0, le=limits.MAX_DEADLINE_S)]
 
 
 class Mailbox(Struct, frozen=True, gc=False):
-    """Where a worker takes other workers' fragments. It drops datagrams that lack its `cookie`."""
+    """Where a worker receives other workers' parity fragments. It drops datagrams that lack its `cookie`."""
 
     host: Name
     port: Annotated[int, Meta(ge=1, le=65535)]
@@ -86,7 +86,8 @@ class Record(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class News(Struct, omit_defaults=True, gc=False):
-    """How an attempt stands. `steps` counts the rollouts so far, and `elapsed_s` is on the worker's clock.
+    """The status of an attempt. `steps` counts the rollouts so far, and `elapsed_s` is on the worker's
+    clock.
 
     A failure with `retry_s` is the task's `RetryLater`.
     """
@@ -114,9 +115,10 @@ class Fragment(Struct, frozen=True, gc=False):
 
 
 class Tell(Struct, omit_defaults=True, gc=False):
-    """With `wants`, it asks for that many shards and is answered at once.
+    """A worker's heartbeat, with the status of its attempts.
 
-    Without, it is answered once every finished record in it is saved or refused.
+    With `wants`, it asks for that many shards and is answered at once. Without, it is answered once every
+    finished record in it is saved or refused.
     """
 
     worker: WorkerInfo
@@ -127,7 +129,8 @@ class Tell(Struct, omit_defaults=True, gc=False):
 
 
 class Order(Struct, omit_defaults=True, gc=False):
-    """Speak of this attempt again in `beat_s`; or, if that is None, stop it. With `start`, it is a new one.
+    """Send this attempt's status again in `beat_s`, or stop it if that is None. With `start`, it is a new
+    attempt.
 
     A finished attempt gets an order only while its record is not yet saved.
     """

@@ -1,4 +1,5 @@
-"""A worker: it keeps its slots busy with the shards of its tasks, and tells their schedulers how they go."""
+"""A worker: it keeps its slots busy with the shards of its tasks, and reports their progress to the
+schedulers."""
 
 import asyncio
 import logging
@@ -18,7 +19,7 @@ _assignment = msgspec.json.Decoder(Assignment | None).decode
 
 
 class Worker:
-    """A free slot is asked for along with the news. If there is no work, one `Take` waits for some."""
+    """Heartbeats also ask for shards for the free slots. If there is no work, one `Take` waits for some."""
 
     def __init__(
         self,
@@ -42,18 +43,20 @@ class Worker:
         ]
         peers.pass_on = self._pass_on
         self._free: list[Slot] = []
-        self._promised = 0  # free slots that a `Tell` is asking for
-        self._asking: set[Uplink] = set()  # in such a `Tell`: slots that come free meanwhile share the next
-        self._waiting: set[Uplink] = set()  # in a `Take`
+        self._promised = 0  # free slots for which a `Tell` is asking shards
+        # Those with such a `Tell` in flight; slots freed meanwhile wait for the next.
+        self._asking: set[Uplink] = set()
+        self._waiting: set[Uplink] = set()  # those with a `Take` in flight
         self._running: set[asyncio.Task[object]] = set()
-        self._errands: set[asyncio.Task[None]] = set()
+        self._background: set[asyncio.Task[None]] = set()
         self._changed = asyncio.Event()
         self._error: BaseException | None = None
         self._busy_slots = 0
         self._draining = self._abandoning = False
 
     async def run(self) -> None:
-        """Until it has drained. Outages are waited out; a refused token or a task that cannot load raises."""
+        """Runs until drained. It waits out outages, and raises on a refused token or a task that cannot
+        load."""
         try:
             for slot in self._slots:
                 self._busy_slots += 1
@@ -64,14 +67,14 @@ class Worker:
                 if self._error:
                     raise self._error
             self._peers.flush()
-            await asyncio.gather(*(uplink.say_last() for uplink in self._uplinks))
+            await asyncio.gather(*(uplink.flush() for uplink in self._uplinks))
         finally:
             self._peers.close()
             for uplink in self._uplinks:
                 uplink.close()
-            for task in self._errands:
+            for task in self._background:
                 task.cancel()
-            await asyncio.gather(*self._errands, return_exceptions=True)
+            await asyncio.gather(*self._background, return_exceptions=True)
             await asyncio.gather(*(slot.close() for slot in self._slots))
 
     def drain(self) -> None:
@@ -80,7 +83,7 @@ class Worker:
         self._changed.set()
         for uplink in self._uplinks:
             uplink.is_leaving = True
-            uplink.speak_soon()
+            uplink.send_soon()
 
     def abandon(self) -> None:
         """Drain, but hand the running shards back unfinished."""
@@ -101,7 +104,7 @@ class Worker:
                 uplink.info = msgspec.structs.replace(uplink.info, code=code)
 
     def _ask(self) -> None:
-        """Offer the free slots to the task that holds the fewest, of those that may have work."""
+        """Offer the free slots to the task with the fewest running shards, among those that may have work."""
         wants = len(self._free) - self._promised
         uplinks = [uplink for uplink in self._uplinks if uplink not in self._waiting | self._asking]
         if wants > 0 and uplinks and not self._draining:
@@ -138,7 +141,8 @@ class Worker:
         self._ask()
 
     def _begin(self, uplink: Uplink, assignment: Assignment) -> None:
-        """Two tasks may answer for one free slot, and then the later shard goes back."""
+        """Start the shard. Two tasks may answer for one free slot, and then the later shard is handed
+        back."""
         if self._abandoning or not self._free:
             uplink.report(Attempt(assignment, None, None).news("released"))
             return
@@ -147,9 +151,9 @@ class Worker:
         self._running.add(running)
         self._busy_slots += 1
         uplink.watch(attempt := Attempt(assignment, slot, running))
-        self._spawn(self._see_through(uplink, attempt, slot, running))
+        self._spawn(self._await_outcome(uplink, attempt, slot, running))
 
-    async def _see_through(
+    async def _await_outcome(
         self, uplink: Uplink, attempt: Attempt, slot: Slot, running: "asyncio.Task[Outcome]"
     ) -> None:
         given = attempt.assignment
@@ -176,13 +180,13 @@ class Worker:
             if uplink.info.task == task:
                 uplink.pass_on(fragments)
 
-    def _spawn(self, errand: Coroutine[None, None, None]) -> None:
-        task = asyncio.create_task(errand)
-        self._errands.add(task)
+    def _spawn(self, work: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(work)
+        self._background.add(task)
         task.add_done_callback(self._ended)
 
     def _ended(self, task: asyncio.Task[None]) -> None:
-        self._errands.remove(task)
+        self._background.remove(task)
         self._error = self._error or (None if task.cancelled() else task.exception())
         if self._error or self._draining:
             self._changed.set()

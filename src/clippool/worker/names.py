@@ -1,4 +1,4 @@
-"""A worker's default name. Its standing goes by its name, so a restart must not change it."""
+"""A worker's default name. Its reputation is kept by name, so a restart must not change it."""
 
 import fcntl
 import itertools

@@ -1,7 +1,7 @@
-"""Parity groups: a worker hands pieces of each finished record to other workers, who pass them on
-unless it soon says that the record is saved.
+"""Parity groups: a worker sends pieces of each finished record to its peers. They forward the pieces to
+the scheduler, unless the worker soon tells them that the record is saved.
 
-Pieces go as single datagrams. A lost one is just another erasure, and a dead peer delays nothing.
+Each piece is one datagram. A lost one is just another erasure, and a dead peer delays nothing.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ import msgspec
 
 from clippool.wire.work import MAX_ITEMS, Assignment, Fragment, Mailbox, News, Record, WorkerInfo
 
-HOLD_S = 0.1  # at least this long, and at most twice it
+HOLD_S = 0.1  # a piece is held for between one and two times this
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(
@@ -80,9 +80,10 @@ class ParityPeers(asyncio.DatagramProtocol):
     def share(
         self, worker: WorkerInfo, assignment: Assignment, record: Record, group: list[Mailbox]
     ) -> list[Mailbox]:
-        """This worker is one of the K + M. It sends the service the whole record, so it needs no piece.
+        """Send the record's pieces to peers, and return those peers.
 
-        In a fleet of fewer than K + M, peers hold several pieces each. Returns the holders.
+        This worker is one of the K + M, and needs no piece since it sends the service the whole record. In
+        a fleet of fewer than K + M, peers hold several pieces each.
         """
         if not (assignment.parity and (split := _splitter())):
             return []

@@ -68,7 +68,7 @@ def _own_address() -> str:
     trouble = None
     for address in Access.of(None, None, None).addresses():
         try:
-            if address.proxy:  # which may be the only one that can look the node's name up
+            if address.proxy:  # only the proxy may be able to resolve the node's name
                 return address_towards(address.proxy.hostname or "", address.port)
             return address_towards(address.host, address.port)
         except OSError as error:

@@ -48,7 +48,7 @@ def load(task: str) -> Callable[[Shard], Any]:
 
 
 def fingerprint(task: str) -> str:
-    """Of the source of the task's module and, if that is another, of the one that defines its function."""
+    """A hash of the source of the task's module, and of the module that defines its function."""
     digest = hashlib.blake2b(digest_size=6)
     for name in dict.fromkeys([task.partition(":")[0], getattr(load(task), "__module__", None) or ""]):
         if path := getattr(sys.modules.get(name), "__file__", None):
@@ -73,7 +73,7 @@ def describe(error: BaseException) -> str:
 
 
 def _as_named(score: Any, metrics: Sequence[str]) -> Any:
-    """A task may give more metrics than a job asks for, and a plain number is the job's first."""
+    """The score by the job's metrics. Extra metrics are dropped, and a plain number is the first metric."""
     if score is None or not metrics:
         if isinstance(score, Mapping):
             raise Invalid(f"the task gave a dict of {list(score)[:16]}, but the job's spec names no metrics")
@@ -164,7 +164,8 @@ class _Slot:
         if len(self._scores) >= MAX_ROLLOUTS:
             raise Invalid(f"a shard may have at most {MAX_ROLLOUTS:,} scores")
         score = _as_named(score, self._metrics)
-        summarize_rollouts([score])  # a bad score should not cost the rest of the shard
+        # Validate now, so that a bad score fails before the rest of the shard runs.
+        summarize_rollouts([score])
         self._scores.append(score if score is None or self._metrics else float(score))
         STEPS.pack_into(self._steps, 0, len(self._scores))
 

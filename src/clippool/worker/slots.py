@@ -36,7 +36,7 @@ class Slot(Protocol):
     async def prepare(self) -> Mapping[str, str]:
         """Get ready for a shard, and return the fingerprint of each task's code.
 
-        Cancelling `run` leaves the clearing up to this.
+        This also cleans up after a `run` that was cancelled.
         """
 
     async def run(self, task: str, assignment: Assignment) -> Outcome: ...
@@ -89,7 +89,8 @@ class ProcessSlot:
                 *(sys.executable, "-P", "-u", "-m", slot_main.__name__, *map(str, fds), *self._tasks),
                 stdin=subprocess.DEVNULL,
                 pass_fds=fds,
-                start_new_session=True,  # Ctrl-C passes it by, and its own children can be killed with it
+                # So that Ctrl-C does not reach it, and its children can be killed with it.
+                start_new_session=True,
             )
         loaded = await self._read()
         if loaded.error:

@@ -1,4 +1,4 @@
-"""A worker's line to one task's scheduler. Each message carries all of its news that is due."""
+"""A worker's connection to one task's scheduler. Each message carries every status that is due."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,7 @@ from clippool.worker.slots import Slot
 
 CALL_TIMEOUT_S = 5.0
 RETRY_S = 0.25
-GATHER_S = 0.005  # for the slot's next request, which can carry the news
+GATHER_S = 0.005  # a status waits this long, so that the slot's next request can carry it
 REGROUP_S = 2.0
 
 log = logging.getLogger(__name__)
@@ -55,7 +55,7 @@ def _now() -> float:
 class Attempt:
     def __init__(self, assignment: Assignment, slot: Slot | None, running: asyncio.Task[Any] | None) -> None:
         self.assignment, self.slot, self.running = assignment, slot, running
-        self.started_at = self.spoke_at = _now()
+        self.started_at = self.sent_at = _now()
         self.beat_s = min(assignment.beat_s, MAX_BEAT_S)
 
     def news(self, state: Literal["running", "finished", "failed", "released"], **more: Any) -> News:
@@ -65,8 +65,9 @@ class Attempt:
 
 
 @dataclass(slots=True, eq=False)
-class _LastWord:
-    """It is said again until the scheduler has it. A finished record cost real rollouts."""
+class _Final:
+    """An attempt's final status. It is resent until the scheduler has it, since a record cost real
+    rollouts."""
 
     news: News
     due_at: float
@@ -86,18 +87,18 @@ class Uplink:
         self.is_leaving = False
         self._client, self._peers, self._spawn = client, peers, spawn
         self._attempts: dict[Attempt, None] = {}
-        self._last_words: dict[_LastWord, None] = {}
+        self._finals: dict[_Final, None] = {}
         self._fragments: list[Fragment] = []
         self._group: list[Mailbox] = []
         self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = self._spoke_at = math.inf
+        self._timer_at = self._sent_at = math.inf
         self._regrouped_at, self._regroup_s = -math.inf, RETRY_S
         self._tells = 0  # in flight
-        self._is_regrouping = self._is_in_trouble = self._is_closed = False
+        self._is_regrouping = self._is_failing = self._is_closed = False
 
     def __bool__(self) -> bool:
         """Whether it has a record left to hand in."""
-        return any(word.news.record for word in self._last_words)
+        return any(final.news.record for final in self._finals)
 
     @property
     def running(self) -> int:
@@ -110,7 +111,7 @@ class Uplink:
 
     def watch(self, attempt: Attempt) -> None:
         self._attempts[attempt] = None
-        self._speak_by(attempt.spoke_at + attempt.beat_s)
+        self._send_by(attempt.sent_at + attempt.beat_s)
         if attempt.assignment.parity and not self._is_regrouping:
             self._is_regrouping = True
             self._spawn(self._keep_group_fresh())
@@ -119,64 +120,68 @@ class Uplink:
         del self._attempts[attempt]
 
     def report(self, news: News, assignment: Assignment | None = None) -> None:
-        word = _LastWord(news, _now())
+        final = _Final(news, _now())
         if assignment and assignment.parity and news.record:
-            word.holders = self._peers.share(self.info, assignment, news.record, self._group)
-        self._last_words[word] = None
-        self.speak_soon()
+            final.holders = self._peers.share(self.info, assignment, news.record, self._group)
+        self._finals[final] = None
+        self.send_soon()
 
     def pass_on(self, fragments: list[Fragment]) -> None:
         self._fragments = (self._fragments + fragments)[-MAX_ITEMS:]
-        self.speak_soon()
+        self.send_soon()
 
-    def speak_soon(self) -> None:
-        self._speak_by(_now() + GATHER_S)
+    def send_soon(self) -> None:
+        self._send_by(_now() + GATHER_S)
 
-    async def say_last(self) -> None:
-        for word in self._last_words:
-            word.due_at = 0
+    async def flush(self) -> None:
+        for final in self._finals:
+            final.due_at = 0
         await self.tell(timeout_s=MAX_BEAT_S)
 
-    def _speak_by(self, at: float) -> None:
+    def _send_by(self, at: float) -> None:
         if at < self._timer_at and not self._is_closed:
             if self._timer:
                 self._timer.cancel()
             self._timer_at, self._timer = at, asyncio.get_running_loop().call_at(at, self._on_timer)
 
-    def _plan(self) -> None:
-        """A worker whose slots are busy with another task must still be known to this one."""
+    def _set_timer(self) -> None:
+        """Set the timer for the next message. Heartbeats go even with no attempts, so that the worker
+        stays live."""
         if self._timer:
             self._timer.cancel()
         self._timer_at = math.inf
-        beats = [attempt.spoke_at + attempt.beat_s for attempt in self._attempts]
-        words = [word.due_at + word.slack_s for word in self._last_words]
-        self._speak_by(min([*beats, *words, self._spoke_at + 2 * MAX_BEAT_S]))
+        beats = [attempt.sent_at + attempt.beat_s for attempt in self._attempts]
+        finals = [final.due_at + final.slack_s for final in self._finals]
+        self._send_by(min([*beats, *finals, self._sent_at + 2 * MAX_BEAT_S]))
 
     def _on_timer(self) -> None:
         self._timer_at = math.inf
-        if not self._tells:  # a scheduler that is slow to answer needs fewer messages, not more
+        if not self._tells:  # while a message is in flight, send no other: the scheduler may be overloaded
             self._spawn(self._beat())
 
     async def _beat(self) -> None:
         await self.tell()
 
     async def tell(self, wants: int = 0, timeout_s: float = CALL_TIMEOUT_S) -> list[Assignment]:
-        """Returns the new shards. Attempts speak together, so that a busy worker sends few messages."""
+        """Send what is due, and return any new shards. When one attempt's heartbeat is due, all attempts'
+        are sent."""
         now = _now()
-        is_beat = any(now >= attempt.spoke_at + 0.9 * attempt.beat_s for attempt in self._attempts)
+        is_beat = any(now >= attempt.sent_at + 0.9 * attempt.beat_s for attempt in self._attempts)
         attempts = list(self._attempts) if is_beat else []
-        words = [word for word in self._last_words if word.due_at <= now + GATHER_S][: MAX_ITEMS - MAX_SLOTS]
+        finals = [final for final in self._finals if final.due_at <= now + GATHER_S][: MAX_ITEMS - MAX_SLOTS]
         for attempt in attempts:
-            attempt.spoke_at = now
-        for word in words:
-            word.due_at = math.inf
-        news = [word.news for word in words] + [attempt.news("running") for attempt in attempts]
+            attempt.sent_at = now
+        for final in finals:
+            final.due_at = math.inf
+        news = [final.news for final in finals] + [attempt.news("running") for attempt in attempts]
         tell, self._fragments = Tell(self.info, news, self._fragments, self.is_leaving, wants), []
         self._tells += 1
         try:
             orders = _orders(await self.call("/v1/work/tell", tell, timeout_s))
         except Unavailable:
-            orders = [Order(word.news.job, word.news.shard, word.news.attempt, RETRY_S) for word in words]
+            orders = [
+                Order(final.news.job, final.news.shard, final.news.attempt, RETRY_S) for final in finals
+            ]
         except ClippoolError as error:
             if not news or (isinstance(error, Unauthorized) and not isinstance(error, Forbidden)):
                 raise
@@ -184,10 +189,10 @@ class Uplink:
             orders = [Order(each.job, each.shard, each.attempt, None) for each in news]
         finally:
             self._tells -= 1
-        self._obey([order for order in orders if not order.start], attempts, words)
+        self._apply([order for order in orders if not order.start], attempts, finals)
         return [order.start for order in orders if order.start]
 
-    def _obey(self, orders: list[Order], attempts: list[Attempt], words: list[_LastWord]) -> None:
+    def _apply(self, orders: list[Order], attempts: list[Attempt], finals: list[_Final]) -> None:
         beats = {(order.job, order.shard, order.attempt): order.beat_s for order in orders}
         for attempt in attempts:
             given = attempt.assignment
@@ -195,23 +200,24 @@ class Uplink:
                 attempt.beat_s = min(beat_s, MAX_BEAT_S)
             elif attempt.running:
                 attempt.running.cancel()
-        for word in words:
-            if beat_s := beats.get((word.news.job, word.news.shard, word.news.attempt)):
-                word.due_at = _now() + beat_s
-                word.slack_s = 0 if word.holders or self.is_leaving else MAX_BEAT_S
-            elif word in self._last_words:
-                del self._last_words[word]
-                self._peers.recall(self.info, word.news, word.holders)
-        self._plan()
+        for final in finals:
+            if beat_s := beats.get((final.news.job, final.news.shard, final.news.attempt)):
+                final.due_at = _now() + beat_s
+                final.slack_s = 0 if final.holders or self.is_leaving else MAX_BEAT_S
+            elif final in self._finals:
+                del self._finals[final]
+                self._peers.recall(self.info, final.news, final.holders)
+        self._set_timer()
 
     def _peers_wanted(self) -> int:
         parities = (attempt.assignment.parity for attempt in self._attempts)
         return max((sum(parity) - 1 for parity in parities if parity), default=0)
 
     async def _keep_group_fresh(self) -> None:
-        """Workers come and go while a shard runs, and those of a new fleet do not all come at once.
+        """Refresh the parity group while a shard runs, since workers come and go.
 
-        So a group that is too small is asked for again soon, but ever less often: the fleet may be small.
+        A group that is too small is refreshed sooner, with back-off: the fleet may be starting, or just
+        small.
         """
         while wanted := self._peers_wanted():
             known = len(self._group)
@@ -225,18 +231,18 @@ class Uplink:
         self._is_regrouping = False
 
     async def call(self, path: str, message: object, timeout_s: float) -> bytes:
-        self._spoke_at = _now()
-        self._plan()
+        self._sent_at = _now()
+        self._set_timer()
         try:
             answer = await self._client.call("POST", path, encode(message), timeout=timeout_s)
         except Unavailable as error:
-            if not self._is_in_trouble:
+            if not self._is_failing:
                 log.warning("the cluster is not answering, still trying: %s", error)
-            self._is_in_trouble = True
+            self._is_failing = True
             raise
-        if self._is_in_trouble:
+        if self._is_failing:
             log.warning("the cluster is answering again")
-            self._is_in_trouble = False
+            self._is_failing = False
         if answer.status >= 500:
             raise Unavailable(answer.body.decode(errors="replace"))
         return body_of(answer)
