@@ -76,6 +76,7 @@ def _print_comparison(comparison: "Comparison") -> None:
         ("estimates", f"{figure(comparison.estimate_a)} for {a}, {figure(comparison.estimate_b)} for {b}"),
         ("method", comparison.method),
     ]
+    fields += [("stop", sentence) for sentence in comparison.stopped]
     if comparison.other_reading is not None:
         fields.append(("other reading", figure(comparison.other_reading)))
     if comparison.left_out:

@@ -56,7 +56,7 @@ def explain_doubts(
 ) -> Iterator[str]:
     """One sentence on the largest doubt about the reports, and one on what is missing."""
     doubts = [doubt for doubt in result.doubts if is_noticeable(doubt, result.stderr)]
-    if largest := next((doubt for doubt in doubts if doubt.cause != "missing"), None):
+    if largest := next((doubt for doubt in doubts if doubt.cause in _CAUSES), None):
         cause, remedy = _CAUSES[largest.cause]
         if result.by_group:
             remedy = _WITH_GROUPS.get(largest.cause, remedy)

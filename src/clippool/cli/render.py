@@ -11,6 +11,7 @@ from clippool.model.codec import to_json
 from clippool.model.job import Job, Progress
 from clippool.model.result import Failure, GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
+from clippool.model.stop import Goal
 
 MAX_SHOWN_ITEMS = 8
 MAX_SHOWN_FAILURES = 5
@@ -22,6 +23,7 @@ _CLOSED_BY = {
     "inferred": "reports stopped arriving",
     "deadline": "the deadline passed",
     "cancelled": "it was cancelled",
+    "stopped": "it met its goal",
 }
 
 Fields = list[tuple[str, str]]
@@ -91,8 +93,9 @@ def shard_list(shards: ShardSet) -> str:
 
 def _coverage_fields(state: Result | Progress) -> Fields:
     counted, missing = len(state.counted), len(state.missing)
+    planned = counted + missing + (len(state.skipped) + len(state.unused) if isinstance(state, Result) else 0)
     fields = [
-        ("coverage", f"{percent(state.coverage)}  ({counted:,} of {count(counted + missing, 'shard')})")
+        ("coverage", f"{percent(state.coverage)}  ({counted:,} of {count(planned, 'shard')})")
     ]
     if state.rollout_coverage is not None and state.rollout_coverage < state.coverage:
         fields.append(
@@ -146,6 +149,19 @@ def _flag_fields(result: Result) -> Fields:
     ]
 
 
+def _stop_fields(result: Result, goal: Goal | None) -> Fields:
+    if not (stop := result.stop) or not goal:
+        return []
+    where = f"at {count(stop.shards, 'shard')}, look {stop.look} of {stop.looks}"
+    fields = [("stopped" if result.closed_by == "stopped" else "ended", f"{where}: {stop.finding(goal)}")]
+    if stop.difference is not None and stop.interval:
+        within = span(stop.interval, stop.stderr)
+        fields.append(("difference", f"{figure(stop.difference, stop.stderr)}  (95% interval {within})"))
+    fields.append(("guarantee", "first metric only: other metrics and groups do not allow for the looks"))
+    past = ("skipped", result.skipped, "never needed"), ("unused", result.unused, "kept for --from")
+    return fields + [(name, f"{count(len(ids), 'shard')}  ({why})") for name, ids, why in past if ids]
+
+
 def _worker_fields(result: Result) -> Fields:
     named = [
         ("suspect workers", result.suspect_workers, ""),
@@ -185,12 +201,12 @@ def _print_parts(heading: str, parts: Mapping[str, GroupResult | MetricResult]) 
     print_section(header, [row(name, part) for name, part in parts.items()])
 
 
-def print_result(result: Result, title: str | None = None, *, as_json: bool = False) -> None:
+def print_result(result: Result, title: str | None = None, *, as_json: bool = False, goal: Goal | None = None) -> None:
     if as_json:
         print_json(result)
         return
     fields = [("metric", name) for name in list(result.metrics)[:1]]
-    fields += _estimate_fields(result) + _coverage_fields(result)
+    fields += _estimate_fields(result) + _stop_fields(result, goal) + _coverage_fields(result)
     fields += _flag_fields(result)
     if result.short:
         fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
@@ -232,7 +248,7 @@ def print_job(job: Job, *, as_json: bool = False) -> None:
     if as_json:
         print_json(job)
     elif job.result:
-        print_result(job.result, title)
+        print_result(job.result, title, goal=job.spec.stop)
         if job.status == "incomplete":
             print(f"A final result needs {percent(job.spec.min_coverage)} coverage.", end=" ")
             print(f"To run only the missing shards: clippool submit NEW --from {job.id}")

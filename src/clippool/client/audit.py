@@ -13,8 +13,10 @@ from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import Result
 from clippool.model.scores import NO_SCORE
+from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
+from clippool.stopping import Scores, pool_to_goal
 
 # Another processor or numpy build may round the last digits differently.
 RELATIVE_TOLERANCE = 1e-9
@@ -58,7 +60,10 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
     version = job.result.estimator_version
     is_current = version in (None, ESTIMATOR_VERSION)
-    pooled = pool_reports(job.spec, reports)
+    pooled = pool_reports(job.spec, reports, to_goal=job.status != "cancelled")
+    if pooled.closed_by == "stopped":  # the reports past the stop are not among those counted
+        unused = ShardSet.of(job.result.unused & pooled.skipped)
+        pooled = msgspec.structs.replace(pooled, unused=unused, skipped=pooled.skipped - unused)
     if job.status == "final" and is_current:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
     else:
@@ -69,10 +74,14 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
         stored = {name: getattr(job.result, name) for name in (*counts, *(_FIGURES if is_current else ()))}
         recomputed = {name: getattr(pooled, name) for name in counts}
     stored["reports"], recomputed["reports"] = len(job.result.counted), len(reports)
-    if job.status != "cancelled":
+    if job.result.closed_by == "stopped" and not is_current:  # another estimator may stop elsewhere
+        stored, recomputed = {"reports": stored["reports"]}, {"reports": len(reports)}
+    elif job.status != "cancelled":
+        stored["stopped"], recomputed["stopped"] = (one.closed_by == "stopped" for one in (job.result, pooled))
         # Releases before 0.5 held only the first metric to `min_coverage`.
         parts: list[Any] = [pooled, *(pooled.metrics.values() if is_current else ())]
         is_covered = all((one.rollout_coverage or 0) >= job.spec.min_coverage for one in parts)
+        is_covered |= pooled.closed_by == "stopped"
         stored["status"], recomputed["status"] = job.status, "final" if is_covered else "incomplete"
     mismatches = [
         Mismatch(name, stored.get(name), recomputed.get(name))
@@ -101,19 +110,17 @@ def worker_keys(reports: Sequence[CountedReport]) -> NDArray[np.uint64]:
     return np.array([key_of(one.worker) if one.worker else 0 for one in reports], np.uint64)
 
 
-def pool_reports(spec: Spec, reports: Sequence[CountedReport]) -> Result:
+def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
     by_shard = {one.shard: one for one in reversed(reports)}
     reports = [by_shard[shard] for shard in sorted(by_shard)]
     keys = worker_keys(reports)
-    return pool_counted(
-        np.array([one.shard for one in reports], np.int64),
-        values_of(spec, reports),
-        keys,
-        {key: one.worker for key, one in zip(keys.tolist(), reports, strict=True)}.__getitem__,
-        unscored=np.array([one.unscored for one in reports], np.int64),
-        **arguments_of(spec),
-    )
+    shards, unscored = (np.array([getattr(one, name) for one in reports], np.int64) for name in ("shard", "unscored"))
+    values = values_of(spec, reports)
+    name_of = {key: one.worker for key, one in zip(keys.tolist(), reports, strict=True)}.__getitem__
+    if spec.stop and to_goal and reports:
+        return pool_to_goal(spec, Scores(shards, values, keys, unscored), name_of)
+    return pool_counted(shards, values, keys, name_of, unscored=unscored, **arguments_of(spec))
 
 
 def _fields(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:

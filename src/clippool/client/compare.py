@@ -20,6 +20,7 @@ from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.pooling import ESTIMATOR_VERSION
 from clippool.pooling.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
+from clippool.stopping import widened
 
 Z_975 = 1.96
 MAX_CHANGED, PRINTED_CHANGES = 20, 5
@@ -72,6 +73,7 @@ class Comparison(Difference, frozen=True, kw_only=True):
     changed: list[Change] = []  # the paired tasks that moved most
     only_in_a: int = 0  # tasks that the other job did not plan, which the difference leaves out
     only_in_b: int = 0
+    stopped: list[str] = []  # a sentence for each job that has a goal, on where it ended and why
 
     @property
     def method(self) -> str:
@@ -87,6 +89,7 @@ class Comparison(Difference, frozen=True, kw_only=True):
             f"difference: {Difference.__str__(self)}",
             f"estimates: {self.estimate_a:.4g} for {self.a}, {self.estimate_b:.4g} for {self.b}",
             f"method: {self.method}",
+            *self.stopped,
         ]
         for kind, parts in (("group", self.by_group), ("metric", self.metrics)):
             lines += [f"{kind} {name!r}: {part}, {part.finding(self.b)}" for name, part in parts.items()]
@@ -159,12 +162,46 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
                     pairing = pairing if name else _pairing(x, y, own, matched, pairs.left_out)
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
+    headline = _after_looks(headline, a, b)
+    if headlines(a, b)[0] in found:
+        found[headlines(a, b)[0]] = headline
     return Comparison(
         **asdict(headline),
-        **(pairing if headline.paired else {"why_unpaired": why}),
+        **({"paired_by": "shard"} | pairing if headline.paired else {"why_unpaired": why}),
+        stopped=[sentence for job in (a, b) if (sentence := _how_it_stopped(job))],
         a=a.id,
         b=b.id,
         metrics={name: difference for name, difference in found.items() if name and difference},
+    )
+
+
+def _after_looks(found: Difference, a: Job, b: Job) -> Difference:
+    """A job that could stop has had several looks. Against its own baseline, its verdict stands."""
+    stops = [(job, stop) for job in (a, b) if (stop := _final(job).stop)]
+    for job, stop in stops:
+        other, way = (a, 1) if job is b else (b, -1)
+        is_of_first = headlines(a, b)[job is b] in (None, *list(job.spec.metrics or ())[:1])
+        if job.spec.stop and job.spec.stop.baseline == other.id and stop.interval and is_of_first:
+            low, high = sorted(way * end for end in stop.interval)
+            figures = {"difference": way * (stop.difference or 0), "stderr": stop.stderr, "interval": (low, high)}
+            if not found.paired:
+                found = replace(found, paired=True, pairs=len(_final(job).counted), widened={})
+            return replace(found, **figures)
+    if not stops or not found.paired:  # each job's own interval allows for its looks
+        return found
+    width = max(ends[1] - ends[0] for job, _ in stops if (ends := job.spec.first_range))
+    shards = found.pairs if any(stop.shards < job.spec.shards for job, stop in stops) else math.inf
+    z, ends = max(stop.z for _, stop in stops), (min(-width, found.interval[0]), max(width, found.interval[1]))
+    return replace(found, interval=widened(found.difference, found.stderr, found.interval, ends, z, shards))
+
+
+def _how_it_stopped(job: Job) -> str | None:
+    if not job.spec.stop or not (stop := _final(job).stop):
+        return None
+    where = f"stopped at {stop.shards:,} of" if stop.shards < job.spec.shards else "ran all"
+    return (
+        f"{job.id} {where} {job.spec.shards:,} shards: {stop.finding(job.spec.stop)}. "
+        "Only the first metric's interval allows for its looks."
     )
 
 
@@ -246,7 +283,7 @@ def _unpaired(
         return found
     widened: dict[str, float] = {}
     for doubt in (*a.doubts, *b.doubts):
-        cause = doubt.cause if doubt.cause in ("missing", "sizes") else "undecided"
+        cause = doubt.cause if doubt.cause in ("missing", "sizes", "stopped") else "undecided"
         widened[cause] = widened.get(cause, 0) + doubt.below + doubt.above
     readings = [{one for one in (job.estimate, job.other_reading) if one is not None} for job in (a, b)]
     other = max((y - x for x in readings[0] for y in readings[1]), key=lambda one: abs(one - difference))
@@ -271,9 +308,27 @@ def _strata(a: _Counted, b: _Counted, matched: Match) -> tuple[Strata, list[str]
     shares = np.array([own.judged.by_group[name].share for name in names] or [1.0])
     in_both = np.bincount(index, ~apart[lead]) / np.bincount(index)
     shares *= in_both > 0 if own.job.spec.equal_groups else in_both
-    # A task that only one job planned goes in a group past the last, which no figure covers.
-    index[apart[lead]] = other[apart[1 - lead]] = len(shares)
+    past = _past_stops(a, b, matched)
+    if not own.job.spec.equal_groups:  # a stopped job's shares are those of the shards up to its stop
+        shares /= np.bincount(index, ~_past_stop(own.job)) / np.bincount(index)
+    # A task that only one job planned or wanted goes in a group past the last, which no figure covers.
+    index[apart[lead] | past[lead]] = other[apart[1 - lead] | past[1 - lead]] = len(shares)
     return Strata(index[at[lead]], (other, index) if lead else (index, other), shares), names
+
+
+def _past_stop(job: Job) -> NDArray[np.bool_]:
+    past, result = np.zeros(job.spec.shards, bool), _final(job)
+    past[[*result.skipped, *result.unused]] = True
+    return past
+
+
+def _past_stops(a: _Counted, b: _Counted, matched: Match) -> list[NDArray[np.bool_]]:
+    """For each job's shards: whether either job stopped before that task. The rest are a fair sample."""
+    own = [_past_stop(a.job), _past_stop(b.job)]
+    if matched.by == "shard":
+        return [own[0] | own[1]] * 2
+    unpaired = [~np.isin(np.arange(len(past)), at) for past, at in zip(own, matched.at, strict=True)]
+    return [own[side] | (unpaired[side] & own[1 - side].any()) for side in (0, 1)]
 
 
 def _paired(unpaired: Difference, pairs: Pairs, groups: list[str]) -> Difference:

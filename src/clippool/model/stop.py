@@ -36,3 +36,14 @@ class Stop(msgspec.Struct, frozen=True, kw_only=True):
     difference: float | None = None  # this job less the baseline
     stderr: float | None = None  # of the difference
     interval: tuple[float, float] | None = None  # of the difference
+
+    def finding(self, goal: Goal) -> str:
+        if goal.half_width:
+            relation = "within" if self.outcome == "narrow" else "wider than"
+            return f"the interval is {relation} ±{goal.half_width:g}"
+        return {
+            "better": f"it is higher than {goal.baseline}",
+            "worse": f"it is lower than {goal.baseline}",
+            "within": f"it is within {goal.margin:g} of {goal.baseline}",
+            "unmet": f"there is no verdict against {goal.baseline}",
+        }[self.outcome]

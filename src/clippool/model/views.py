@@ -56,7 +56,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     job: str
     shard: int
     name: str | None = None  # of its task, from the spec's `shard_names`
-    state: Literal["counted", "missing", "void", "late"]
+    state: Literal["counted", "missing", "void", "late", "skipped", "unused"]
     group: str | None = None
     report: CountedReport | None = None
     flags: list[str] = []

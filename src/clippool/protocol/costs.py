@@ -8,6 +8,7 @@ from clippool.model.spec import Spec
 
 # Within a factor of three of what `conclude` was measured to take: see journal/260.
 METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
+LOOKS = 10  # a job with a goal pools each look up to its stop, and its differences from the baseline
 MAX_LIGHT_S, MIN_HEAVY_S = 0.01, 0.2
 
 T = TypeVar("T")
@@ -18,7 +19,8 @@ class Heavy(partial[T]):
 
 
 def pooling_s(spec: Spec, reports: int) -> float:
-    return (len(spec.metrics or ()) or 1) * (METRIC_S + reports * VALUE_S + len(spec.groups or ()) * GROUP_S)
+    once_s = METRIC_S + reports * VALUE_S + len(spec.groups or ()) * GROUP_S
+    return (len(spec.metrics or ()) or 1) * once_s * (LOOKS if spec.stop else 1)
 
 
 def is_light(spec: Spec, reports: int) -> bool:

@@ -11,6 +11,7 @@ from clippool.model.job import Cause, Failure
 from clippool.model.spec import Spec
 from clippool.protocol.closing import Arrivals, Ending, infers_end
 from clippool.protocol.comparing import from_bitmap, to_bitmap
+from clippool.protocol.looks import Looks
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.names import Names
 from clippool.protocol.notes import Note, Notes
@@ -54,6 +55,7 @@ class JobReplica:
         self.min_shards = self.spec.min_shards
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
         self._covered: tuple[int, bool] = -1, False
+        self.looks = Looks(self.spec, table) if self.spec.stop else None
         if entry.task_code:
             self.notes.add(Note(task_code=entry.task_code))
         self._next_step()
@@ -161,6 +163,12 @@ class JobReplica:
         """
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
+        due = self._due_with_no_goal(now)
+        if self.looks and (self.spec.close != "hold" or self.ending.ended_at is not None):
+            return min(due, (self.looks.due_at(now, self.is_sealed), "stopped"))
+        return due
+
+    def _due_with_no_goal(self, now: float) -> tuple[float, Reason]:
         table = self.table
         deadline: tuple[float, Reason] = self.opened_at + self.spec.deadline_s, "deadline"
         if table.count < self.min_shards:
@@ -177,6 +185,8 @@ class JobReplica:
     def next_count_to_check(self) -> int:
         """The count of reports at which `due` may next come sooner."""
         count, expect = self.table.count, self.ending.expect
+        if self.looks:
+            return count + 1
         if count < self.min_shards:
             return self.min_shards
         if count == self.spec.shards:

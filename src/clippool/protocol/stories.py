@@ -12,7 +12,7 @@ from clippool.model.views import Explanation, Peek, Provisional, ProvisionalMetr
 from clippool.protocol.job import headline_column
 from clippool.protocol.values import CONFLICTING, Reports
 
-State = Literal["counted", "missing", "void", "late"]
+State = Literal["counted", "missing", "void", "late", "skipped", "unused"]
 
 
 def counted_reports(spec: Spec, reports: Reports, start: int, end: int) -> Iterator[CountedReport]:
@@ -107,7 +107,7 @@ def explain_open(
 
 
 def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
-    """`reports` is the counted ones if the shard is among them, and else the late ones."""
+    """`reports` is the counted ones if the shard is counted or unused, and else the late ones."""
     if not (result := job.result):
         raise ValueError(f"job {job.id} is not closed")
     report = _report_of(job.spec, reports, shard)
@@ -122,6 +122,12 @@ def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
         if report and report.worker in result.suspect_workers:
             text += f" Its worker's reports are unlike the other workers', so {report.worker} is a suspect."
         return _explanation(job.id, job.spec, shard, text, state="counted", report=report, flags=flags)
+    if result.stop and (shard in result.skipped or shard in result.unused):
+        text = f"was not needed, since the job met its goal after {result.stop.shards:,} shards."
+        if report:
+            text += f" It has a report{_by(report)}, which a job with from_job would take over."
+        past: State = "skipped" if shard in result.skipped else "unused"
+        return _explanation(job.id, job.spec, shard, text, state=past, report=report)
     failures = [failure for failure in result.failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, result.redone)
     text = f"had no report when the job closed ({result.closed_by}).{why}"

@@ -85,7 +85,9 @@ class JobReader:
         check_shard(spec, shard)
         answer = await self._jobs.look(key_of(job_id), "reports", shard)
         if isinstance(answer, Closed):
-            fetch = self._jobs.counted if shard in answer.counted else self._jobs.late
+            result = answer.job.result
+            was_sealed = result and (shard in result.counted or shard in result.unused)
+            fetch = self._jobs.counted if was_sealed else self._jobs.late
             reports = Reports()
             with suppress(Expired):
                 reports = await fetch(answer)

@@ -135,10 +135,14 @@ class Look:
         return shares / float(shares.sum())
 
     def _widened(self, mean: float, stderr: float, interval: Ends, ends: Ends) -> Ends:
-        """From 1.96 errors to `z`, and with room for a kind of task that the look has not met."""
-        unseen = UNSEEN_SHARDS / len(self.scores.shard) * (len(self.shards) < self._spec.shards)
-        below, above = (
-            math.hypot(self._z * stderr, room * unseen) - Z_95 * stderr
-            for room in (mean - ends[0], ends[1] - mean)
-        )
-        return max(interval[0] - below, ends[0]), min(interval[1] + above, ends[1])
+        is_early = len(self.shards) < self._spec.shards
+        return widened(mean, stderr, interval, ends, self._z, len(self.scores.shard) if is_early else math.inf)
+
+
+def widened(mean: float, stderr: float, interval: Ends, ends: Ends, z: float, shards: float) -> Ends:
+    """From 1.96 errors to `z`, and with room for a kind of task that so many shards have not met."""
+    below, above = (
+        math.hypot(z * stderr, room * UNSEEN_SHARDS / shards) - Z_95 * stderr
+        for room in (mean - ends[0], ends[1] - mean)
+    )
+    return max(interval[0] - below, ends[0]), min(interval[1] + above, ends[1])
