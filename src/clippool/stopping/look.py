@@ -19,7 +19,11 @@ from clippool.stopping.order import QUORUM, Z_95
 
 Ints = NDArray[np.int64]
 Ends = tuple[float, float]
+Floats = NDArray[np.float64]
+import os
+MINL=int(os.environ.get("MINL",1))
 
+LYING_SHARE = 0.01  # of the workers
 UNSEEN_SHARDS = 4.0  # n shards cannot rule out that about 4 in n tasks lie at the far end of the range
 
 
@@ -104,7 +108,7 @@ class Look:
             if group.estimate is not None
         )
         held = pooled.interval[0] + min(shift, 0), pooled.interval[1] + max(shift, 0)
-        return self._widened(pooled.estimate, pooled.stderr or 0.0, held, self._range)
+        return self._widened(pooled.estimate, pooled.stderr or 0.0, held, self._range, self._side, self._side.estimate)
 
     @cached_property
     def difference(self) -> Paired | None:
@@ -112,7 +116,7 @@ class Look:
         if not (whole := self._baseline) or self.pooled.estimate is None:
             return None
         before = Side._make(part[self.shards] if isinstance(part, np.ndarray) else part for part in whole)
-        after = side_of(self._spec, len(self.shards), self.pooled, *self.scores)
+        after = self._side
         at, strata = (
             np.arange(len(self.shards)),
             Strata(self._group, (self._group, self._group), self._shares),
@@ -121,10 +125,14 @@ class Look:
         if not (found := pairs.difference(range(len(self.sampled)))):
             return None
         width = self._range[1] - self._range[0]
-        interval = self._widened(found.difference, found.stderr, found.interval, (-width, width))
+        interval = self._widened(found.difference, found.stderr, found.interval, (-width, width), after, after.estimate - before.estimate)
         return found._replace(interval=interval)
 
-    @property
+    @cached_property
+    def _side(self) -> Side:
+        return side_of(self._spec, len(self.shards), self.pooled, *self.scores)
+
+    @cached_property
     def _shares(self) -> NDArray[np.float64]:
         """Each group's, in the whole job."""
         shares: NDArray[np.float64] = np.array(
@@ -134,15 +142,37 @@ class Look:
             shares /= np.maximum(self.sampled, 1e-9)
         return shares / float(shares.sum())
 
-    def _widened(self, mean: float, stderr: float, interval: Ends, ends: Ends) -> Ends:
-        is_early = len(self.shards) < self._spec.shards
-        return widened(mean, stderr, interval, ends, self._z, len(self.scores.shard) if is_early else math.inf)
+    def _widened(self, mean: float, stderr: float, interval: Ends, ends: Ends, side: Side, x: Floats) -> Ends:
+        """`x` is each shard's score or difference."""
+        shards = len(self.scores.shard) if len(self.shards) < self._spec.shards else math.inf
+        return widened(mean, stderr, interval, ends, self._z, shards, self._if_some_lie(side, x))
+
+    def _if_some_lie(self, side: Side, x: Floats) -> Ends:
+        """How far up, and how far down, the workers that pull hardest that way have moved the mean.
+
+        In a look most workers have a report or two, which no test can tell from an honest worker's.
+        """
+        kept = side.trusted & ~np.isnan(x)
+        if self._spec.own_scores or not kept.any():
+            return 0.0, 0.0
+        group, x, worker = self._group[kept], x[kept], side.worker[kept]
+        counts = np.bincount(group)[group]
+        terms = (x - np.bincount(group, x)[group] / counts) * self._shares[group] / counts
+        named = np.bincount(np.unique(worker[worker != 0], return_inverse=True)[1], terms[worker != 0])
+        pulls = np.sort(np.concatenate([named, terms[worker == 0]]))
+        liars = max(math.ceil(LYING_SHARE * len(pulls)), MINL)
+        return float(pulls[-liars:].clip(0).sum()), float((-pulls[:liars]).clip(0).sum())
 
 
-def widened(mean: float, stderr: float, interval: Ends, ends: Ends, z: float, shards: float) -> Ends:
-    """From 1.96 errors to `z`, and with room for a kind of task that so many shards have not met."""
+def widened(
+    mean: float, stderr: float, interval: Ends, ends: Ends, z: float, shards: float, lies: Ends = (0.0, 0.0)
+) -> Ends:
+    """From 1.96 errors to `z`, with room for a kind of task that so many shards have not met, or for lies.
+
+    An interval of hypot(z * stderr, 1.96 * b) holds the truth as often in spite of a bias b.
+    """
     below, above = (
-        math.hypot(z * stderr, room * UNSEEN_SHARDS / shards) - Z_95 * stderr
-        for room in (mean - ends[0], ends[1] - mean)
+        math.hypot(z * stderr, max(room * UNSEEN_SHARDS / shards, Z_95 * bias)) - Z_95 * stderr
+        for room, bias in zip((mean - ends[0], ends[1] - mean), lies, strict=True)
     )
     return max(interval[0] - below, ends[0]), min(interval[1] + above, ends[1])

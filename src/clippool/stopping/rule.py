@@ -13,6 +13,8 @@ from clippool.stopping.baseline import unpacked
 from clippool.stopping.look import Ints, Look, Scores
 from clippool.stopping.order import QUORUM, looks_of, order_of, z_of
 
+import os
+HOPE=float(os.environ.get("HOPE",.75))
 
 class Advice(NamedTuple):
     is_met: bool  # these reports meet the goal, so the job will close
@@ -53,12 +55,12 @@ class Rule:
         counts = np.bincount(sizes.searchsorted(places, "right"), minlength=len(self.looks)).cumsum()[:-1]
         return list(sizes[(counts + spare) / sizes >= max(self.spec.min_coverage, QUORUM)].tolist())
 
-    def look(self, shards: Ints, scores: Scores, name_of: Callable[[int], str] = str) -> Look:
+    def look(self, shards: Ints, scores: Scores, name_of: Callable[[int], str] = str, hope: float = 1.0) -> Look:
         """At these shards alone."""
         is_in = np.zeros(self.spec.shards, bool)
         is_in[shards] = True
         own = scores.where(is_in[scores.shard])
-        return Look(self.spec, is_in.nonzero()[0], own, self.z, self._baseline, name_of)
+        return Look(self.spec, is_in.nonzero()[0], own, self.z * hope, self._baseline, name_of)
 
     @cached_property
     def _baseline(self) -> Side | None:
@@ -69,5 +71,5 @@ class Rule:
         own = scores.where(self.place[scores.shard] < size)
         key, state = (size, len(shards) < size), hash((shards.tobytes(), *(part.tobytes() for part in own)))
         if self._known.get(key, (None,))[0] != state:
-            self._known[key] = state, self.look(shards, own).is_met
+            self._known[key] = state, self.look(shards, own, hope=HOPE if len(shards) < size else 1.0).is_met
         return self._known[key][1]
