@@ -67,7 +67,9 @@ def paired(rng, gain, old=None):
     """Tasks differ, and so do their changes."""
     old = rng.random(SHARDS) if old is None else old
     new = rng.beta(10 * old + 1e-9, 10 * (1 - old) + 1e-9)
-    return Tasks(passes(rng, new + 2 * gain * (1 - new if gain > 0 else new)), gain, VERDICT, passes(rng, old))
+    return Tasks(
+        passes(rng, new + 2 * gain * (1 - new if gain > 0 else new)), gain, VERDICT, passes(rng, old)
+    )
 
 
 def breaking(rng, share):
@@ -82,7 +84,9 @@ def grouped(rng, count, against_baseline=False):
     means, ends = rng.uniform(0.05, 0.95, count).repeat(sizes), sizes.cumsum().tolist()
     groups = {f"g{at}": [[end - int(sizes[at]), end - 1]] for at, end in enumerate(ends)}
     rates = rng.beta(8 * means, 8 * (1 - means))
-    tasks = paired(rng, 0.0, rates) if against_baseline else Tasks(passes(rng, rates), means.mean(), Goal(0.03))
+    tasks = (
+        paired(rng, 0.0, rates) if against_baseline else Tasks(passes(rng, rates), means.mean(), Goal(0.03))
+    )
     return tasks._replace(groups=groups)
 
 
@@ -100,7 +104,9 @@ def models_in(folder):
                 found["SWE-bench"][entry["name"]][task] = float(details["resolved"])
     for path in sorted(folder.glob("cruxeval_output.jsonl")):
         for row in map(json.loads, path.read_text().splitlines()):
-            found["CRUXEval"][f"{row['model']} {row['hyperparams']}"][row["example_id"]] = float(row["result"])
+            found["CRUXEval"][f"{row['model']} {row['hyperparams']}"][row["example_id"]] = float(
+                row["result"]
+            )
     return {name: list(models.values()) for name, models in found.items()}
 
 
@@ -162,7 +168,7 @@ def spec_of(rng, tasks, fleet):
 
 
 def run(rng, rule, tasks, fleet):
-    """Gives the reports at the stop, what each shard reported or would have, the shards started, and the time."""
+    """Gives which shards reported, every score and worker, the shards started, and the time."""
     x, took = tasks.scores.copy(), (3 - 2 * tasks.scores) * rng.lognormal(0, fleet.spread, SHARDS)
     worker, is_in, held = rng.integers(LIARS, WORKERS, SHARDS), np.zeros(SHARDS, bool), np.zeros(WORKERS, int)
     idle = deque(range(WORKERS) if fleet.instant else rng.permutation(WORKERS).tolist())
@@ -210,7 +216,13 @@ def trial(arguments):
     x[shard] = x[shard] < 0.5
     other = pool_to_goal(rule.spec, as_scores(np.arange(SHARDS), x, worker, tasks.n), str)
     is_past_bound = not result.missing and abs(other.estimate - result.estimate) > result.clip_bound
-    return not low <= tasks.truth <= high, 1 - dealt / SHARDS, result.stop.outcome != "unmet", stretch, is_past_bound
+    return (
+        not low <= tasks.truth <= high,
+        1 - dealt / SHARDS,
+        result.stop.outcome != "unmet",
+        stretch,
+        is_past_bound,
+    )
 
 
 def main():
@@ -221,14 +233,18 @@ def main():
     parser.add_argument("--only", default="")
     parser.add_argument("--public", type=Path)
     options = parser.parse_args()
-    print("| Case | Intervals missed | Rollouts saved | Goal met | Time, over a whole job's | Past `clip_bound` |")
+    print("| Case | Intervals missed | Rollouts saved | Goal met | Time, relative | Past `clip_bound` |")
     print("|---" * 6 + "|")
     with ProcessPoolExecutor(options.processes) as processes:
         for at, (name, *case) in enumerate(cases(options.public)):
             if options.only in name:
                 trials = [((options.seed, at, job), *case) for job in range(options.jobs)]
-                missed, saved, met, stretch, past = np.array(list(processes.map(trial, trials, chunksize=5))).T
-                figures = f"{missed.mean():.1%} | {saved.mean():.1%} | {met.mean():.0%} | {stretch.mean():.1f}"
+                missed, saved, met, stretch, past = np.array(
+                    list(processes.map(trial, trials, chunksize=5))
+                ).T
+                figures = (
+                    f"{missed.mean():.1%} | {saved.mean():.1%} | {met.mean():.0%} | {stretch.mean():.1f}"
+                )
                 print(f"| {name} | {figures} | {past.sum():.0f} |", flush=True)
 
 

@@ -94,9 +94,7 @@ def shard_list(shards: ShardSet) -> str:
 def _coverage_fields(state: Result | Progress) -> Fields:
     counted, missing = len(state.counted), len(state.missing)
     planned = counted + missing + (len(state.skipped) + len(state.unused) if isinstance(state, Result) else 0)
-    fields = [
-        ("coverage", f"{percent(state.coverage)}  ({counted:,} of {count(planned, 'shard')})")
-    ]
+    fields = [("coverage", f"{percent(state.coverage)}  ({counted:,} of {count(planned, 'shard')})")]
     if state.rollout_coverage is not None and state.rollout_coverage < state.coverage:
         fields.append(
             ("rollout coverage", f"{percent(state.rollout_coverage)}  (some rollouts gave no score)")
@@ -201,13 +199,18 @@ def _print_parts(heading: str, parts: Mapping[str, GroupResult | MetricResult]) 
     print_section(header, [row(name, part) for name, part in parts.items()])
 
 
-def print_result(result: Result, title: str | None = None, *, as_json: bool = False, goal: Goal | None = None) -> None:
+def print_result(
+    result: Result, title: str | None = None, *, as_json: bool = False, goal: Goal | None = None
+) -> None:
     if as_json:
         print_json(result)
         return
     fields = [("metric", name) for name in list(result.metrics)[:1]]
     fields += _estimate_fields(result) + _stop_fields(result, goal) + _coverage_fields(result)
     fields += _flag_fields(result)
+    if earlier := result.earlier_results:
+        risk = f"up to {min(5 * (earlier + 1), 100)}% that one of the {earlier + 1} intervals misses"
+        fields.append(("carried on", f"after {count(earlier, 'earlier result')}: a chance of {risk}"))
     if result.short:
         fields.append(("short", f"{shard_list(result.short)}  (some rollouts lack a score)"))
     fields += _worker_fields(result) + _failure_fields(result.failures)

@@ -138,7 +138,7 @@ class AsyncClient(AsyncClosesOnExit):
         """
         handle, spec = self.job(id), as_spec(spec)
         if spec.get("from_job") is not None:
-            inherited = inherited_from((await self.job(spec["from_job"]).status()).spec)
+            inherited = inherited_from(await self.job(spec["from_job"]).status())
             spec = inherited | spec
         call = _call("PUT", f"/v1/jobs/{id}", to_json(spec), self._nonces.of(id))
         answer = await self._ask(Request(call, self._deadline(timeout)))

@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 
 from clippool.model.errors import Invalid
+from clippool.model.job import Job
 from clippool.model.ranges import Ranges, ranges_of
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import Spec
 
 Shards = Iterable[Any]  # ids, or the API's [first, last] and [first, last, step]
 Moment = datetime | date | timedelta | float | str
@@ -69,9 +69,11 @@ def as_spec(fields: dict[str, Any]) -> dict[str, Any]:
     return spec
 
 
-def inherited_from(old: Spec) -> dict[str, Any]:
+def inherited_from(old: Job) -> dict[str, Any]:
     """What `from_job` supplies. The reports that the old job left out are already gone."""
-    fields: dict[str, Any] = msgspec.to_builtins(old)
+    fields: dict[str, Any] = msgspec.to_builtins(old.spec)
+    if old.result and old.result.closed_by == "stopped":  # the same goal would stop it again at once
+        del fields["stop"]
     return {name: value for name, value in fields.items() if not name.startswith("without_")}
 
 

@@ -30,6 +30,7 @@ _HISTORY = {
     "task_code",
     "convicted_workers",
     "unvouched_workers",
+    "earlier_results",
 }
 # A job that is not final publishes no figure but these.
 _COUNTS = ("coverage", "counted", "missing")
@@ -77,7 +78,9 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
     if job.result.closed_by == "stopped" and not is_current:  # another estimator may stop elsewhere
         stored, recomputed = {"reports": stored["reports"]}, {"reports": len(reports)}
     elif job.status != "cancelled":
-        stored["stopped"], recomputed["stopped"] = (one.closed_by == "stopped" for one in (job.result, pooled))
+        stored["stopped"], recomputed["stopped"] = (
+            one.closed_by == "stopped" for one in (job.result, pooled)
+        )
         # Releases before 0.5 held only the first metric to `min_coverage`.
         parts: list[Any] = [pooled, *(pooled.metrics.values() if is_current else ())]
         is_covered = all((one.rollout_coverage or 0) >= job.spec.min_coverage for one in parts)
@@ -115,7 +118,9 @@ def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool 
     by_shard = {one.shard: one for one in reversed(reports)}
     reports = [by_shard[shard] for shard in sorted(by_shard)]
     keys = worker_keys(reports)
-    shards, unscored = (np.array([getattr(one, name) for one in reports], np.int64) for name in ("shard", "unscored"))
+    shards, unscored = (
+        np.array([getattr(one, name) for one in reports], np.int64) for name in ("shard", "unscored")
+    )
     values = values_of(spec, reports)
     name_of = {key: one.worker for key, one in zip(keys.tolist(), reports, strict=True)}.__getitem__
     if spec.stop and to_goal and reports:

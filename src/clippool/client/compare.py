@@ -183,7 +183,11 @@ def _after_looks(found: Difference, a: Job, b: Job) -> Difference:
         is_of_first = headlines(a, b)[job is b] in (None, *list(job.spec.metrics or ())[:1])
         if job.spec.stop and job.spec.stop.baseline == other.id and stop.interval and is_of_first:
             low, high = sorted(way * end for end in stop.interval)
-            figures = {"difference": way * (stop.difference or 0), "stderr": stop.stderr, "interval": (low, high)}
+            figures = {
+                "difference": way * (stop.difference or 0),
+                "stderr": stop.stderr,
+                "interval": (low, high),
+            }
             if not found.paired:
                 found = replace(found, paired=True, pairs=len(_final(job).counted), widened={})
             return replace(found, **figures)
@@ -191,7 +195,10 @@ def _after_looks(found: Difference, a: Job, b: Job) -> Difference:
         return found
     width = max(ends[1] - ends[0] for job, _ in stops if (ends := job.spec.first_range))
     shards = found.pairs if any(stop.shards < job.spec.shards for job, stop in stops) else math.inf
-    z, ends = max(stop.z for _, stop in stops), (min(-width, found.interval[0]), max(width, found.interval[1]))
+    z, ends = (
+        max(stop.z for _, stop in stops),
+        (min(-width, found.interval[0]), max(width, found.interval[1])),
+    )
     return replace(found, interval=widened(found.difference, found.stderr, found.interval, ends, z, shards))
 
 

@@ -119,3 +119,4 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     stop: Stop | None = None  # for a final job with a goal, met or not
     skipped: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and never reported
     unused: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and kept for `from_job`
+    earlier_results: int = 0  # as in the spec. Each is one more chance of 5% that some interval missed

@@ -107,6 +107,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     equal_groups: bool = False  # each group has the same share of the job, whatever its size
     shard_names: list[ShardName] | None = None  # of the task that each shard runs, from shard 0 on
     stop: Goal | None = None
+    earlier_results: int = 0  # the service counts the final jobs that this one carries on, by `from_job`
 
 
 _NAMES = _Fields.__struct_fields__

@@ -45,7 +45,8 @@ class Submission(NamedTuple):
     @classmethod
     def parse(cls, body: bytes) -> "Submission":
         given = from_json(body, dict[str, Any])
-        # A copied spec has baseline_scores, but only the service may set them.
+        # A copied spec has earlier_results and baseline_scores, but only the service may set them.
+        given.pop("earlier_results", None)
         if isinstance(given.get("stop"), dict):
             given["stop"].pop("baseline_scores", None)
         _check_size(given)
@@ -71,7 +72,7 @@ class Submission(NamedTuple):
     def check_same(self, job_id: str, known: Spec, accepted_in_format: int = FORMAT) -> None:
         """Raises `Conflict` unless this is the known job's spec, under the defaults of the format that
         accepted it."""
-        asked = self.completed_from(known)
+        asked = msgspec.structs.replace(self.completed_from(known), earlier_results=known.earlier_results)
         if accepted_in_format == 1 and self.given.get("close") is None:
             asked = msgspec.structs.replace(asked, close="auto")
         if differing := differences(asked, known, Spec.__struct_fields__):

@@ -164,7 +164,7 @@ class JobReplica:
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
         due = self._due_with_no_goal(now)
-        if self.looks and (self.spec.close != "hold" or self.ending.ended_at is not None):
+        if self.looks:
             return min(due, (self.looks.due_at(now, self.is_sealed), "stopped"))
         return due
 

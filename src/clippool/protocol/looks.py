@@ -3,6 +3,7 @@
 import math
 
 from clippool.model.spec import Spec
+from clippool.protocol.costs import pooling_s
 from clippool.protocol.tables import Table
 from clippool.stopping import Rule, Scores
 
@@ -23,10 +24,14 @@ class Looks:
             if not (readable := self.rule.readable(places)):
                 return math.inf
             count = int((places < readable[-1]).sum())
-            read_at = self._at + (LATER_S if count == self._count else SOON_S)
+            read_at = self._at + max(LATER_S if count == self._count else SOON_S, self._rest_s(count))
             if read_at > now and not is_sealed and not self._is_met:
                 return read_at
             self._edit, self._at, self._count = table.edit, now, count
             rows = {name: table.column(name) for name in Scores._fields}
             self._is_met = bool(self.rule.met_at(Scores.of_rows(self.rule.spec, rows)))
         return -math.inf if self._is_met else now + LATER_S
+
+    def _rest_s(self, reports: int) -> float:
+        """The whole result costs about ten looks, so reading takes about a tenth of the loop at most."""
+        return pooling_s(self.rule.spec, reports)

@@ -17,6 +17,7 @@ from clippool.protocol.job import headline_column
 from clippool.protocol.names import distinct
 from clippool.protocol.notes import Note
 from clippool.protocol.values import CONFLICTING, Closed, Entry, Redo, Reports
+from clippool.stopping import Scores, pool_to_goal
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
 
@@ -57,6 +58,16 @@ def pool_reports(spec: Spec, reports: Reports) -> Result:
     )
 
 
+def _final_result(spec: Spec, reports: Reports, is_covered: bool) -> Result | None:
+    """A goal that these reports meet stops the job, whatever sealed it."""
+    if not spec.stop or not reports.rows:
+        return pool_reports(spec, reports) if is_covered else None
+    result = pool_to_goal(spec, Scores.of_rows(spec, reports.array), reports.names.__getitem__)
+    conflicting = ShardSet.of(_conflicting(reports) & result.counted)
+    is_final = is_covered or result.closed_by == "stopped"
+    return replace(result, flags=result.flags | {"conflicting": conflicting}) if is_final else None
+
+
 def _conflicting(reports: Reports) -> ShardSet:
     rows = reports.array
     return ShardSet.of_sorted(rows["shard"][rows["attempt"] >= CONFLICTING])
@@ -86,15 +97,16 @@ def _without_figures(spec: Spec, reports: Reports) -> Result:
 
 def conclude(sealed: Sealed, closed_ms: int) -> Closed:
     entry, note, reports = sealed.entry, sealed.note, sealed.reports
-    status: Status = (
-        "cancelled" if sealed.cause == "cancelled" else "final" if sealed.is_covered else "incomplete"
-    )
+    pooled = None if sealed.cause == "cancelled" else _final_result(entry.spec, reports, sealed.is_covered)
+    status: Status = "final" if pooled else "cancelled" if sealed.cause == "cancelled" else "incomplete"
     if status == "incomplete" and sealed.cause != "deadline":
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
+    result = pooled or _without_figures(entry.spec, reports)
     result = replace(
-        (pool_reports if status == "final" else _without_figures)(entry.spec, reports),
+        result,
         failures=note.failures,
-        closed_by=sealed.cause,
+        closed_by=result.closed_by or sealed.cause,
+        earlier_results=entry.spec.earlier_results,
         closed_at=iso_time(closed_ms),
         redone=redone(sealed.redos),
         task_code=note.task_code if len(note.task_code) > 1 else {},
@@ -115,6 +127,13 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         [redo.request for redo in sealed.redos if redo.request],
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
     )
+
+
+def without_unused(closed: Closed, sealed: Reports) -> Reports:
+    """A job keeps the reports past its stop with those that it counted."""
+    if not closed.spec.stop or not (result := closed.job.result) or not result.unused:
+        return sealed
+    return replace(sealed, rows=sealed.array[np.isin(sealed.array["shard"], list(result.counted))].tobytes())
 
 
 def task_code_of(closed: Closed, reports: Reports) -> dict[str, list[str]]:

@@ -31,6 +31,7 @@ class _Rules(msgspec.Struct):
 
 class _Fates(msgspec.Struct):
     missing: list[tuple[int, int]]
+    skipped: list[tuple[int, int]] = []
     redone: list[Redone] = []
 
 
@@ -97,7 +98,7 @@ class Outlines:
             body.id,
             closed.closed_ms,
             self._spec(body.spec),
-            _edges_of(body.result.missing),
+            _edges_of(sorted(body.result.missing + body.result.skipped)),
             (*body.result.redone,),
             body.owner,
             closed.format,

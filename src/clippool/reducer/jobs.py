@@ -5,6 +5,7 @@ import io
 from collections import OrderedDict
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,7 +17,7 @@ from clippool.model.job import Failure
 from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
-from clippool.model.submission import Submission
+from clippool.model.submission import Submission, check_goal
 from clippool.model.takeover import are_taken_over, check_rollouts, spec_taking_over
 from clippool.protocol.closing import check_expected
 from clippool.protocol.judging import out_of_range
@@ -34,6 +35,7 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Call, Quorum
+from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 
@@ -60,7 +62,7 @@ class Jobs:
         self, state: State, quorum: Quorum, maps: Maps, peers: Peers, ports: Ports, tuning: Tuning
     ) -> None:
         self._state, self._quorum, self._maps, self._peers, self._tuning = state, quorum, maps, peers, tuning
-        self._clock, self._random = ports.clock, ports.random
+        self._clock, self._random, self._offload = ports.clock, ports.random, ports.offload
         self._entries: OrderedDict[int, Entry] = OrderedDict()  # of other partitions: an entry never changes
         self._entry_bytes = 0
 
@@ -141,8 +143,16 @@ class Jobs:
         )
         if spec.seed is None:
             spec = replace(spec, seed=self._random.getrandbits(53))
+        if spec.from_job:
+            check_goal(spec)
+            spec = replace(
+                spec,
+                earlier_results=earlier_results(spec, (await self._closed(spec.from_job, "from_job")).job),
+            )
         if not self._maps.current.all_know(spec):
             raise Unavailable(f"{spec.new_features[-1]} needs every node to be upgraded", 10)
+        if spec.stop and spec.stop.baseline:
+            spec = await self._with_baseline(spec, spec.stop.baseline)
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         digest = reports.digest() if reports.rows else NO_REPORTS
@@ -150,6 +160,19 @@ class Jobs:
             Entry(job_id, stored, self._clock.wall_ns() // 10**6, nonce, owner, digest, task_code),
             reports,
         )
+
+    async def _closed(self, job_id: str, field: str) -> Closed:
+        found = await self.look(key_of(job_id), "count")
+        if not isinstance(found, Closed):
+            why = "is still running; wait for it or cancel it" if found[0].step else "does not exist"
+            raise Invalid(f"{field}: job {job_id} {why}")
+        return found
+
+    async def _with_baseline(self, spec: Spec, job_id: str) -> Spec:
+        closed = await self._closed(job_id, "stop.baseline")
+        check_baseline(spec, baseline := closed.job)
+        scores = Scores.of_rows(baseline.spec, (await self.counted(closed)).array)
+        return await self._offload(partial(with_baseline, spec, baseline, scores))
 
     async def _take_over(self, asked: Submission) -> tuple[Spec, Reports, dict[str, list[str]]]:
         old_id = asked.spec.from_job or ""

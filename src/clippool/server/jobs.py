@@ -15,6 +15,7 @@ from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import Close, Redo
+from clippool.protocol.outcome import without_unused
 from clippool.protocol.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
@@ -129,7 +130,9 @@ def routes(reducer: Reducer) -> list[Route]:
         closed = await reading.with_reports(job_id := request.params["id"])
 
         async def render() -> LargeBody:
-            return await LargeBody.of(rendering.reports(closed.spec, await jobs.counted(closed)))
+            return await LargeBody.of(
+                rendering.reports(closed.spec, without_unused(closed, await jobs.counted(closed)))
+            )
 
         return Response(await (turns.once(job_id, render) if _is_large(closed.spec) else render()))
 

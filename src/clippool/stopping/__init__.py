@@ -1,8 +1,20 @@
 """Stop a job at the first planned look that meets its goal. `docs/stopping.md` has the method. No I/O."""
 
+from clippool.stopping.baseline import check_baseline
 from clippool.stopping.look import Scores, widened
 from clippool.stopping.order import looks_of, order_of
-from clippool.stopping.result import pool_to_goal, with_baseline
+from clippool.stopping.result import earlier_results, pool_to_goal, with_baseline
 from clippool.stopping.rule import Advice, Rule
 
-__all__ = ["Advice", "Rule", "Scores", "looks_of", "order_of", "pool_to_goal", "widened", "with_baseline"]
+__all__ = [
+    "Advice",
+    "Rule",
+    "Scores",
+    "check_baseline",
+    "earlier_results",
+    "looks_of",
+    "order_of",
+    "pool_to_goal",
+    "widened",
+    "with_baseline",
+]

@@ -20,8 +20,6 @@ from clippool.stopping.order import QUORUM, Z_95
 Ints = NDArray[np.int64]
 Ends = tuple[float, float]
 Floats = NDArray[np.float64]
-import os
-MINL=int(os.environ.get("MINL",1))
 
 LYING_SHARE = 0.01  # of the workers
 UNSEEN_SHARDS = 4.0  # n shards cannot rule out that about 4 in n tasks lie at the far end of the range
@@ -108,7 +106,9 @@ class Look:
             if group.estimate is not None
         )
         held = pooled.interval[0] + min(shift, 0), pooled.interval[1] + max(shift, 0)
-        return self._widened(pooled.estimate, pooled.stderr or 0.0, held, self._range, self._side, self._side.estimate)
+        return self._widened(
+            pooled.estimate, pooled.stderr or 0.0, held, self._range, self._side, self._side.estimate
+        )
 
     @cached_property
     def difference(self) -> Paired | None:
@@ -125,7 +125,14 @@ class Look:
         if not (found := pairs.difference(range(len(self.sampled)))):
             return None
         width = self._range[1] - self._range[0]
-        interval = self._widened(found.difference, found.stderr, found.interval, (-width, width), after, after.estimate - before.estimate)
+        interval = self._widened(
+            found.difference,
+            found.stderr,
+            found.interval,
+            (-width, width),
+            after,
+            after.estimate - before.estimate,
+        )
         return found._replace(interval=interval)
 
     @cached_property
@@ -160,7 +167,7 @@ class Look:
         terms = (x - np.bincount(group, x)[group] / counts) * self._shares[group] / counts
         named = np.bincount(np.unique(worker[worker != 0], return_inverse=True)[1], terms[worker != 0])
         pulls = np.sort(np.concatenate([named, terms[worker == 0]]))
-        liars = max(math.ceil(LYING_SHARE * len(pulls)), MINL)
+        liars = math.ceil(LYING_SHARE * len(pulls))
         return float(pulls[-liars:].clip(0).sum()), float((-pulls[:liars]).clip(0).sum())
 
 

@@ -12,6 +12,7 @@ from clippool.model.result import Doubt, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.model.stop import Stop
+from clippool.model.submission import differences
 from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
 from clippool.stopping.baseline import check_baseline, packed, side_of
 from clippool.stopping.look import Look, Scores
@@ -37,6 +38,12 @@ def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
         replace(baseline.spec, metrics=None, value_range=(low, high)), spec.shards, judged, *scores
     )
     return replace(spec, stop=replace(spec.stop, baseline_scores=packed(side)))
+
+
+def earlier_results(spec: Spec, old: Job) -> int:
+    """For a job with `from_job`. Mending a result is no second look, but moving where it ends is."""
+    ends_elsewhere = spec.shards != old.spec.shards or bool(differences(spec, old.spec, ("stop",)))
+    return old.spec.earlier_results + (old.status == "final" and ends_elsewhere)
 
 
 def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> Result:

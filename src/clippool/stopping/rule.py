@@ -13,8 +13,8 @@ from clippool.stopping.baseline import unpacked
 from clippool.stopping.look import Ints, Look, Scores
 from clippool.stopping.order import QUORUM, looks_of, order_of, z_of
 
-import os
-HOPE=float(os.environ.get("HOPE",.75))
+HOPE = 0.75  # a look is waited for if its first reports meet the goal with this share of its z
+
 
 class Advice(NamedTuple):
     is_met: bool  # these reports meet the goal, so the job will close
@@ -55,7 +55,9 @@ class Rule:
         counts = np.bincount(sizes.searchsorted(places, "right"), minlength=len(self.looks)).cumsum()[:-1]
         return list(sizes[(counts + spare) / sizes >= max(self.spec.min_coverage, QUORUM)].tolist())
 
-    def look(self, shards: Ints, scores: Scores, name_of: Callable[[int], str] = str, hope: float = 1.0) -> Look:
+    def look(
+        self, shards: Ints, scores: Scores, name_of: Callable[[int], str] = str, hope: float = 1.0
+    ) -> Look:
         """At these shards alone."""
         is_in = np.zeros(self.spec.shards, bool)
         is_in[shards] = True
