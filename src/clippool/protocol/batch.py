@@ -225,13 +225,15 @@ class Batch:
         self._conclude(part, None)
         return part.places
 
-    def review(self, health: PeerHealth, now: float) -> list[tuple[str, Doubt]]:
+    def review(
+        self, health: PeerHealth, now: float, relay_silent_s: float = RELAY_SILENT_S
+    ) -> list[tuple[str, Doubt]]:
         """Make the rows that are stuck `unsent` again, or give them up."""
         doubts = []
         for part in list(self._parts):
             lag_s, waited_s = max(map(health.lag_s, part.reducers)), now - part.sent_at
             if part.is_relayed:  # what a relay does not settle goes straight to the replicas
-                is_silent = min(waited_s, health.unheard_s(part.reducers[0])) > RELAY_SILENT_S + 2 * lag_s
+                is_silent = min(waited_s, health.unheard_s(part.reducers[0])) > relay_silent_s + 2 * lag_s
                 if is_silent or part.is_stuck(health) or waited_s > CALL_TIMEOUT_S + 8 * lag_s:
                     self.unsent += filter(len, [self._give_up_on(part)])
                 continue

@@ -12,7 +12,7 @@ from functools import partial
 
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.report import Receipt, Refusal, packed
-from clippool.protocol.batch import RELAY_SILENT_S, VOTES, Batch, Routes
+from clippool.protocol.batch import VOTES, Batch, Routes
 from clippool.protocol.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
 from clippool.protocol.messages import Ack, Forward, Nothing, Vote
 from clippool.protocol.partitions import PartitionMap
@@ -249,6 +249,8 @@ class Ingest:
 
     def _on_answer(self, batch: Batch, reducer: str, parts: list[Part], answer: object) -> None:
         if batch in self._batches:
+            if parts[0].is_relayed and isinstance(answer, Ack):
+                self._relays.note_answer(self._now() - parts[0].sent_at)
             is_stuck = batch.on_answer(reducer, parts, answer, self._peers)
             if batch.is_settled:
                 self._answer(batch)
@@ -262,12 +264,12 @@ class Ingest:
     def _review(self, batch: Batch) -> None:
         self._retrying.discard(batch)
         if gathered := self._batches.get(batch):
-            for reducer, doubt in batch.review(self._peers, self._now()):
+            for reducer, doubt in batch.review(self._peers, self._now(), self._relays.silent_s):
                 self._peers.tell(reducer, doubt)
             if gathered.is_forwarded:
                 batch.hand_back()
             for reducer in batch.awaited if batch.unsent else ():
-                if self._peers.unheard_s(reducer) > RELAY_SILENT_S:
+                if self._peers.unheard_s(reducer) > self._relays.silent_s:
                     self._relays.note_missed(reducer, self._now())
             self._send(batch, self._routes)
 

@@ -7,7 +7,7 @@ each reducer has its own relay in every arc: 26 frames for each of 144 reducers.
 
 import math
 
-from clippool.protocol.batch import Routes
+from clippool.protocol.batch import RELAY_SILENT_S, Routes
 from clippool.protocol.layout import arcs_of, ring_of
 from clippool.protocol.partitions import PartitionMap
 from clippool.reducer.peers import Peers
@@ -15,6 +15,7 @@ from clippool.reducer.peers import Peers
 ARCS_FROM_REDUCERS = 25
 MAX_SHARED_BYTES_PER_S = 16 * 2**20  # of the whole cluster's reports: about a tenth of the one relay's time
 MAX_SHARED_LAG_S = 0.005
+SMOOTHING = 1 / 16
 
 
 class Relays:
@@ -23,6 +24,18 @@ class Relays:
         self._choices: list[list[str]] = []  # each arc, from this reducer's usual relay on
         self._missed_at: dict[str, float] = {}
         self._chosen: tuple[list[str], Routes] | None = None
+        self._round_trip_s = 0.0
+
+    @property
+    def silent_s(self) -> float:
+        """After this long, a relay counts as missed. Like TCP's time-out, it follows the round trips.
+
+        Its rows then go again in many thin frames, so a fixed time would let a busy cluster swamp itself.
+        """
+        return RELAY_SILENT_S + 4 * self._round_trip_s
+
+    def note_answer(self, round_trip_s: float) -> None:
+        self._round_trip_s += SMOOTHING * (round_trip_s - self._round_trip_s)
 
     def set_map(self, partition_map: PartitionMap) -> None:
         self._map, self._choices, self._chosen = partition_map, [], None

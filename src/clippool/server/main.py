@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import gc
+import importlib
 import logging
 import os
 import random
@@ -126,6 +127,7 @@ async def _serve(settings: ReducerSettings) -> None:
     loop.add_signal_handler(signal.SIGINT, stop.set)
     supervised.serve(reducer)
     _keep_heap_warm()
+    importlib.import_module("numpy.ma")  # or the first pooling would, in a stall of up to 0.2 s
     gc.collect()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
