@@ -62,9 +62,7 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
     version = job.result.estimator_version
     is_current = version in (None, ESTIMATOR_VERSION)
     pooled = pool_reports(job.spec, reports, to_goal=job.status != "cancelled")
-    if pooled.closed_by == "stopped":  # the reports past the stop are not among those counted
-        unused = ShardSet.of(job.result.unused & pooled.skipped)
-        pooled = msgspec.structs.replace(pooled, unused=unused, skipped=pooled.skipped - unused)
+    pooled = with_unused(pooled, job.result.unused)
     if job.status == "final" and is_current:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
     else:
@@ -126,6 +124,12 @@ def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool 
     if spec.stop and to_goal and reports:
         return pool_to_goal(spec, Scores(shards, values, keys, unscored), name_of)
     return pool_counted(shards, values, keys, name_of, unscored=unscored, **arguments_of(spec))
+
+
+def with_unused(pooled: Result, unused: ShardSet) -> Result:
+    """The counted reports do not show which of the shards past a stop have a report."""
+    unused = ShardSet.of(unused & pooled.skipped)
+    return msgspec.structs.replace(pooled, unused=unused, skipped=pooled.skipped - unused)
 
 
 def _fields(value: Any, path: str = "") -> Iterator[tuple[str, Any]]:

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.client import AsyncClient
-from clippool.client.audit import pool_reports
+from clippool.client.audit import pool_reports, with_unused
 from clippool.model.errors import ClippoolError
 from clippool.model.job import Job, Result
 from clippool.model.report import CountedReport
@@ -32,6 +32,7 @@ MAX_SHOWN_FAULTS = 3
 MAX_QUOTED_CHARS = 100
 HISTORY = (
     "closed_by",
+    "earlier_results",
     "closed_at",
     "failures",
     "redone",
@@ -131,7 +132,7 @@ def why_not_pooled(result: Result, spec: Spec, reports: list[CountedReport]) -> 
         return "its reports are not one for each counted shard"
     if not _can_pool(result):
         return None
-    expected = pool_reports(spec, reports)
+    expected = with_unused(pool_reports(spec, reports), result.unused)
     # Only the service knows how the job closed, and of the reports that did not count.
     flags = expected.flags | {"conflicting": result.flags.get("conflicting", expected.flags["conflicting"])}
     found, wanted = msgspec.structs.asdict(result) | result.flags, msgspec.structs.asdict(expected) | flags

@@ -111,6 +111,18 @@ def _short(job: Story) -> Any:
     return any(report.get("unscored") for report in job.counted_reports)
 
 
+def _stopped(job: Story) -> Any:
+    return job.is_stopped and job.unused and job.result["skipped"]
+
+
+def _baseline_of(job: Story) -> Any:
+    return job.spec.get("stop", {}).get("baseline")
+
+
+def _stop(**fields: Any) -> Forge:
+    return _edit("put get cancel", lambda body, _: body["result"]["stop"].update(fields))
+
+
 def _void_shard(job: Story) -> int:
     return shards_of(job.redone[0]["shards"])[0]
 
@@ -179,6 +191,22 @@ FORGERIES: list[tuple[str, Callable[[Story], Any], Forge]] = [
     ("void_stays_void", _redone, _also(lambda job: _answered(job, shard=_void_shard(job), generation=0))),
     ("heir_has_the_counted_reports", _heir, _drop(range(20))),
     ("heir_has_the_late_reports", _heir, _drop(range(40, 48))),
+    ("shards_add_up", _stopped, _result(skipped=[])),
+    ("saved_is_counted", _stopped, _result(unused=[])),
+    ("status_fits_coverage", _stopped, _stop(shards=299)),
+    ("closed_for_a_reason", _partial, _result(closed_by="stopped")),
+    ("figures_follow_from_reports", _stopped, _stop(z=1.0)),
+    ("stop_is_at_a_planned_look", _stopped, _stop(shards=101)),
+    ("stop_is_at_a_planned_look", _stopped, _result(counted=[[0, 99]], missing=[])),
+    ("stop_is_at_a_planned_look", _stopped, _result(closed_by="map_ended")),
+    ("stop_met_its_goal", _stopped, _stop(interval=[-1, 1])),
+    ("stop_met_its_goal", _stopped, _stop(outcome="unmet")),
+    (
+        "baseline_is_the_named_job",
+        _baseline_of,
+        _edit("put", lambda body, _: body["spec"]["stop"].pop("baseline_scores"), running=True),
+    ),
+    ("carrying_on_is_said", lambda job: job.result.get("earlier_results"), _result(earlier_results=0)),
     ("answers_are_documented", _final, _again(status=500)),
     ("answers_are_documented", _final, _again(status=503)),
     ("receipts_add_up", _final, _also(lambda job: _answered(job, "", 2))),
@@ -210,7 +238,8 @@ def _is_caught(history: History, name: str, fits: Callable[[Story], Any], forge:
 
     jobs = [job for job in history.jobs.values() if job.closed_views and job.running and fits(job)]
     for job in sorted(jobs, key=lambda job: job.spec["shards"] > 400)[:CANDIDATES]:
-        kin = history.jobs.get(job.spec["from_job"] or (job.spec["labels"] or {}).get("twin_of", ""))
+        twin = (job.spec["labels"] or {}).get("twin_of", "")
+        kin = history.jobs.get(job.spec["from_job"] or _baseline_of(job) or twin)
         context = [*history.noted("start"), *(_calls_of(kin) if kin else [])]
         context.append(replace(job.closed, op="sweep", job=None, sent=_sweep([]), status=NO_ANSWER))
         calls = _calls_of(job)

@@ -112,6 +112,14 @@ class Story:
         return set(shards_of(self.result["counted"]))
 
     @cached_property
+    def unused(self) -> set[int]:
+        return set(shards_of(self.result.get("unused", [])))
+
+    @property
+    def is_stopped(self) -> bool:
+        return bool(self.result["closed_by"] == "stopped")
+
+    @cached_property
     def counted_reports(self) -> list[Json]:
         return next((call.json["reports"] for call in self.of("counted", 200)), [])
 

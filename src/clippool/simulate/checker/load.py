@@ -15,7 +15,7 @@ from typing import Any
 
 from clippool.client.address import Access
 from clippool.model.errors import Invalid
-from clippool.simulate.checker import crowd, reruns, spools, stories
+from clippool.simulate.checker import crowd, reruns, spools, stops, stories
 from clippool.simulate.checker.fleet import PROCESSES, TASK_WORKERS, Fleet
 from clippool.simulate.checker.history import NO_ANSWER, Call
 from clippool.simulate.checker.recorder import RETRY_S, Recorder
@@ -53,6 +53,9 @@ MIX: dict[Plot, tuple[float, str]] = {
     reruns.redone: (3, "redo"),
     reruns.redone_in_a_race: (6, "redo"),
     reruns.with_groups_and_metrics: (2, "redo"),
+    stops.stopped_then_carried_on: (2, "half_width"),
+    stops.stopped_at_a_width: (2, "half_width"),
+    stops.stopped_on_a_verdict: (2, "half_width"),
 }
 
 

@@ -4,7 +4,16 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from clippool.simulate.checker.history import History
-from clippool.simulate.checker.rules import answers, closing, counting, figures, keeping, reruns, stored
+from clippool.simulate.checker.rules import (
+    answers,
+    closing,
+    counting,
+    figures,
+    keeping,
+    reruns,
+    stopping,
+    stored,
+)
 from clippool.simulate.checker.rules.registry import FOR_CLOSED_JOBS, FOR_HISTORY, FOR_JOBS
 
 __all__ = [
@@ -16,6 +25,7 @@ __all__ = [
     "figures",
     "keeping",
     "reruns",
+    "stopping",
     "stored",
     "violations",
 ]

@@ -30,8 +30,9 @@ def _scored_share(job: Story) -> float:
 @for_closed_jobs
 def status_fits_coverage(job: Story, _: History) -> Findings:
     status, result = job.status, job.result
-    spare = _scored_share(job) - job.spec["min_coverage"]
-    slack = ROUNDING if any(one.get("unscored") for one in job.counted_reports) else 0
+    wanted = result["stop"]["shards"] / job.spec["shards"] if job.is_stopped else 1
+    spare = _scored_share(job) / wanted - job.spec["min_coverage"]
+    slack = ROUNDING if job.is_stopped or any(one.get("unscored") for one in job.counted_reports) else 0
     if status == "final" and (spare < -slack or result["estimate"] is None):
         yield f"final with {_scored_share(job)} of its rollouts, and estimate {result['estimate']}"
     if status == "incomplete" and spare >= slack:
@@ -72,6 +73,7 @@ def closed_for_a_reason(job: Story, _: History) -> Findings:
         "all_shards": status == "final" and not job.result["missing"],
         "map_ended": status == "final" and (job.first_start("close") < seen or out_of_retries),
         "inferred": status == "final" and job.spec["close"] == "auto",
+        "stopped": status == "final" and "stop" in job.spec,
     }
     if not holds.get(why):
         yield f"{status} by {why}, {seen - job.first_start('put'):.3f} s after it was first submitted"

@@ -13,6 +13,8 @@ from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, 
 from clippool.simulate.checker.samples import is_valid
 from clippool.worker.seeds import rollout_seeds
 
+PARTS = "counted", "missing", "skipped", "unused"
+
 
 def values(report: Json) -> tuple[Any, ...]:
     metrics = sorted((report.get("metrics") or {"": report}).items())
@@ -61,10 +63,10 @@ def maybe_late(job: Story, history: History) -> list[Sent]:
 @for_closed_jobs
 def shards_add_up(job: Story, _: History) -> Findings:
     shards, result, edge = job.spec["shards"], job.result, 0.0
-    for low, high in sorted(result["counted"] + result["missing"]):
+    for low, high in sorted(one for part in PARTS for one in result.get(part, [])):
         edge = high + 1 if low == edge and high >= low else inf
     if edge != shards:
-        yield "counted and missing do not hold each shard once"
+        yield f"{', '.join(PARTS)} do not hold each shard once"
     if result["coverage"] != len(job.counted) / shards:
         yield f"coverage {result['coverage']} is not counted / shards"
 
@@ -106,12 +108,14 @@ def counted_was_sent(job: Story, history: History) -> Findings:
 
 @for_closed_jobs
 def saved_is_counted(job: Story, _: History) -> Findings:
+    """Or, past a stop, it is kept as unused."""
+    kept = job.counted | job.unused
     for sent in job.sent:
         if job.is_void(sent.report):
             continue
-        if sent.fate == "saved" and sent.shard not in job.counted:
+        if sent.fate == "saved" and sent.shard not in kept:
             yield f"shard {sent.shard} was saved ({sent.call}) but is not counted"
-        if sent.fate == "closed" and sent.shard in job.counted:
+        if sent.fate == "closed" and sent.shard in kept:
             yield f"shard {sent.shard} was refused as closed ({sent.call}) but is counted"
 
 
@@ -148,7 +152,7 @@ def conflicts_are_flagged(job: Story, history: History) -> Findings:
         return {shard for shard, kinds in seen.items() if len(kinds) > 1}
 
     flagged, source = conflicting(job), source_of(job, history)
-    if missed := differing(sent.report for sent in saved_while_open(job)) - flagged:
+    if missed := differing(sent.report for sent in saved_while_open(job)) - flagged - job.unused:
         yield f"shards {some(missed)} had differing saved reports, and are not flagged"
     known = [sent.report for sent in standing(job) + maybe_late(job, history)] + inherited(job, history)
     if wrong := flagged - differing(known) - (conflicting(source) if source else set()):

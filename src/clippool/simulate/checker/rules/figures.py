@@ -59,7 +59,7 @@ def interval_allows_for_missing(job: Story, _: History) -> Findings:
     result, ends = job.result, job.spec["value_range"]
     if not result["interval"] or not ends:
         return
-    lost = (job.spec["shards"] - len(job.counted)) * job.spec["rollouts_per_shard"]
+    lost = len(shards_of(result["missing"])) * job.spec["rollouts_per_shard"]
     share, estimate = lost / (lost + result["rollouts"]), result["estimate"]
     (low, high), (widest_low, widest_high) = result["interval"], result["interval_with_missing"]
     if result["estimator_version"] == 1:  # its `interval` is the sampling error alone, so it must be widened

@@ -73,6 +73,7 @@ def heir_has_the_counted_reports(job: Story, history: History) -> Findings:
     if not (source := source_of(job, history)):
         return
     owed = {report["shard"] for report in inherited(job, history)}
+    owed |= set() if job.spec.keys() & {"without_workers", "without_shards"} else source.unused
     for call in job.views:
         figures = call.json.get("result") or call.json["progress"]
         if lacking := owed.difference(shards_of(figures["counted"])):
