@@ -34,7 +34,7 @@ class Silence:
     def patience_s(self):
         return 2.0
 
-    def dried_up_at(self):
+    def inferred_end_at(self):
         return self.last + self.patience_s()
 
     def start_drain(self):
@@ -222,7 +222,7 @@ def close(rule, job, team_closes):
         if counted >= job.min_shards:
             covered_at = min(covered_at, now)
             drained_at = arrivals.drained_at(max(job.ended_at, covered_at))
-            ends_at = max(now, drained_at if team_closes else arrivals.dried_up_at())
+            ends_at = max(now, drained_at if team_closes else arrivals.inferred_end_at())
     return now, counted
 
 

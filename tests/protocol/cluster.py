@@ -15,9 +15,9 @@ from clippool.protocol.messages import (
     Append,
     Copy,
     Decide,
-    Look,
     Prepare,
     Promise,
+    ReadJob,
     Reject,
     Vote,
     Working,
@@ -117,7 +117,7 @@ class Cluster:
         return [self.replicas[name].on_note(AddNote(self.map.version, KEY, note), self.now) for name in names]
 
     def look(self, name):
-        return self.replicas[name].on_look(Look(self.map.version, KEY, "count"), self.now)
+        return self.replicas[name].on_read_job(ReadJob(self.map.version, KEY, "count"), self.now)
 
     def run(self, among=NAMES, lose=(), after_s=0):
         """Until nothing more happens among those replicas. Messages of the kinds in `lose` reach no peer."""

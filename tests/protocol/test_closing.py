@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from clippool.protocol.closing import EXTENSION_S, MAX_DRAIN_S, MIN_PATIENCE_S, RETRY_S, Arrivals
+from clippool.protocol.closing import CLIENT_RETRY_S, EXTENSION_S, MAX_DRAIN_S, MIN_PATIENCE_S, Arrivals
 
 
 def replay(shards, min_shards, events):
@@ -16,7 +16,7 @@ def replay(shards, min_shards, events):
         arrivals.add(now, new_shards)
         counted += new_shards
         if counted >= min_shards:
-            ends_at = arrivals.dried_up_at()
+            ends_at = arrivals.inferred_end_at()
     return ends_at, counted
 
 
@@ -28,7 +28,7 @@ def test_nothing_is_inferred_before_the_first_arrival():
     arrivals = Arrivals(10, 0.0)
     arrivals.add(1.0, 0)
     arrivals.disturb(2.0)
-    assert arrivals.dried_up_at() == math.inf
+    assert arrivals.inferred_end_at() == math.inf
 
 
 def test_a_burst_ends_after_the_least_patience_however_long_the_job_queued():
@@ -70,10 +70,10 @@ def test_silence_during_a_disturbance_proves_nothing_and_is_not_learned():
     arrivals = Arrivals(2000, 0.0)
     arrivals.add(1.0, 1500)
     arrivals.disturb(60.0)
-    assert 61 < arrivals.dried_up_at() == 60 + RETRY_S + MIN_PATIENCE_S / 2 + EXTENSION_S
+    assert 61 < arrivals.inferred_end_at() == 60 + CLIENT_RETRY_S + MIN_PATIENCE_S / 2 + EXTENSION_S
     arrivals.add(60.1, 480)
-    assert arrivals.dried_up_at() == 60.1 + MIN_PATIENCE_S
-    assert 60 + RETRY_S < arrivals.drained_at(60.0) <= 60 + MAX_DRAIN_S
+    assert arrivals.inferred_end_at() == 60.1 + MIN_PATIENCE_S
+    assert 60 + CLIENT_RETRY_S < arrivals.drained_at(60.0) <= 60 + MAX_DRAIN_S
 
 
 def test_a_stall_is_not_learned_though_its_backlog_arrives_before_it_is_noticed():
@@ -81,7 +81,7 @@ def test_a_stall_is_not_learned_though_its_backlog_arrives_before_it_is_noticed(
     arrivals.add(1.0, 1500)
     arrivals.add(9.0, 480)
     arrivals.disturb(9.05)
-    assert arrivals.dried_up_at() == 9.05 + MIN_PATIENCE_S
+    assert arrivals.inferred_end_at() == 9.05 + MIN_PATIENCE_S
 
 
 @pytest.mark.parametrize("counted", [1800, 1980])
@@ -89,10 +89,10 @@ def test_a_flapping_node_does_not_keep_a_long_job_open(counted):
     arrivals = Arrivals(2000, 0.0)
     for now, new_shards in steady(600, 3600, counted):
         arrivals.add(now, new_shards)
-    undisturbed_at = arrivals.dried_up_at()
+    undisturbed_at = arrivals.inferred_end_at()
     for now in range(3600, int(undisturbed_at) - 15, 15):
         arrivals.disturb(now)
-    assert arrivals.dried_up_at() == undisturbed_at > 3615
+    assert arrivals.inferred_end_at() == undisturbed_at > 3615
 
 
 def test_the_drain_is_short_when_quiet_and_lasts_while_reports_land():
@@ -119,7 +119,7 @@ def test_both_times_are_finite_and_the_drain_is_bounded(steps, missing):
     for gap_s, new_shards in steps:
         now += gap_s
         arrivals.add(now, new_shards) if new_shards else arrivals.disturb(now)
-        assert now <= arrivals.dried_up_at() < math.inf
+        assert now <= arrivals.inferred_end_at() < math.inf
         assert now < arrivals.drained_at(now) <= now + MAX_DRAIN_S
 
 
@@ -127,7 +127,7 @@ def test_both_times_are_finite_and_the_drain_is_bounded(steps, missing):
 def test_after_a_restart_the_patience_follows_the_age_of_the_job(age_s, least_s, most_s):
     arrivals = Arrivals(2000, 0.0)
     arrivals.resume(0.0, 1970, age_s)
-    assert least_s < arrivals.dried_up_at() < most_s
+    assert least_s < arrivals.inferred_end_at() < most_s
 
 
 def test_a_fleet_that_stops_at_full_speed_gets_one_extension():

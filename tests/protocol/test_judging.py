@@ -54,7 +54,7 @@ def votes_and_kept(cluster, frames):
         votes += [said.get(row, (Vote.SAVED, "")) for row in range(len(frame.workers) // 8)]
     state, job = replica.state, cluster.job(A)
     late = [b"".join(getattr(one, name) for one in state.late) for name in ("jobs", "closed_ms", "rows")]
-    table = job and job.table.chosen(state.names)[0].rows
+    table = job and job.table.snapshot(state.names)[0].rows
     return [(vote, vote != Vote.INVALID and detail) for vote, detail in votes], late, table
 
 

@@ -9,10 +9,10 @@ from clippool.protocol.messages import (
     Accept,
     Accepted,
     Decide,
+    JobState,
     Nothing,
     Prepare,
     Promise,
-    Standing,
     Vote,
     Working,
 )
@@ -101,7 +101,7 @@ def test_any_replica_finishes_a_register_that_was_left_half_decided():
 
 def test_a_replica_says_neither_not_found_nor_running_past_a_value_that_it_accepted():
     cluster = Cluster()
-    assert cluster.look(B) == Standing(0)
+    assert cluster.look(B) == JobState(0)
     cluster.submit(A, entry_of(shards=1))
     cluster.run(lose=[Decide])
     assert cluster.look(B) == Nothing()
@@ -188,7 +188,7 @@ def _took_over_two_reports():
     earlier, cluster = Cluster.with_job(), Cluster()
     earlier.report([A], 2)
     earlier.report([A], 3)
-    reports, digest = earlier.job(A).table.chosen(earlier.replicas[A].state.names)
+    reports, digest = earlier.job(A).table.snapshot(earlier.replicas[A].state.names)
     cluster.proposers[A].submit(KEY, Proposal(replace(entry_of(), digest=digest), reports), 0)
     cluster.run(among=[A, B], lose=[Decide])
     return cluster, cluster.job(A).copy(cluster.replicas[A].state.names, 0, part=slice(0, 2))

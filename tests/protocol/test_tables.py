@@ -62,7 +62,7 @@ def test_each_shard_counts_once_whatever_the_order_and_the_repeats(seed):
     runs = random_runs(rng)
     for order in runs, rng.sample(runs * 2, 2 * len(runs)):
         table = table_of(order)
-        assert table.chosen(Names(NAMES))[0].rows == obvious(runs)
+        assert table.snapshot(Names(NAMES))[0].rows == obvious(runs)
         assert table.count == len({report[0] for run in runs for report in run})
 
 
@@ -90,7 +90,7 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
             table, _ = held.pop(rng.choice(list(held)))
             table.redo([(0, SHARDS // 2)], 0)
             tables.close(table)
-    assert all(table.chosen(Names(NAMES))[0].rows == rows for table, rows in held.values())
+    assert all(table.snapshot(Names(NAMES))[0].rows == rows for table, rows in held.values())
 
 
 def test_the_native_module_stays_within_its_memory(tmp_path):
@@ -129,4 +129,4 @@ def test_rivals_of_several_jobs_are_judged_together_and_a_closed_job_leaves_none
     first, *others = map(fill, (1, 2, 3))
     tables.close(first[0])
     for table, runs in [*others, fill(4), fill(5)]:
-        assert table.chosen(Names(NAMES))[0].rows == obvious(runs)
+        assert table.snapshot(Names(NAMES))[0].rows == obvious(runs)

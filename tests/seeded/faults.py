@@ -27,15 +27,15 @@ KINDS = (
 AMNESIA = ("crash", "power_loss", "blackout", "empty_disk", "old_disk", "corrupt_disk")
 MOVES = ("drain", "add_node", "change_replicas")
 MUTED = {
-    "Holding": 0.7,
+    "Fingerprints": 0.7,
     "Decide": 0.3,
-    "Doubt": 0.2,
+    "Reconcile": 0.2,
     "Copy": 0.1,
     "Prepare": 0.05,
     "Accepted": 0.05,
     "Map": 0.2,
 }
-HELD = {"Append": 0.1, "Accept": 0.2, "Prepare": 0.1, "Promise": 0.1, "Look": 0.1, "Recover": 0.1}
+HELD = {"Append": 0.1, "Accept": 0.2, "Prepare": 0.1, "Promise": 0.1, "ReadJob": 0.1, "Recover": 0.1}
 AIMS = (*["_draw_weather"] * 6, *["_aim_at_votes", "_aim_at_moves", "_aim_at_disks"] * 2)
 VOTES = "Ack", "Accepted", "Promise"
 
@@ -125,7 +125,7 @@ class Faults:
     def _keep_gaps(self, held):
         """What is saved or decided stays on a bare quorum."""
         muted = self._random.choice(
-            (("Holding",), ("Holding", "Decide", "Copy"), ("Holding", "Decide", "Copy"))
+            (("Fingerprints",), ("Fingerprints", "Decide", "Copy"), ("Fingerprints", "Decide", "Copy"))
         )
         laggard = self._random.choice(list(self._world.machines))
         self._world.weather = Weather(spares_heartbeats=True, muted=muted, held=held, laggard=laggard)

@@ -201,4 +201,4 @@ class Oracle:
             return waiting.reports is None and bool(story.closed.counted)
         archive = reducer.ports.archive
         has_reports = archive.index("counted").get(story.key) is not None or not story.closed.counted
-        return story.key not in archive or story.key in archive.rotten() or not has_reports
+        return story.key not in archive or story.key in archive.corrupt_keys() or not has_reports

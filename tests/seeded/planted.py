@@ -167,7 +167,7 @@ def takes_one_replicas_word(real, quorum, key):
     return SimpleNamespace(slots=placement.slots, reducers=placement.reducers, quorum=1)
 
 
-@planted(Replica, "on_look", "wrong status|lost job|changed redo")
+@planted(Replica, "on_read_job", "wrong status|lost job|changed redo")
 def reads_past_an_accepted_value(real, replica, look, now):
     job = replica.state.jobs.get(look.key)
     with patch.object(job, "register", Register()) if job else nullcontext():

@@ -155,12 +155,12 @@ async def check_nothing_wrong(archive):
         try:
             assert archive.lookup(key) == closed or (archive.lookup(key) is None and not archive.intact)
         except Unreadable:
-            assert key in archive.rotten()
+            assert key in archive.corrupt_keys()
         assert await archive.counted(key) in (reports, None)
         assert await archive.late(key) in (reports_of(number, [9]), None)
     jobs, unreadable = await archive.search(Search(9, text="job"))
     assert len(jobs) + len(unreadable) == 3 or not archive.intact
-    assert set(unreadable) <= set(archive.rotten())
+    assert set(unreadable) <= set(archive.corrupt_keys())
 
 
 def test_no_flipped_bit_gives_a_wrong_answer_or_loses_track_of_a_job():
@@ -315,10 +315,10 @@ def test_rot_in_the_newest_jobs_is_found_and_told_by_the_first_repair():
             name = max(name for name in folder.files if name.endswith(".data"))
             folder.replace(name, folder.files[name][:-1] + b"?")
         archive = MemoryArchive(disk)
-        archive.on_rot = lambda: told.append(1)
+        archive.on_corrupt = lambda: told.append(1)
         async for _ in archive.lacking(0):
             pass
-        assert archive.rotten() == [key_of(2)] and len(told) == 3
+        assert archive.corrupt_keys() == [key_of(2)] and len(told) == 3
 
     asyncio.run(run())
 

@@ -17,7 +17,7 @@ from clippool.model.errors import Conflict, Unavailable
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
 from clippool.protocol.comparing import from_bitmap
-from clippool.protocol.messages import Doubt
+from clippool.protocol.messages import Reconcile
 from clippool.protocol.notes import Note
 from clippool.protocol.outcome import redone
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
@@ -189,7 +189,7 @@ class ScheduledJobs:
             if not tries_left or len({one.seen for one in answer}) == 1:
                 break
             for name in self._reducer.maps.current.placement_of(key).reducers:
-                self._peers.tell(name, Doubt([key]))
+                self._peers.tell(name, Reconcile([key]))
             await asyncio.sleep(TICK_S)
         reports, seen = reports_in(answer), [from_bitmap(one.seen, shards) for one in answer]
         rows = reports.array[np.logical_and.reduce(seen)[reports.array["shard"]]]

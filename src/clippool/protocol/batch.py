@@ -1,7 +1,7 @@
-"""A batch of clients' reports on its way to their replicas, and its requests' answers.
+"""A batch of clients' reports on its way to their replicas, and the answers to its requests.
 
-Rows go again after a replica has said "not now", or a link has broken. Silence alone is given long, since a
-busy peer that got everything twice would be the busier.
+Rows are resent when a replica asks for a retry or a link breaks. After mere silence the wait is long,
+since resending to a busy peer would only add to its load.
 """
 
 from bisect import bisect_left, bisect_right
@@ -19,7 +19,7 @@ from clippool.model.report import Refusal, RefusalCode, why_invalid
 from clippool.model.rows import Rows, are_valid, report_dtype
 from clippool.model.spec import key_of
 from clippool.protocol.health import PeerHealth, has_lost_quorum
-from clippool.protocol.messages import Ack, Append, Doubt, Forward, Vote
+from clippool.protocol.messages import Ack, Append, Forward, Reconcile, Vote
 from clippool.protocol.names import distinct
 from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap
 from clippool.protocol.tally import Part, Places, Votes
@@ -34,9 +34,9 @@ REFUSALS: dict[int, RefusalCode] = {
     Vote.NOT_ASSIGNED: "not_assigned",
 }
 VOTES = {code: vote for vote, code in REFUSALS.items()}
-DOUBT_FROM_TRY = 3
-RELAY_SILENT_S = 2 * TICK_S  # a relay in use answers every round, so it is missed sooner than other peers
-MAX_EXPLAINED = 100  # malformed reports in one batch. The rest are told the whole rule
+RECONCILE_FROM_TRY = 3
+RELAY_SILENT_S = 2 * TICK_S  # a relay in use answers every round, so its silence shows sooner
+MAX_EXPLAINED = 100  # malformed reports in a batch that get their own reason; the rest get `MALFORMED`
 MALFORMED = (
     "estimate must be a finite number under 1e50 in size, precision positive, n a whole number of at "
     f"least 1, and attempt at most {limits.MAX_ATTEMPT}"
@@ -45,7 +45,8 @@ MALFORMED = (
 _RETRY = int(Vote.RETRY)
 _NO_PLACES: Places = np.zeros(0, np.int64)
 
-Frame = tuple[str, list[Part], Append | Forward]  # who gets it, and whose rows it has in turn
+# The recipient, the parts whose rows it has in order, and the message.
+Frame = tuple[str, list[Part], Append | Forward]
 
 
 class Routes:
@@ -151,7 +152,7 @@ class Batch:
         size, names = self.rows.itemsize, self._names
         keys = np.array([(name and key_of(name)) or 0 for name in names], np.uint64).take(numbers).tobytes()
         teams = np.array(self._teams, np.uint64).take(numbers).tobytes() if self._teams else b""
-        # Every frame may name all of the batch's workers, unless that would outweigh its rows.
+        # Each frame lists all of the batch's worker names, unless that list would be larger than its rows.
         is_thin = len(runs) > 1 and len(names) * len(runs) > 4 * len(numbers)
         named = list(map(names.__getitem__, numbers.tolist())) if is_thin else []
         shares: dict[str, list[tuple[Part, memoryview, bytes, bytes, list[str]]]] = defaultdict(list)
@@ -202,7 +203,7 @@ class Batch:
         return is_stuck
 
     def _conclude(self, part: Part, votes: Votes | None) -> Places:
-        """Gives the rows that have no verdict."""
+        """Record the part's verdicts, and return the rows that must be retried."""
         del self._parts[part]
         self._has_news = True
         if not votes:
@@ -227,9 +228,9 @@ class Batch:
 
     def review(
         self, health: PeerHealth, now: float, relay_silent_s: float = RELAY_SILENT_S
-    ) -> list[tuple[str, Doubt]]:
+    ) -> list[tuple[str, Reconcile]]:
         """Make the rows that are stuck `unsent` again, or give them up."""
-        doubts = []
+        requests = []
         for part in list(self._parts):
             lag_s, waited_s = max(map(health.lag_s, part.reducers)), now - part.sent_at
             if part.is_relayed:  # what a relay does not settle goes straight to the replicas
@@ -237,20 +238,20 @@ class Batch:
                 if is_silent or part.is_stuck(health) or waited_s > CALL_TIMEOUT_S + 8 * lag_s:
                     self.unsent += filter(len, [self._give_up_on(part)])
                 continue
-            is_hopeless = has_lost_quorum(health, part.reducers)
-            if is_hopeless or part.is_stuck(health) or waited_s > 2 * TAKEOVER_S + 4 * lag_s:
+            has_no_quorum = has_lost_quorum(health, part.reducers)
+            if has_no_quorum or part.is_stuck(health) or waited_s > 2 * TAKEOVER_S + 4 * lag_s:
                 places = self._give_up_on(part)
-                if is_hopeless or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:
+                if has_no_quorum or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:
                     self._turn_away(places, f"fewer than {part.quorum} of its job's replicas can take it now")
                 elif len(places):
                     self.unsent.append(places)
-                    if part.exceptions and self.tries >= DOUBT_FROM_TRY:
-                        doubt = Doubt(distinct(self.rows["job"][places]).tolist())
-                        doubts += [(reducer, doubt) for reducer in part.reducers]
-        return doubts
+                    if part.exceptions and self.tries >= RECONCILE_FROM_TRY:
+                        request = Reconcile(distinct(self.rows["job"][places]).tolist())
+                        requests += [(reducer, request) for reducer in part.reducers]
+        return requests
 
     def hand_back(self) -> None:
-        """A relay does not retry: its other rows would wait. The sender of these rows tries them itself."""
+        """Return unsettled rows to their sender. A relay does not retry, since its other rows would wait."""
         for places in self.unsent:
             self._turn_away(places, "")
         self.unsent = []
@@ -264,7 +265,7 @@ class Batch:
         self._refuse(places.tolist(), ["unavailable"] * len(places), [detail] * len(places))
 
     def _refuse(self, places: list[int], codes: Sequence[RefusalCode], details: list[str]) -> None:
-        """`places` is ascending. Python takes a step for each request, and none for each row."""
+        """`places` is ascending. For speed, the loop runs once for each request, not for each row."""
         at, self._has_news = 0, True
         while at < len(places):
             number = bisect_right(self._ends, places[at])
@@ -296,7 +297,7 @@ class Batch:
 
 
 def _are_well_formed(rows: Rows, metrics: tuple[str, ...]) -> NDArray[np.bool_]:
-    """What can be told without the job. A named metric may have no score."""
+    """The checks that need no spec. A named metric may have no score."""
     estimate, precision, n = rows["values"].T
     valid = are_valid(estimate, precision, n, -np.inf, np.inf)
     if metrics:

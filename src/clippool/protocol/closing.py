@@ -1,20 +1,19 @@
 """When a job's map phase has ended, judged from the times at which its shards arrive.
 
 Each new shard extends an idle time-out, and the map phase has ended when that expires. The time-out never
-reaches further ahead than the job's *patience*, the longest of:
+reaches further ahead than the job's *patience*, which is the longest of three times: `MIN_PATIENCE_S`; the
+time that the latest shards took, which grows as a map tails off; and the job's longest pause, such as the
+one between two waves of shards, with a margin.
 
-- `MIN_PATIENCE_S`;
-- the time that the latest shards took, which grows as a map tails off and scales to a map of hours;
-- the job's longest pause, such as the one between two waves of shards, with a margin.
+It takes `TRICKLE_SHARE` of the shards to extend the time-out by the patience less `DISCOUNT_S`, so a few
+slow workers cannot keep a large job open.
 
-It takes `TRICKLE_SHARE` of the shards to extend it by the patience less `DISCOUNT_S`, so a few slow workers
-cannot keep a large job open.
-
-A silence longer than the patience is either a pause or the wait for a straggler. It counts only
+A gap longer than the patience is either a pause or the wait for a straggler. It counts as a pause only
 once enough shards have followed it, or while too many are missing for stragglers to explain.
 
-Two signs suggest that more will come after that: a recorded failure, which a second pass may mend, and a
-fleet that fell silent at full speed with much left to do. Either extends the wait by `EXTENSION_S`, once.
+Two signs suggest that more shards will come after the time-out: a recorded failure, which a second pass
+may mend, and a fleet that fell silent at full speed with much left to do. Either extends the wait by
+`EXTENSION_S`, once.
 """
 
 import math
@@ -34,7 +33,7 @@ FIRST_PAUSE_MARGIN, MEAN_GAPS = 1.5, 8
 RECENT_SHARE, MIN_RECENT_SHARDS = 0.02, 6
 RESUMED_RECENT_SHARE = 0.2
 TRICKLE_SHARE = 0.0025
-DISCOUNT_S = 1.3  # on a short map, a few retried shards must not use up the team's 3 s
+DISCOUNT_S = 1.3  # so that a few retried shards do not delay a short job's result past 3 s
 STRAGGLER_SHARE, MIN_PROOF_SHARDS = 0.03, 3
 EXTENSION_S = 10.0
 FULL_SPEED_MARGIN = 3  # the latest shards took at most this many times as long as usual
@@ -43,26 +42,26 @@ EXPECT_S = 2.0
 DRAIN_QUIET_S = 0.12
 MAX_DRAIN_S = 0.8
 MIN_STALL_S = 0.25
-RETRY_S = 0.3
+CLIENT_RETRY_S = 0.3
 MAX_RESEND_S = 10.0
 
 
 class Arrivals:
-    """One job's arrivals at one replica, in monotonic seconds. Answers hold until the next change."""
+    """The timing of one job's shards at one replica, in monotonic seconds."""
 
     __slots__ = (
         "_arrived_at",
         "_before_gap",
         "_counted",
-        "_doubt_s",
-        "_doubt_until_count",
         "_drained_at",
-        "_dry_at",
         "_elapsed_s",
         "_extended_until",
+        "_idle_at",
         "_last_at",
         "_latest_s",
         "_lead_in_s",
+        "_long_gap_s",
+        "_long_gap_until_count",
         "_min_shards",
         "_patience_s",
         "_pause_s",
@@ -77,20 +76,20 @@ class Arrivals:
         self.has_failures = False  # a missing shard has a recorded failure
         self._shards, self._min_shards = shards, min_shards
         self._extended_until: float | None = None
-        self._latest_s = 0.0  # as `_recent_s`, with every silence counted whole
+        self._latest_s = 0.0  # like `_recent_s`, but with every gap counted in full
         self._counted = 0
         self._before_gap = -math.inf, 0.0, 0.0, 0.0
         self._arrived_at = self._last_at = now
-        self._dry_at = self._drained_at = self._retried_at = -math.inf
+        self._idle_at = self._drained_at = self._retried_at = -math.inf
         self._patience_s = MIN_PATIENCE_S
-        self._elapsed_s = self._lead_in_s = self._recent_s = self._pause_s = self._doubt_s = 0.0
-        self._pause_until_count = self._doubt_until_count = 0.0
+        self._elapsed_s = self._lead_in_s = self._recent_s = self._pause_s = self._long_gap_s = 0.0
+        self._pause_until_count = self._long_gap_until_count = 0.0
 
     def add(self, now: float, new_shards: int) -> None:
-        """That many shards were counted for the first time."""
+        """Note that `new_shards` shards got their first report."""
         if new_shards <= 0:
             return
-        if self._extended_until is None and now > self._dry_at and self._counted >= self._min_shards:
+        if self._extended_until is None and now > self._idle_at and self._counted >= self._min_shards:
             self._note_extension(now)
         shards, patience_s = self._shards, self._patience_s
         worth = new_shards / (TRICKLE_SHARE * shards)
@@ -98,7 +97,7 @@ class Arrivals:
         self._arrived_at = self._last_at = now
         self._elapsed_s += gap_s
         if gap_s > MIN_STALL_S:
-            self._before_gap = now, self._recent_s, self._pause_s, self._doubt_s
+            self._before_gap = now, self._recent_s, self._pause_s, self._long_gap_s
         fading = math.exp(-new_shards / self._recent_shards)
         self._recent_s *= fading
         self._latest_s = (self._latest_s + gap_s) * fading if self._counted else 0.0
@@ -108,19 +107,19 @@ class Arrivals:
             self._recent_s += min(gap_s, worth * (patience_s - DISCOUNT_S))
             self._learn_pause(gap_s)
         else:
-            if not self._doubt_s:
-                self._doubt_until_count = self._counted + max(STRAGGLER_SHARE * shards, MIN_PROOF_SHARDS)
-            self._doubt_s = max(self._doubt_s, gap_s)
+            if not self._long_gap_s:
+                self._long_gap_until_count = self._counted + max(STRAGGLER_SHARE * shards, MIN_PROOF_SHARDS)
+            self._long_gap_s = max(self._long_gap_s, gap_s)
         self._counted += new_shards
-        if self._doubt_s and self._counted >= self._doubt_until_count:
-            self._recent_s += self._doubt_s
-            self._learn_pause(self._doubt_s)
-            self._doubt_s = 0.0
+        if self._long_gap_s and self._counted >= self._long_gap_until_count:
+            self._recent_s += self._long_gap_s
+            self._learn_pause(self._long_gap_s)
+            self._long_gap_s = 0.0
 
         patience_s = self._renew_patience()
         added_s = worth * (patience_s - DISCOUNT_S)
-        self._dry_at = (
-            now + patience_s if self._dry_at < now else min(self._dry_at + added_s, now + patience_s)
+        self._idle_at = (
+            now + patience_s if self._idle_at < now else min(self._idle_at + added_s, now + patience_s)
         )
         self._drained_at = min(max(self._drained_at, now) + worth * DRAIN_QUIET_S, now + DRAIN_QUIET_S)
 
@@ -130,7 +129,7 @@ class Arrivals:
 
     @property
     def _lacks_many(self) -> bool:
-        """More are missing than stragglers explain."""
+        """Whether more shards are missing than stragglers would explain."""
         return self._shards - self._counted > STRAGGLER_SHARE * self._shards
 
     def _may_resume(self) -> bool:
@@ -140,7 +139,7 @@ class Arrivals:
         return self._latest_s <= FULL_SPEED_MARGIN * usual_s + MIN_STALL_S
 
     def _note_extension(self, now: float) -> None:
-        """Shards that come during the extension do not renew it."""
+        """Fix the end of the extension, so that shards that come during it do not renew it."""
         if now > (quiet_at := self._quiet_at()) and self._may_resume():
             self._extended_until = quiet_at + EXTENSION_S
 
@@ -149,7 +148,7 @@ class Arrivals:
         return self._patience_s
 
     def _learn_pause(self, gap_s: float) -> None:
-        # Once half of the job has arrived with no such pause, it was not a pause between waves.
+        # Remember the longest pause. Forget it once half of the job has arrived without another like it.
         if self._counted > self._pause_until_count:
             self._pause_s = 0.0
         if gap_s > self._pause_s / 2:
@@ -157,26 +156,27 @@ class Arrivals:
             self._pause_until_count = self._counted + self._shards / 2
 
     def resume(self, now: float, counted: int, age_s: float) -> None:
-        """Start from shards whose times are lost, as after a restart. The job's age is the guide."""
+        """Start from shards whose arrival times are lost, as after a restart, using the job's age."""
         self._last_at = now - age_s
         if counted:
             self._counted, self._elapsed_s = counted, age_s
             self._lead_in_s, self._recent_s = age_s / 2, RESUMED_RECENT_SHARE * age_s
-            self._last_at, self._dry_at = now, now + RETRY_S + self._renew_patience()
-        self._retried_at = now + RETRY_S
+            self._last_at, self._idle_at = now, now + CLIENT_RETRY_S + self._renew_patience()
+        self._retried_at = now + CLIENT_RETRY_S
 
     def disturb(self, now: float) -> None:
-        """The service was at fault: the silence before `now` is no pause, and reports may be in retries."""
+        """Note a fault in the service: the gap before `now` is not a pause, and reports may be in retries."""
         self._last_at = now
-        self._retried_at = now + RETRY_S
-        gap_ended_at, recent_s, pause_s, doubt_s = self._before_gap
-        if now - gap_ended_at < RETRY_S:  # a process reads its backlog before it notices that it has stalled
+        self._retried_at = now + CLIENT_RETRY_S
+        gap_ended_at, recent_s, pause_s, long_gap_s = self._before_gap
+        # A stalled process reads its backlog first, so undo what that gap taught.
+        if now - gap_ended_at < CLIENT_RETRY_S:
             self._recent_s, self._pause_s = min(self._recent_s, recent_s), min(self._pause_s, pause_s)
-            self._doubt_s = min(self._doubt_s, doubt_s)
-            self._dry_at = min(self._dry_at, now + self._renew_patience())
+            self._long_gap_s = min(self._long_gap_s, long_gap_s)
+            self._idle_at = min(self._idle_at, now + self._renew_patience())
 
     def start_drain(self) -> None:
-        """The shards so far may have been noted all at once, which would pass for a fast pace."""
+        """Forget the recent pace: shards that were noted all at once would look like a fast one."""
         self._drained_at = -math.inf
 
     def drained_at(self, map_ended_at: float) -> float:
@@ -184,7 +184,7 @@ class Arrivals:
         quiet_at = max(map_ended_at + DRAIN_QUIET_S, self._drained_at, self._retried_at + DRAIN_QUIET_S)
         return min(quiet_at, map_ended_at + MAX_DRAIN_S)
 
-    def dried_up_at(self) -> float:
+    def inferred_end_at(self) -> float:
         """When the end is inferred if nothing more arrives; inf before the first arrival."""
         quiet_at = self._quiet_at()
         if not self._counted or not self._may_resume():
@@ -194,18 +194,18 @@ class Arrivals:
     def _quiet_at(self) -> float:
         if not self._counted:
             return math.inf
-        # Reports held up by a fault are resent, so a short quiet after it shows that none is waiting.
-        dry_at = max(self._dry_at, self._retried_at + min(self._patience_s / 2, MAX_RESEND_S))
+        # Clients resend reports that a fault held up, so wait a little after it for those.
+        idle_at = max(self._idle_at, self._retried_at + min(self._patience_s / 2, MAX_RESEND_S))
         if self._lacks_many:
-            silence_s = FIRST_PAUSE_MARGIN * max(self._lead_in_s, self._doubt_s)
-            dry_at = max(
-                dry_at, self._arrived_at + max(silence_s, MEAN_GAPS * self._elapsed_s / self._counted)
+            silence_s = FIRST_PAUSE_MARGIN * max(self._lead_in_s, self._long_gap_s)
+            idle_at = max(
+                idle_at, self._arrived_at + max(silence_s, MEAN_GAPS * self._elapsed_s / self._counted)
             )
-        return dry_at
+        return idle_at
 
 
 def infers_end(spec: Spec) -> bool:
-    """A job with a task is ended by its scheduler, which knows."""
+    """Whether to infer the end. A job with a task never does, since its scheduler knows."""
     return spec.close == "auto" and not spec.task
 
 
@@ -217,14 +217,15 @@ def check_expected(expect: int | Ranges | None, shards: int) -> None:
 
 
 class Ending:
-    """Whether a team has ended a job's map phase, and so when the job is due. Ends only ever add up."""
+    """Whether a team has ended a job's map phase, and so when the job is due. An end is never undone."""
 
     def __init__(self, spec: Spec) -> None:
         self.ended_at: float | None = None
         self.expect: int | Ranges | None = None
         self._spec, self._covered_at = spec, math.inf
         self._expected_count = -1
-        self._lacking_ids: NDArray[np.int64] | None = None  # of those expected, when it last looked
+        # Expected shards that had no report at the last check.
+        self._lacking_ids: NDArray[np.int64] | None = None
 
     def end(self, now: float, expect: int | Ranges | None = None) -> None:
         """Of several `close` calls, the one that expects the most stands."""
@@ -247,8 +248,8 @@ class Ending:
         `changed_at` is when it last gained a shard, and `seen()` says by shard whether it has a report.
         """
         if self.ended_at is None:
-            return arrivals.dried_up_at() if infers_end(self._spec) else math.inf, "inferred"
-        # After an early `close`, the reports just behind the one that reached the minimum drain too.
+            return arrivals.inferred_end_at() if infers_end(self._spec) else math.inf, "inferred"
+        # If `close` came before the minimum was reached, drain from the report that reached it.
         if self._covered_at == math.inf:
             self._covered_at = changed_at
             arrivals.start_drain()

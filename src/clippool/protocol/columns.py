@@ -16,22 +16,23 @@ class Column:
 
     def __init__(self, dtype: np.dtype[Any], cells: int, huge_pages: bool = False) -> None:
         self._pages = mmap.mmap(-1, cells * dtype.itemsize, flags=mmap.MAP_PRIVATE)
-        if huge_pages:  # a frame's rows land all over it, and each would miss the TLB
+        if huge_pages:  # a frame's rows are scattered over it, and would each miss the TLB
             with suppress(OSError):
                 self._pages.madvise(mmap.MADV_HUGEPAGE)
         self.array: NDArray[Any] = np.frombuffer(self._pages, dtype)
 
     def grow(self, cells: int) -> None:
         dtype = self.array.dtype
-        del self.array  # a mapping cannot move while an array shows it
+        del self.array  # a mapping cannot be resized while an array refers to it
         self._pages.resize(cells * dtype.itemsize)
         self.array = np.frombuffer(self._pages, dtype)
 
     def use_small_pages(self, start: int, end: int) -> None:
-        """For a large table, or its first frame would fill all of its huge pages, and stop the event loop.
+        """Give a large table small pages. Otherwise its first frame would make the kernel zero all of its
+        huge pages, which stalls the event loop.
 
-        Memory that has a small page gets no huge one. Advice for just this range would split the mapping,
-        which then could not grow.
+        Touching a small page in each huge page's range does that. `madvise` on just this range would split
+        the mapping, which then could not grow.
         """
         if (end - start) * self.array.itemsize >= SMALL_PAGES_FROM_BYTES:
             with suppress(OSError):
@@ -40,8 +41,7 @@ class Column:
                 self._pages.madvise(mmap.MADV_HUGEPAGE)
 
     def touch(self, start: int, end: int) -> None:
-        """Get a small table its pages now. Their first use costs more than its reports do, and they may all
-        come at once."""
+        """Fault in a small table's pages now, so that a burst of reports does not pay for them."""
         if (end - start) * self.array.itemsize < RETURN_PAGES_FROM_BYTES:
             cells = self.array[start:end].view(np.uint8)
             cells[:: mmap.PAGESIZE] = cells[-1] = 0

@@ -1,8 +1,8 @@
 """Tells another replica all that a table holds, by sending only the reports that it lacks.
 
 Two replicas of a job nearly always hold the same report wherever both have one. A checksum of those shards
-shows whether they do. If they do not, the asker asks again with hints, which find the blocks that differ, and
-the checksum is taken of the rest. If that fails too, it claims to have nothing.
+shows whether they do. If not, the requester asks again with hints (a hash of each block), which find the
+blocks that differ, and the checksum covers the rest. If that fails too, it asks for every report.
 """
 
 import numpy as np
@@ -22,12 +22,12 @@ def to_bitmap(seen: NDArray[np.bool_]) -> bytes:
 
 
 def from_bitmap(bitmap: bytes, shards: int) -> NDArray[np.bool_]:
-    """No bytes stand for no shards."""
+    """An empty bitmap means no shards."""
     return np.unpackbits(np.frombuffer(bitmap or b"\0", np.uint8), count=shards).view(bool)
 
 
 def overlap(table: Table, have: bytes, part: slice = WHOLE) -> Overlap | None:
-    """Stands for that part's reports of the shards in that bitmap."""
+    """A checksum in place of the part's reports whose shards are in the bitmap `have`."""
     shared = np.zeros(table.shards, bool)
     shared[part] = table.seen()[part] & from_bitmap(have, table.shards)[part]
     return Overlap(to_bitmap(shared), table.checksum(shared)) if shared.any() else None
@@ -60,9 +60,9 @@ def agreeing(table: Table, have: bytes, their_hints: bytes) -> bytes:
 
 
 def lacked(table: Table, names: Names, have: bytes, given: Reports | None) -> Reports | None:
-    """What a replica lacks that has the shards of that bitmap, and the reports that it gave.
+    """The reports to send to a replica that has the shards in `have`, and sent us `given`.
 
-    That includes the reports that beat any of its own.
+    They include those of ours that beat one of its own.
     """
     wanted = table.seen() & ~from_bitmap(have, table.shards)
     if given and given.rows:

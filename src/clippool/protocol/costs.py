@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from clippool.model.spec import Spec
 
-# Within a factor of three of what `conclude` was measured to take: see journal/260.
+# Measured costs of `conclude`, to within a factor of three.
 METRIC_S, VALUE_S, GROUP_S = 1e-3, 5e-7, 5e-5
 LOOKS = 10  # a job with a goal pools each look up to its stop, and its differences from the baseline
 MAX_LIGHT_S, MIN_HEAVY_S = 0.01, 0.2
@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 
 class Heavy(partial[T]):
-    """Work that is worth a process of its own. It and its outcome can be pickled."""
+    """Work that is large enough to run in another process. It and its result can be pickled."""
 
 
 def pooling_s(spec: Spec, reports: int) -> float:
@@ -29,5 +29,5 @@ def is_light(spec: Spec, reports: int) -> bool:
 
 
 def pooling_work(spec: Spec, reports: int, function: Callable[..., T], *args: object) -> Callable[[], T]:
-    """To be run beside the event loop."""
+    """The call to run off the event loop: in a process if it is heavy, and else in a thread."""
     return Heavy(function, *args) if pooling_s(spec, reports) >= MIN_HEAVY_S else partial(function, *args)

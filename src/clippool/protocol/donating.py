@@ -12,8 +12,8 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
 from clippool.protocol.tables import WHOLE
 
-JOB_BYTES = 8_000  # a job with no reports takes about as long as so many bytes of them
-COMPARED_SHARD_BYTES = 8  # and a shard that is only compared, as so many
+JOB_BYTES = 8_000  # a job's fixed cost, counted against a page's size
+COMPARED_SHARD_BYTES = 8  # the cost of a shard that is only compared, in the same units
 MAX_PAGE_JOBS = 200
 
 
@@ -63,7 +63,7 @@ class Receiver:
     def __init__(self, replica: Replica, partitions: list[int]) -> None:
         self._replica, self._state, self._partitions = replica, replica.state, partitions
         self._after, self._start, self.is_done = -1, 0, False
-        self._differing: set[int] = set()  # it has other reports than the donor for some of their shards
+        self._differing: set[int] = set()  # jobs in which some shard's report differs from the donor's
 
     def request(self) -> Recover:
         recover = Recover(self._replica.map.version, self._partitions, self._after, self._start, {})
@@ -84,7 +84,7 @@ class Receiver:
             replica.on_copy(copy, now)
         for decide in donation.closed:
             replica.on_decide(decide, now)
-        # Replicas that recover from each other are also offered their own.
+        # Skip late reports that are already here: replicas that recover from each other get their own back.
         held = {(key, reports.rows) for key, _, reports in by_job(state.late)} if donation.late else set()
         for key, closed_ms, reports in donation.late:
             if (key, reports.rows) not in held:

@@ -1,13 +1,13 @@
-"""Replicas fill each other's gaps: they compare fingerprints of open jobs, and pull what they lack.
+"""Anti-entropy: replicas compare fingerprints of open jobs, and pull the reports that they lack.
 
-Safety never rests on this. It lets a replica that missed a frame see that its job is complete.
+Safety does not depend on this. It lets a replica that missed a frame see that its job is complete.
 """
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from clippool.protocol.comparing import to_bitmap
-from clippool.protocol.messages import Decide, Holding, Pull
+from clippool.protocol.messages import Decide, Fingerprints, Pull
 from clippool.protocol.replica import Replica
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import Unreadable
@@ -26,9 +26,9 @@ class Gaps:
         self._told.pop(key, None)
 
     def tell(self, keys: Iterable[int], now: float, quiet_s: float, *, again: bool) -> None:
-        """Send the fingerprints of those jobs that were quiet so long: unless `again`, only the new ones.
+        """Send fingerprints of the jobs that were quiet for `quiet_s`; only changed ones, unless `again`.
 
-        Replicas of a busy job always differ a little, by the frames that are on their way.
+        Busy jobs are skipped, because their replicas always differ by the frames in flight.
         """
         told: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
         for key in keys:
@@ -42,12 +42,12 @@ class Gaps:
                 continue
             for name in self._replica.siblings(key):
                 told[name].append((key, job.step, fingerprint))
-        self._out.messages += [(name, Holding(jobs)) for name, jobs in told.items()]
+        self._out.messages += [(name, Fingerprints(jobs)) for name, jobs in told.items()]
         self._pulled_until = {key: until for key, until in self._pulled_until.items() if until > now}
 
-    def on_holding(self, sender: str, holding: Holding, now: float) -> None:
+    def on_fingerprints(self, sender: str, message: Fingerprints, now: float) -> None:
         wanted = []
-        for key, step, fingerprint in holding.jobs:
+        for key, step, fingerprint in message.jobs:
             job = self._state.jobs.get(key)
             if not job:
                 if not self._tell_result(sender, key):
@@ -71,9 +71,10 @@ class Gaps:
         return bool(closed)
 
     def pull_wanted(self, now: float) -> None:
-        wanted = sorted(filter(self._replica.is_news, self._out.wanted))
+        wanted = sorted(filter(self._replica.needs_job, self._out.wanted))
         self._out.wanted.clear()
-        own, placement_of = self._replica.name, self._replica.map.placement_of  # a leaver asks too
+        # A replica that has lost its slot may pull too.
+        own, placement_of = self._replica.name, self._replica.map.placement_of
         sources = {key: [name for name in placement_of(key).reducers if name != own] for key in wanted}
         self._pull(sources, now, with_rows=False)
 

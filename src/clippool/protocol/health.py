@@ -1,4 +1,4 @@
-"""What the state machines ask about other reducers. The answers bear on time, and never on safety."""
+"""What the state machines ask about other reducers. Wrong answers cost time, but never safety."""
 
 from collections.abc import Sequence
 from typing import Protocol
@@ -10,21 +10,21 @@ class PeerHealth(Protocol):
     def is_live(self, reducer: str) -> bool: ...
 
     def is_able(self, reducer: str, partition: int) -> bool:
-        """It is live, and votes there."""
+        """Whether it is live, and can vote in that partition."""
 
     def unheard_s(self, reducer: str) -> float:
         """For how long no frame has come from it."""
 
     def is_lost(self, reducer: str) -> bool:
-        """It has not been live for a good while."""
+        """Whether it has been down for so long that calls should not wait for it."""
 
     def lag_s(self, reducer: str) -> float:
-        """How long a message waits for it."""
+        """How long a message waits for its event loop."""
 
     def delay_s(self, reducer: str) -> float:
-        """How long a job waits for it, which includes that lag."""
+        """How long a job waits there to be pooled, including `lag_s`."""
 
 
 def has_lost_quorum(health: PeerHealth, reducers: Sequence[str]) -> bool:
-    """So a call to these replicas may as well fail now."""
+    """Whether so many of these replicas are lost that a call to them should fail at once."""
     return sum(not health.is_lost(name) for name in reducers) < majority(len(reducers))

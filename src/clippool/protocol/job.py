@@ -30,7 +30,7 @@ class Disturbance:
 
 
 class JobReplica:
-    """Until its first register is decided, it has nothing but that register."""
+    """Until its first register is decided, it has only that register: no spec and no table."""
 
     spec: Spec
     table: Table
@@ -76,7 +76,7 @@ class JobReplica:
         self.register = Register()
 
     def start_map(self, now: float) -> None:
-        """The reports held so far say nothing of the pace of the rest."""
+        """Start timing a map phase afresh, since reports already held say nothing about its pace."""
         self.ending = Ending(self.spec)
         self._watch_arrivals(self.table.count, now)
 
@@ -116,7 +116,7 @@ class JobReplica:
         self.opened_at = min(self.opened_at, now - age_s)
 
     def failures(self) -> list[Failure]:
-        """Of the shards that still have no report."""
+        """The failures of the shards that still have no report."""
         failures = self.notes.failures
         return [failures[shard] for shard in sorted(failures) if not self.table.has(shard)]
 
@@ -129,7 +129,7 @@ class JobReplica:
     def copy(
         self, names: Names, now: float, *, but: bytes = b"", part: slice = WHOLE, whole: bool = False
     ) -> Copy:
-        """Of that part, without the shards in the bitmap `but`. Only a `whole` one has the register."""
+        """A copy of `part`, less the shards in the bitmap `but`. Only a `whole` copy has the register."""
         register = replace(self.register) if whole else None
         if not self.entry:
             return Copy(self.key, None, [], Reports(), Note(), 0, register)
@@ -159,7 +159,7 @@ class JobReplica:
     def due(self, now: float) -> tuple[float, Reason]:
         """When its register should be decided if nothing more arrives, and why.
 
-        A time that is still to come is only when to ask again, since coverage is checked no sooner.
+        A future time only says when to ask again, since coverage is not checked until then.
         """
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"

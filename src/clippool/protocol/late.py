@@ -1,4 +1,4 @@
-"""Reports that met their job closed. They are kept as they came, and sorted out only when they are read."""
+"""Reports that arrived after their job closed. They are kept as they came, and sorted when read."""
 
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
@@ -14,7 +14,7 @@ LateOfJob = tuple[int, int, Reports]  # a job's key, when it closed, and reports
 
 
 class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
-    """Of any jobs with this number of metrics, in any order, and perhaps with repeats. Logged as it is."""
+    """Late rows of any jobs with this number of metrics, in any order, with any repeats. A log record."""
 
     jobs: bytes  # the key of each row's job, as uint64
     closed_ms: bytes  # when that closed, as uint64
@@ -59,7 +59,11 @@ def grouped(batches: Iterable[LateRows], wanted: int | None = None) -> list[Grou
 
 def by_job(batches: Iterable[LateRows], wanted: int | None = None) -> list[LateOfJob]:
     return [
-        (key, closed_ms, sorted_out([Reports(group.rows[start:end].tobytes(), group.names, group.metrics)]))
+        (
+            key,
+            closed_ms,
+            first_by_shard([Reports(group.rows[start:end].tobytes(), group.names, group.metrics)]),
+        )
         for group in grouped(batches, wanted)
         for key, closed_ms, (start, end) in zip(
             group.keys.tolist(), group.closed_ms.tolist(), group.spans(), strict=True
@@ -67,8 +71,8 @@ def by_job(batches: Iterable[LateRows], wanted: int | None = None) -> list[LateO
     ]
 
 
-def sorted_out(parts: Sequence[Reports]) -> Reports:
-    """Of one job's rows, which may be in any order, the first for each shard."""
+def first_by_shard(parts: Sequence[Reports]) -> Reports:
+    """The first row for each shard, from one job's rows in any order."""
     packed, metrics = b"".join([part.rows for part in parts]), parts[0].metrics
     rows = np.frombuffer(packed, row_dtype(metrics))
     if len(rows) > 1:
@@ -79,6 +83,6 @@ def sorted_out(parts: Sequence[Reports]) -> Reports:
 
 
 def _taken(packed: bytes, places: NDArray[np.intp], metrics: int) -> Rows:
-    """As items with no fields, which numpy copies far faster."""
+    """The rows at `places`. They are copied as items with no fields, which numpy does far faster."""
     dtype = row_dtype(metrics)
     return np.frombuffer(packed, np.dtype((np.void, dtype.itemsize))).take(places).view(dtype)

@@ -21,7 +21,7 @@ def reducers_of(nodes: Iterable[Node]) -> dict[str, tuple[Node, int]]:
 
 
 def replicas_for(nodes: Sequence[Node], current: int = 3) -> int:
-    """A cluster that chose five ledger members expects to outlive two failures. Four is a passing state."""
+    """Five replicas if the ledger has five members, and else three. Four members is a change under way."""
     members = sum(node.ledger for node in nodes)
     return current if members == 4 else 5 if members > 4 else 3
 
@@ -32,7 +32,7 @@ def ring_of(nodes: Iterable[Node]) -> list[str]:
 
 
 def arcs_of(ring: Sequence[str]) -> list[Sequence[str]]:
-    """The ring, cut into as many stretches as each has reducers."""
+    """The ring, cut into about sqrt(n) arcs of about sqrt(n) reducers each."""
     count = math.isqrt(len(ring))
     return [ring[len(ring) * at // count : len(ring) * (at + 1) // count] for at in range(count)]
 
@@ -52,7 +52,7 @@ def replica_sets(nodes: Sequence[Node], replicas: int) -> list[Target]:
 def plan(nodes: Sequence[Node], replicas: int, current: Sequence[Target] = ()) -> list[Target]:
     """A target for each partition: equal shares, as near to `current` as they allow."""
     sets = replica_sets(nodes, replicas)
-    # Neighbouring sets share reducers, so those that get one partition more stand far apart.
+    # Neighbouring sets share reducers, so spread the leftover partitions over sets that are far apart.
     each, spare = divmod(PARTITIONS, len(sets))
     dealt = sets * each + [sets[at * len(sets) // spare] for at in range(spare)]
     if not current:
@@ -80,8 +80,8 @@ def next_step(
 ) -> Placement | None:
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
-    A slot that changes hands cannot vote for a while. So none does while another is unsettled, or cannot vote
-    and has not been given up. Such a slot is therefore the first to go, if it is not wanted.
+    A slot that changes hands cannot vote for a while. So no slot changes while another is unsettled, or
+    cannot vote and has not been given up. An unwanted slot in that state is therefore replaced first.
     """
     slots, target = placement.slots, placement.target
     if reducer not in target:
@@ -91,7 +91,7 @@ def next_step(
     has_all = set(target).issubset(placement.reducers)
     leaving = None
     if len(slots) > len(target) and (not can_vote(unwanted[0].reducer) or (has_all and reducer == target[0])):
-        leaving = unwanted[0]  # what was saved on a majority may now be on less, so all recover again
+        leaving = unwanted[0]  # a majority of the old slots may be a minority now, so all recover again
         changed = [replace(slot, renewed=version, settled=False) for slot in slots if slot is not leaving]
     elif reducer not in placement.reducers:
         leaving = next((slot for slot in slots if node_of(slot.reducer) == node_of(reducer)), None)
@@ -106,7 +106,7 @@ def next_step(
             changed = [*slots, Slot(reducer, version, settled=False)]
     elif reducer != target[0] or not has_all:
         return None
-    elif slots[0].reducer != reducer:  # the first slot skips prepare, on the strength of its recovery
+    elif slots[0].reducer != reducer:  # the first slot may skip prepare only after a recovery, so renew it
         changed = sorted(slots, key=lambda slot: slot.reducer != reducer)
         changed[0] = replace(changed[0], renewed=version, settled=False)
     else:

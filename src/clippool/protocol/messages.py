@@ -49,14 +49,14 @@ class Forward(Message, tag=35):
 
 
 class Vote(IntEnum):
-    """One replica's word on one report. The first four count only from a quorum."""
+    """One replica's vote on one report. The first four count only from a quorum."""
 
     SAVED = 0
     UNKNOWN = 1  # no such job
     LATE = 2  # its job closed without the shard, and it is kept
     AHEAD = 3  # of the job's generation
     RETRY = 4
-    COUNTED = 5  # its job closed with the shard. From here on, one replica's word is enough
+    COUNTED = 5  # its job closed with the shard. This vote and those below need no quorum
     VOID = 6
     INVALID = 7
     NOT_ASSIGNED = 8
@@ -89,21 +89,24 @@ class AddNote(Message, tag=4):
 
 
 class Overlap(msgspec.Struct, array_like=True, gc=False):
-    """Stands for reports that were left out, since the receiver has those shards."""
+    """A checksum in place of reports that were left out, since the receiver has those shards."""
 
     shards: bytes  # a bitmap
     checksum: bytes
 
 
 class Prepare(Message, tag=5):
-    """Past step 0, this is the seal. Unless your reports have this checksum, send those not in `have`."""
+    """Phase 1 of Paxos. After step 0 it also seals the job.
+
+    Unless the receiver's reports match `checksum`, it answers with those whose shards are not in `have`.
+    """
 
     version: int
     key: int
     step: int
     ballot: Ballot
     checksum: bytes = b""
-    wish: Proposal | None = None
+    submitted: Proposal | None = None
     have: bytes = b""  # a bitmap of shards
     hints: bytes = b""  # hashes of blocks of those shards. Also send the blocks that differ
 
@@ -116,7 +119,7 @@ class Promise(Message, tag=6):
     accepted: Proposal | None
     reports: Reports | None = None
     note: Note = Note()
-    dry_in_s: float = 0  # until this replica too would infer that the map phase has ended
+    end_in_s: float = 0  # until this replica too would infer that the map phase has ended
     overlap: Overlap | None = None
 
 
@@ -153,7 +156,7 @@ class Decide(Message, tag=10):
 
 
 class Working(Message, tag=50):
-    """The sender is still at work on this round, so do not take it over."""
+    """The proposer's heartbeat for a round, so that no other replica takes the round over."""
 
     key: int
     step: int
@@ -179,8 +182,8 @@ class Busy(Message, tag=12):
 Detail = Literal["entry", "count", "progress", "reports", "more", "more_short"]
 
 
-class Look(Message, tag=13):
-    """Answered by `Standing`, `Decide` if the job is closed, or `Nothing`."""
+class ReadJob(Message, tag=13):
+    """Answered by `JobState`, `Decide` if the job is closed, or `Nothing`."""
 
     version: int
     key: int
@@ -189,7 +192,7 @@ class Look(Message, tag=13):
     start: int | None = None  # one slice of the reports, from this shard on
 
 
-class Standing(Message, tag=14):
+class JobState(Message, tag=14):
     """The job is open here, or unknown if `step` is 0, and nothing is accepted for its next step."""
 
     step: int
@@ -233,7 +236,7 @@ class Find(Message, tag=18):
 
 class Found(Message, tag=19):
     jobs: list[Listed]
-    partitions: list[int]  # those that it speaks for
+    partitions: list[int]  # those that this answer covers
 
 
 # Filling gaps, and recovery
@@ -251,14 +254,14 @@ class Copy(Message, tag=20):
     register: Register | None = None
 
 
-class Holding(Message, tag=21):
+class Fingerprints(Message, tag=21):
     """(key, step, fingerprint) of open jobs, so that gaps get noticed."""
 
     jobs: list[tuple[int, int, int]]
 
 
-class Doubt(Message, tag=22):
-    """The replicas of these jobs disagree: pull from each other."""
+class Reconcile(Message, tag=22):
+    """The replicas of these jobs disagree, so each should pull from the others."""
 
     keys: list[int]
 
@@ -273,14 +276,14 @@ class Pull(Message, tag=23):
 
 
 class Recover(Message, tag=24):
-    """Answered by `Donation`, or `Nothing`. With no `after`, it only asks how the disk stands."""
+    """Answered by `Donation`, or `Nothing`. With no `after`, it asks only for the state of the disk."""
 
     version: int
     partitions: list[int]
     after: int | None = None  # a job key
     start: int = 0  # the first shard wanted of the job with the very next key
     have: dict[int, bytes] = {}  # by key, a bitmap of the shards to leave out
-    last: int | None = None  # the last key that `have` speaks for
+    last: int | None = None  # the last key that `have` covers
 
 
 class Donation(Message, tag=25):
@@ -329,7 +332,7 @@ class Done(Message, tag=30):
 
 
 class Nothing(Message, tag=31):
-    """The receiver cannot say, or will not do that now."""
+    """The receiver cannot answer, or cannot do that now."""
 
 
 # Only logged
@@ -354,8 +357,8 @@ class Checkpoint(Message, tag=34):
 Record = Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
-    | Look | Standing | Watch | Fetch | Fetched | Find | Found | Copy | Holding | Doubt | Pull | Recover
-    | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
+    | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
+    | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

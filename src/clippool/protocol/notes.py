@@ -1,4 +1,4 @@
-"""Facts about a job other than its reports. Like reports, they only ever add up, in any order."""
+"""Facts about a job other than its reports. Like reports, they merge in any order and are never undone."""
 
 import sys
 
@@ -33,7 +33,7 @@ class Note(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def keep_end(text: str, chars: int = limits.MAX_FAILURE_CHARS) -> str:
-    """A traceback names its cause last."""
+    """Shorten the text from its start, since a traceback names its cause last."""
     return text if len(text) <= chars else "…" + text[1 - chars :]
 
 
@@ -62,7 +62,7 @@ class Notes:
         self._unvouched.update(note.unvouched_workers)
 
     def _add_failure(self, failure: Failure) -> None:
-        """The latest attempt's reason stands."""
+        """Keep the failure of each shard's latest attempt."""
         known = self.failures.get(failure.shard)
         if _order(failure) <= _order(known) if known else len(self.failures) >= MAX_FAILED_SHARDS:
             return
@@ -91,7 +91,7 @@ def _order(failure: Failure) -> tuple[int, str, str]:
 
 
 def add_up(notes: list[Note]) -> Note:
-    """For a reader of several replicas in one generation."""
+    """Merge the notes that several replicas hold in one generation."""
     summed = Notes()
     for note in notes:
         summed.add(note)

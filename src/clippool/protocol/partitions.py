@@ -33,14 +33,14 @@ class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
     reducer: str
     since: int = 0  # the version at which this reducer got the slot
     renewed: int = 0  # the version at which it last had to recover again, without a restart
-    settled: bool = True  # it has recovered, and copied the counted reports, since then
-    leaver: str = ""  # the reducer that it replaced, which keeps its data until the slot is settled
+    settled: bool = True  # it has recovered, and copied the counted reports, since both of those
+    leaver: str = ""  # the previous holder, which keeps its data until the slot is settled
     leaver_since: int = 0
     leaver_settled: bool = True  # if not, the leaver may never have had the slot's history
 
 
 class Placement(msgspec.Struct, frozen=True, dict=True):
-    """Many partitions share one. The first slot proposes first."""
+    """A partition's replicas, shared by many partitions. The first slot is the preferred proposer."""
 
     slots: tuple[Slot, ...]
     target: tuple[str, ...]
@@ -69,7 +69,7 @@ class Run(msgspec.Struct, frozen=True):
 
     incarnation: int = 0  # the version at which it claimed its slots
     id: int = 0  # random, and in its log before the claim
-    format: int = FORMAT  # the latest that its release has
+    format: int = FORMAT  # the latest format that its release knows
 
 
 class PartitionMap(msgspec.Struct, frozen=True, dict=True):
@@ -78,7 +78,7 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     index: list[int]  # into `placements`, by partition
     planned_for: list[str]  # the reducers of the target layout
     runs: dict[str, Run] = {}
-    given_up: list[str] = []  # reducers that nobody waits for: each counts as a lost disk
+    given_up: list[str] = []  # reducers that an operator has given up on; each counts as a lost disk
     accept_loss_before: int = 0  # a partition of an earlier epoch may go on without a majority of its disks
     # Every reducer in use has this format, so its specs, messages and records may be used. It never falls,
     # since the ledger then shuts earlier releases out. Maps of release 0.4 lack the field.
@@ -144,7 +144,7 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         return self._next(accept_loss_before=self.version + 1)
 
     def renewed(self, version: int) -> "PartitionMap":
-        """As that version, with every slot to recover again."""
+        """The map with that version, in which every slot must recover again."""
         placements = [
             Placement(tuple(replace(slot, renewed=version) for slot in one.slots), one.target)
             for one in self.placements

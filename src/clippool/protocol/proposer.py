@@ -1,8 +1,8 @@
 """Decides when this replica starts a round for a job, and keeps its rounds going.
 
-The first replica that is able starts as soon as a job is due, so there is no election. While a round lasts,
-its proposer keeps saying so. Another replica takes over only once that stops, and waits longer after each
-round that failed. Any replica finishes a register that another has left half decided.
+The first replica that can vote starts as soon as a job is due, so there is no election. While a round
+lasts, its proposer sends `Working` heartbeats. Another replica takes over only once those stop, and waits
+longer after each round that failed. Any replica finishes a register that another has left half decided.
 """
 
 import heapq
@@ -22,12 +22,12 @@ from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD, backoff_s
 from clippool.protocol.values import Closed
 
-# A sealed job turns reports away, and they come again and again. So a due job stays open until it can be
-# pooled soon. Heavy jobs are pooled apart from the others, and do not queue here.
+# A sealed job turns reports away, and clients then retry them. So a due job is sealed only when it can be
+# pooled soon. Heavy jobs are pooled in another process, and do not queue here.
 MAX_SEALED_WORK_S = 0.06
 WORKING_EVERY_S = TAKEOVER_S / 3
 MAX_DOUBLINGS = 3  # of any wait
-# Heavy work can stall its proposer's heartbeats. One that seems dead gets this share of the work's time.
+# Heavy pooling can stall a proposer's heartbeats, so wait this share of the pooling's time for a silent one.
 STALL_SHARE = 0.5
 
 
@@ -42,9 +42,9 @@ class Turn:
     highest: Ballot = NO_BALLOT  # that it has used or heard of
     failures: int = 0
     due_since: float = math.inf
-    wish: Proposal | None = None
+    submitted: Proposal | None = None
     pooled: tuple[Sealed, Closed] | None = None  # so that a round that fails costs no second pooling
-    working: str = ""  # the replica that last said that its round goes on, and when
+    working: str = ""  # the replica that last sent `Working`, and when
     working_at: float = -math.inf
 
 
@@ -68,7 +68,7 @@ class _Sealing:
 
 
 class Proposer:
-    """The caller does what it finds in `work`."""
+    """The caller must carry out whatever is put in `work`."""
 
     def __init__(self, replica: Replica, health: PeerHealth) -> None:
         self._replica, self._state, self._out, self._health = replica, replica.state, replica.out, health
@@ -78,20 +78,22 @@ class Proposer:
         self._due: set[int] = set()  # the jobs that are due, or sealed
         self._ended: set[int] = set()  # those whose map phase has ended, and that still wait for reports
         self._sealing = _Sealing()
-        self._queue: OrderedDict[int, float] = OrderedDict()  # those that wait for room there, since when
+        # Jobs that wait for room to be sealed, and since when.
+        self._queue: OrderedDict[int, float] = OrderedDict()
 
     @property
     def next_wake_at(self) -> float:
         return self._timers[0][0] if self._timers else math.inf
 
     def delay_s(self, now: float) -> float:
-        """How long the jobs that wait for their seal have waited."""
+        """How long the oldest job in the queue has waited to be sealed."""
         return now - next(iter(self._queue.values())) if self._queue else 0
 
     def overdue(self, since: float) -> list[int]:
-        """The jobs that may wait for reports that only some of their replicas have.
+        """The jobs that may be waiting for reports that only some of their replicas have.
 
-        They were due here by then and nobody has sealed them, or they have ended and had no report since.
+        Either they were due by `since` and nobody has sealed them, or they have ended and had no report
+        since.
         """
         jobs, turns = self._state.jobs, self._turns
         stalled = [
@@ -109,13 +111,13 @@ class Proposer:
             and key not in self._queue
         ]
 
-    # What happens to it
+    # Events
 
-    def submit(self, key: int, wish: Proposal, now: float) -> None:
-        """For a job that is neither open nor closed here."""
+    def submit(self, key: int, submitted: Proposal, now: float) -> None:
+        """Propose a new job: one that is neither open nor closed here."""
         job = self._state.job(key, now)
         turn = self._turn(job)
-        turn.wish = turn.wish or wish
+        turn.submitted = turn.submitted or submitted
         self._out.changed[key] = job
 
     def wake(self, now: float) -> None:
@@ -137,7 +139,7 @@ class Proposer:
         self._sealing.discard(key)
 
     def review_all(self) -> None:
-        """Another replica may now be the first that is able."""
+        """Review every due job, since a change in peers' health may change which replica proposes."""
         for key in self._due:
             if job := self._state.jobs.get(key):
                 self._out.changed[key] = job
@@ -172,7 +174,7 @@ class Proposer:
             turn.working, turn.working_at = sender, now
 
     def on_pooled(self, key: int, sealed: Sealed, closed: Closed, now: float) -> None:
-        """The round that asked for it may have given way to another."""
+        """Keep the result for the current round, which may not be the one that asked for it."""
         self._sealing.discard(key)
         if turn := self._turns.get(key):
             turn.pooled = sealed, closed
@@ -199,7 +201,7 @@ class Proposer:
             turn.round = None
         if not turn.round or turn.round.phase is Phase.ACCEPTING:
             self._sealing.discard(key)
-        if not job.entry and job.register.is_empty and not turn.wish:  # no submit waits at this replica
+        if not job.entry and job.register.is_empty and not turn.submitted:  # no submit waits at this replica
             self._state.drop(job)
             self.forget(key)
             return
@@ -233,40 +235,40 @@ class Proposer:
         self._due.add(job.key)
         self._out.changed[job.key] = job
         epoch, place = replica.epochs[job.partition], placement.reducers.index(replica.name)
-        if turn.wish and not place and job.register.is_empty and turn.highest == NO_BALLOT:
+        if turn.submitted and not place and job.register.is_empty and turn.highest == NO_BALLOT:
             turn.highest = replica.tenure(placement), 0, 0
             turn.round = Round(replica, job, turn.highest, self.work, now)
-            turn.round.propose(turn.wish, now)
+            turn.round.propose(turn.submitted, now)
             return
         highest = max(turn.highest, job.register.promised)
         turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place
         turn.round = own = Round(replica, job, turn.highest, self.work, now)
         own.pooled, turn.working = turn.pooled, ""
-        own.prepare(turn.wish, now)
+        own.prepare(turn.submitted, now)
         if _is_light(job):
             own.pool_ahead()
             self._sealing.add(job.key, costs.pooling_s(job.spec, job.table.count))
 
     def _keep_going(self, turn: Turn, own: Round, now: float) -> float:
-        """Gives when to look at the round again."""
+        """Resend, send a heartbeat or give up, as is due. Returns when to look at the round again."""
         job, ask_at = own.job, math.inf
         if own.phase is not Phase.ACCEPTING and job.register.promised > own.ballot:
             return self._fail(turn, own, now)
         if own.waits_for_answers:
-            hoped_for = [
+            reachable = [
                 name
                 for name in own.placement.reducers
                 if name in own.answered
                 or (name not in own.rejected and self._health.is_able(name, job.partition))
             ]
-            if len(hoped_for) < own.placement.quorum:
+            if len(reachable) < own.placement.quorum:
                 may_answer = len(own.placement.reducers) - len(own.rejected) >= own.placement.quorum
                 give_up_at = own.asked_at + RETRY_S + _stall_s(job) * may_answer
                 if give_up_at <= now:
                     return self._fail(turn, own, now)
                 ask_at = give_up_at
-            else:  # not by `delay_s`, which grows for as long as other jobs queue behind this one
-                wait_s = _patience_s(job, max(map(self._health.lag_s, hoped_for)))
+            else:  # wait by `lag_s`, since `delay_s` keeps growing while other jobs queue behind this one
+                wait_s = _timeout_s(job, max(map(self._health.lag_s, reachable)))
                 if (ask_at := own.asked_at + _doubled(wait_s, own.repeats)) <= now:
                     own.ask_again(now)
                     return self._keep_going(turn, own, now)
@@ -276,16 +278,16 @@ class Proposer:
         return min(ask_at, own.told_at + WORKING_EVERY_S)
 
     def _fail(self, turn: Turn, own: Round, now: float) -> float:
-        """Each slot backs off for another time, so that two proposers do not outbid each other for ever."""
+        """End the round and back off, by a time that differs by slot so that proposers do not duel."""
         own.end()
         turn.failures += 1
         place = own.placement.reducers.index(self._replica.name)
         turn.not_before = now + backoff_s(turn.failures, TAKEOVER_S) * (1 + place)
-        return math.inf  # the round's end has the job reviewed again
+        return math.inf  # `end` has already queued the job for review
 
     def _start_at(self, job: JobReplica, turn: Turn, now: float) -> float:
         self._ended.discard(job.key)
-        if not job.is_sealed and not turn.wish and (due_at := job.due(now)[0]) > now:
+        if not job.is_sealed and not turn.submitted and (due_at := job.due(now)[0]) > now:
             if job.ending.ended_at is not None:
                 self._ended.add(job.key)
             turn.due_since = math.inf
@@ -296,11 +298,11 @@ class Proposer:
         return max(self._own_turn_at(job, turn, now), turn.not_before)
 
     def _own_turn_at(self, job: JobReplica, turn: Turn, now: float) -> float:
-        """For a job that is due or sealed: when the replicas ahead of this one have had their time."""
+        """When to propose for a due or sealed job: after the replicas ahead of this one have had time to."""
         name, placement = self._replica.name, self._replica.map.placement_of(job.key)
         reducers = placement.reducers
         able = [one for one in reducers if one == name or self._health.is_able(one, job.partition)]
-        # A replica that hears no quorum may still be heard, and would outbid those that can finish.
+        # Without a quorum, do not bid. Others may still hear us, and we would outbid one that can finish.
         if len(able) < placement.quorum:
             return now + TAKEOVER_S
         ahead, since, failed = set(reducers[: reducers.index(name)]), turn.due_since, 0
@@ -309,13 +311,11 @@ class Proposer:
             since = max(since, turn.working_at)
         epoch, number, place = job.register.promised
         if epoch == self._replica.epochs[job.partition]:
-            # The others wait for the last bidder, so it must not wait for them.
+            # The others wait for the last bidder. If that is this replica, it must not wait for them too.
             ahead = ahead | {reducers[place]} if reducers[place] != name else ahead & {turn.working}
             since, failed = max(since, job.register_changed_at), max(number - 1, 0)
         if able := [one for one in able if one in ahead]:
-            return since + len(able) * _doubled(
-                _patience_s(job, max(map(self._health.delay_s, able))), failed
-            )
+            return since + len(able) * _doubled(_timeout_s(job, max(map(self._health.delay_s, able))), failed)
         return since + _doubled(_stall_s(job), failed) if ahead else now
 
 
@@ -329,8 +329,8 @@ def _stall_s(job: JobReplica) -> float:
     return STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
 
 
-def _patience_s(job: JobReplica, queue_s: float) -> float:
-    """The wait grows with the peers' queues, so that a busy one is not taken for dead."""
+def _timeout_s(job: JobReplica, queue_s: float) -> float:
+    """How long to wait for a peer. It grows with its queue, so that a busy one is not taken for dead."""
     size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
     return TAKEOVER_S + size_s + _stall_s(job) + 3 * queue_s
 

@@ -1,8 +1,8 @@
 """When a replica may vote in a new tenure. A restart, a wiped disk, a move and a renewal are one case.
 
-It first copies from other disks, whose reducers leave the old epoch before they give. Whatever was saved,
-promised or accepted in an earlier epoch is on a majority of the slots. So the copies hold all of it once they
-come from a majority of good disks. At most one disk is bad without our knowing.
+It first copies from other disks, whose reducers leave the old epoch before they answer. Whatever was
+saved, promised or accepted in an earlier epoch is on a majority of the slots. So the copies hold all of it
+once they come from a majority of good disks. We assume that at most one disk is bad without our knowing.
 """
 
 from collections.abc import Mapping
@@ -16,10 +16,10 @@ MAX_REMEMBERED_RUNS = 100
 
 
 class Disk(IntEnum):
-    """How one reducer's disk stands for one partition."""
+    """How far one reducer's disk can be trusted for one partition."""
 
     BLANK = 0  # known to lack some of its slot's history
-    UNSURE = 1  # looks whole, but was out of its supervisor's sight, so it may be an old copy
+    UNSURE = 1  # looks complete, but its supervisor has restarted, so it may be an old copy
     SURE = 2
 
 
@@ -30,7 +30,7 @@ class Verdict(IntEnum):
 
 
 def donors(placement: Placement, reducer: str) -> list[str]:
-    """The other slots, and the leaver of its own."""
+    """The reducers to copy from: those of the other slots, and its own slot's previous holder."""
     return [
         name for slot in placement.slots if (name := slot.leaver if slot.reducer == reducer else slot.reducer)
     ]
@@ -39,7 +39,7 @@ def donors(placement: Placement, reducer: str) -> list[str]:
 def missing_donors(
     partition_map: PartitionMap, placement: Placement, reducer: str, copied: Mapping[str, Disk]
 ) -> list[str]:
-    """Those that may yet bring history. A blank newcomer has its slot's history still to get."""
+    """The donors still to wait for. A blank newcomer is one, since it has yet to get its slot's history."""
     newcomers = {slot.reducer for slot in placement.slots if not slot.settled and slot.since > slot.renewed}
     return [
         name
@@ -84,7 +84,7 @@ class DiskHistory(msgspec.Struct):
         self.runs = [*self.runs[-MAX_REMEMBERED_RUNS:], run_id]
 
     def check(self, last: Run) -> bool:
-        """A disk that has not heard of its reducer's last run is new, or an old copy. True if it is old."""
+        """Whether this disk is an old copy: it has data, but no record of its reducer's last run."""
         if is_old := bool(self.whole and last.incarnation and last.id not in self.runs):
             self.whole = {}
         return is_old

@@ -15,7 +15,7 @@ MAX_BATCH_SHARDS = 2_000_000  # the job's shards times the redos in one decision
 
 
 def decide_redos(job: JobReplica, merged: Reports, promised: list[Reports], known_format: int) -> Redo:
-    """The requests that wait, as one decision with the effect that they would have had in turn."""
+    """The waiting redo requests as one decision, with the same effect as deciding each in turn."""
     is_new = known_format >= BATCH_FORMAT
     most = max(MAX_BATCH_SHARDS // job.spec.shards, 1) if is_new else 1
     already_void = np.zeros(job.spec.shards, bool)
@@ -50,10 +50,10 @@ def _decide(
 def _mark_workers(
     void: NDArray[np.bool_], names: list[str], merged: Reports, promised: list[Reports]
 ) -> None:
-    """Workers become shards here, once.
+    """Mark the shards that these workers reported.
 
-    A worker's saved report may have lost its cell to another's. Unless that other is on the whole quorum, the
-    worker's could still come to count, so such a shard is redone too.
+    A worker's saved report may have lost its cell to another's. Unless that other is on the whole quorum,
+    the worker's could still come to count, so such a shard is redone too.
     """
     workers = np.array([key_of(name) for name in names], np.uint64)
     for reports in merged, *promised:

@@ -23,15 +23,15 @@ class Register(msgspec.Struct):
     promised: Ballot = NO_BALLOT
     accepted_in: Ballot = NO_BALLOT
     accepted: Proposal | None = None
-    # What a submitter wants in a job's first register, so that any acceptor can finish what it began.
-    wish: Proposal | None = None
+    # The submitter's proposal for a job's first register, so that any acceptor can finish the submit.
+    submitted: Proposal | None = msgspec.field(default=None, name="wish")  # its name in stored logs
 
     @property
     def is_empty(self) -> bool:
         return self.promised == NO_BALLOT
 
     def reports_named(self, digest: bytes) -> Reports | None:
-        for proposal in self.accepted, self.wish:
+        for proposal in self.accepted, self.submitted:
             if proposal and not isinstance(proposal.value, Redo) and proposal.value.digest == digest:
                 return proposal.reports
         return None
@@ -47,6 +47,6 @@ class Register(msgspec.Struct):
 
     def merge(self, other: "Register") -> None:
         """Take on another acceptor's obligations, as a recovering replica must."""
-        self.promised, self.wish = max(self.promised, other.promised), self.wish or other.wish
+        self.promised, self.submitted = max(self.promised, other.promised), self.submitted or other.submitted
         if other.accepted_in > self.accepted_in:
             self.accepted_in, self.accepted = other.accepted_in, other.accepted

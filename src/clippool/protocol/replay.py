@@ -1,6 +1,7 @@
 """Rebuilds a replica's state from its log.
 
-The oldest segments may be gone. A job that they spoke of is in the archive, or has a whole `Copy` further on.
+The oldest segments may be gone. A job that was in them is in the archive, or has a whole `Copy` further
+on.
 """
 
 from collections.abc import Iterable
@@ -28,7 +29,7 @@ from clippool.protocol.values import Unreadable
 
 
 def replay(state: State, records: Iterable[Record], now: float) -> tuple[DiskHistory, set[int]]:
-    """The latest history, and the keys of the jobs that their records did not rebuild."""
+    """Returns the latest disk history, and the keys of the jobs that could not be rebuilt."""
     history, misfits = DiskHistory(), set[int]()
     for record in records:
         match record:
@@ -51,7 +52,8 @@ def replay(state: State, records: Iterable[Record], now: float) -> tuple[DiskHis
             case _:
                 if not _is_closed(state, record.key) and not _apply(state, record, now):
                     misfits.add(record.key)
-                elif isinstance(record, Copy) and record.register:  # what came before it may be gone
+                # A whole copy replaces any earlier records that are gone.
+                elif isinstance(record, Copy) and record.register:
                     misfits.discard(record.key)
     return history, misfits
 
@@ -59,7 +61,7 @@ def replay(state: State, records: Iterable[Record], now: float) -> tuple[DiskHis
 def _is_closed(state: State, key: int) -> bool:
     try:
         return bool(state.closed(key))
-    except Unreadable:  # the archive has it, in a copy that repair will mend
+    except Unreadable:  # the archive has a damaged copy, which repair will replace
         return True
 
 

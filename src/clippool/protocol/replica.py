@@ -23,15 +23,15 @@ from clippool.protocol.messages import (
     Decide,
     Done,
     Forget,
+    JobState,
     Late,
-    Look,
     Message,
     Nothing,
     Prepare,
     Promise,
+    ReadJob,
     Record,
     Reject,
-    Standing,
 )
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, partition_of
 from clippool.protocol.register import NO_BALLOT
@@ -43,11 +43,11 @@ from clippool.protocol.values import Closed, Decision, Unreadable
 @dataclass
 class Effects:
     records: list[Record] = field(default_factory=list)  # for the log, in order
-    messages: list[tuple[str, Message]] = field(default_factory=list)  # may leave at once
-    votes: list[tuple[str, Message]] = field(default_factory=list)  # may leave once the log is on disk
+    messages: list[tuple[str, Message]] = field(default_factory=list)  # may be sent at once
+    votes: list[tuple[str, Message]] = field(default_factory=list)  # may be sent once the log is on disk
     decided: list[tuple[int, Decision]] = field(default_factory=list)
-    changed: dict[int, JobReplica] = field(default_factory=dict)  # whose time to act may have moved
-    wanted: set[int] = field(default_factory=set)  # jobs of which another replica may know more
+    changed: dict[int, JobReplica] = field(default_factory=dict)  # jobs for the proposer to review
+    wanted: set[int] = field(default_factory=set)  # jobs to pull, since another replica may know more
 
 
 class Replica:
@@ -58,7 +58,7 @@ class Replica:
         self.epochs = [NEVER] * PARTITIONS  # of the partitions in which it votes
         self.earliest_epoch, self.held_partitions = NEVER, 0
         self.abstains = 0  # a bit mask of the partitions that it holds, and cannot vote in
-        self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has
+        self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has recovered
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self._disk_works = True
 
@@ -174,7 +174,7 @@ class Replica:
                 promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.shards))
                 promise.overlap = overlap(job.table, have)
             promise.note = job.note()
-            promise.dry_in_s = max(job.arrivals().dried_up_at() - now, 0) if job.infers_end else 0
+            promise.end_in_s = max(job.arrivals().inferred_end_at() - now, 0) if job.infers_end else 0
         return promise
 
     def on_accept(self, accept: Accept, now: float) -> Message:
@@ -183,7 +183,7 @@ class Replica:
     def _accept(self, accept: Accept, now: float) -> Message:
         known = self.state.jobs.get(accept.key) or JobReplica(accept.key, now)
         if known.entry and isinstance(accept.value, Closed) and known.table.still_has(accept.checksum):
-            known.table.chosen(self.state.names, accept.value.digest)
+            known.table.snapshot(self.state.names, accept.value.digest)
         if not (proposal := self.state.proposal_in(known, accept)):
             return Reject(accept.key, accept.step, accept.ballot, "lacks_reports", NO_BALLOT)
         job = self.state.job(accept.key, now)
@@ -192,8 +192,8 @@ class Replica:
         self.touch(job)
         return Accepted(job.key, job.step, accept.ballot)
 
-    def is_news(self, key: int) -> bool:
-        """Whether it keeps this job's partition, and does not know the job as closed."""
+    def needs_job(self, key: int) -> bool:
+        """Whether this replica keeps the job's partition, and has no result for the job."""
         if self.map.placement_of(key).kept_since(self.name) is None:
             return False
         try:
@@ -204,7 +204,7 @@ class Replica:
     def on_decide(self, decide: Decide, now: float) -> None:
         key, job = decide.key, self.state.jobs.get(decide.key)
         is_closing = isinstance(decide.value, Closed)
-        if not self.is_news(key) or (job and job.step > decide.step and not is_closing):
+        if not self.needs_job(key) or (job and job.step > decide.step and not is_closing):
             return
         if not self.state.can_decide(decide):
             self.out.wanted.add(key)
@@ -217,7 +217,7 @@ class Replica:
             self.touch(job)
 
     def on_copy(self, copy: Copy, now: float) -> None:
-        if self.is_news(copy.key):
+        if self.needs_job(copy.key):
             step = known.step if (known := self.state.jobs.get(copy.key)) else 0
             job = self.state.merge(copy, now)
             self.out.records.append(copy)
@@ -250,18 +250,18 @@ class Replica:
 
         return self._ask(request.key, request.version, take)
 
-    def on_look(self, look: Look, now: float) -> Message:
+    def on_read_job(self, look: ReadJob, now: float) -> Message:
         def describe(job: JobReplica | None) -> Message:
             if job and job.register.accepted and (look.detail != "entry" or not job.entry):
                 return Nothing()  # it may be decided already
             if not job or not job.entry:
-                return Standing(0)
+                return JobState(0)
             table = job.table
             entry = job.entry if look.detail == "entry" else None
-            standing = Standing(job.step, entry, job.redos[:], table.count, now - job.opened_at)
-            standing.is_sealed = job.is_sealed
+            state = JobState(job.step, entry, job.redos[:], table.count, now - job.opened_at)
+            state.is_sealed = job.is_sealed
             if look.detail in ("progress", "reports"):
-                standing.seen, standing.note = to_bitmap(table.seen()), job.note()
+                state.seen, state.note = to_bitmap(table.seen()), job.note()
             if look.detail not in ("entry", "count"):
                 wanted, part = (
                     table.short() if look.detail.endswith(("progress", "short")) else table.seen(),
@@ -270,10 +270,10 @@ class Replica:
                 if look.shard is not None:
                     part = slice(look.shard, look.shard + 1)
                 elif look.start is not None:
-                    standing.next = _next_slice(wanted, look.start, table.tables.dtype.itemsize)
-                    part = slice(look.start, standing.next or None)
-                standing.reports = table.copy(self.state.names, wanted, part)
-            return standing
+                    state.next = _next_slice(wanted, look.start, table.tables.dtype.itemsize)
+                    part = slice(look.start, state.next or None)
+                state.reports = table.copy(self.state.names, wanted, part)
+            return state
 
         return self._ask(look.key, look.version, describe)
 

@@ -16,7 +16,7 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.protocol.values import Closed, Redo, Reports
 
-MAX_DRY_GAP_S = 0.2  # replicas that infer the end this close together agree
+MAX_END_GAP_S = 0.2  # replicas agree on an inferred end if their times are this close
 
 
 class Phase(Enum):
@@ -29,20 +29,21 @@ class Phase(Enum):
 
 @dataclass
 class Work:
-    """What rounds need done outside the protocol, because it takes time."""
+    """Slow work that rounds need done outside the protocol."""
 
     to_pool: list[tuple["Round", Sealed]] = field(default_factory=list)  # for `Proposer.on_pooled`
-    to_copy: list["Round"] = field(default_factory=list)  # make its table quick to choose, then `on_copied`
+    # Run the table's `snapshot_in_slices`, then call `on_copied`.
+    to_copy: list["Round"] = field(default_factory=list)
 
 
 class Round:
-    """It lasts until it is decided or outbid, or its epoch ends. A silent replica is asked again."""
+    """A round lasts until it is decided or outbid, or its epoch ends. A silent replica is asked again."""
 
     def __init__(self, replica: Replica, job: JobReplica, ballot: Ballot, work: Work, now: float) -> None:
         self.job, self.ballot, self.step, self.phase = job, ballot, job.step, Phase.SEALING
         self.placement = replica.map.placement_of(job.key)
         self.asked_at, self.repeats = now, 0  # of this phase's request
-        self.told_at = now  # when the other replicas last heard that it goes on
+        self.told_at = now  # when the other replicas last heard from this round
         self.answered: set[str] = set()
         self.rejected: set[str] = set()
         self.pooled: tuple[Sealed, Closed] | None = None  # perhaps by an earlier round
@@ -52,9 +53,10 @@ class Round:
         self._reason: Reason | None = None
         self._request: Prepare | Accept
         self._checksum = self._have = b""  # as in its `Prepare`
-        self._prepared_edit = -1  # of the table, when it had those
+        self._prepared_edit = -1  # the table's `edit` when those were computed
         self._hinted: set[str] = set()
-        # To accept: before they were sent the reports that they lacked, and after.
+        # Replicas that were sent `Accept` both before and after their missing reports, so one rejection is
+        # expected.
         self._asked_twice: set[str] = set()
         self._promises: dict[str, Promise] = {}
         self._sealed: Sealed | None = None  # what it last wanted pooled
@@ -94,7 +96,8 @@ class Round:
     def on_reject(self, sender: str, reject: Reject) -> None:
         if reject.why == "lacks_reports" and sender in self._asked_twice:
             self._asked_twice.remove(sender)
-        # A quorum has promised. Any other replica can get a large set from the archives later.
+        # Send a large set only to the quorum that promised. Other replicas can get it from the archives
+        # later.
         elif (
             reject.why == "lacks_reports"
             and self.phase is Phase.ACCEPTING
@@ -107,22 +110,22 @@ class Round:
 
     # Sealing
 
-    def prepare(self, wish: Proposal | None, now: float) -> None:
+    def prepare(self, submitted: Proposal | None, now: float) -> None:
         job, replica = self.job, self._replica
         if job.entry and (due := job.due(now))[0] <= now:
             self._reason = due[1]
         if job.entry and self._reason != "redo":  # a redo has to see each replica's own reports
             self._checksum, self._have = job.table.checksum(), to_bitmap(job.table.seen())
             self._prepared_edit = job.table.edit
-        wish = job.register.wish or wish or (None if job.entry else job.register.accepted)
+        submitted = job.register.submitted or submitted or (None if job.entry else job.register.accepted)
         prepare = Prepare(
-            replica.map.version, job.key, job.step, self.ballot, self._checksum, wish, self._have
+            replica.map.version, job.key, job.step, self.ballot, self._checksum, submitted, self._have
         )
         self._ask_all(prepare, replica.on_prepare(prepare, now), now)
 
     def pool_ahead(self) -> None:
-        """The promises seldom add anything, so pooling can overlap their round trip and their sync."""
-        if self._reason in ("all_shards", "map_ended") and self.job.table.is_quick_to_choose:
+        """Start pooling before the promises arrive, since they seldom add any reports."""
+        if self._reason in ("all_shards", "map_ended") and self.job.table.has_quick_snapshot:
             self._pool(self._reason)
 
     def on_promise(self, sender: str, promise: Promise, now: float) -> None:
@@ -151,7 +154,7 @@ class Round:
         self._out.messages.append((name, prepare))
 
     def _on_late_promise(self, sender: str, promise: Promise) -> None:
-        """Its reports are not needed, but it should be able to accept the result and so keep a copy."""
+        """A late promise's reports are not needed, but help its sender accept the result and keep a copy."""
         if self.phase is Phase.POOLING:
             self._fill(sender, promise)
         elif self._sealed and not (promise.reports and promise.reports.rows) and self._fill(sender, promise):
@@ -167,7 +170,7 @@ class Round:
     def _choose(self, now: float) -> None:
         job = self.job
         latest = max(self._promises.values(), key=lambda one: one.accepted_in)
-        if earlier := latest.accepted or (None if job.entry else job.register.wish):
+        if earlier := latest.accepted or (None if job.entry else job.register.submitted):
             self.propose(earlier, now)
         elif not job.entry:
             self.end()
@@ -177,7 +180,8 @@ class Round:
             self._choose_result(now)
 
     def _choose_redos(self, now: float) -> None:
-        if self._reason != "redo":  # it learnt of the request from a promise, which lacks the whole table
+        # The redo came to light in a promise, but needs whole tables: start a new round.
+        if self._reason != "redo":
             self.end()
             return
         promised = [promise.reports or Reports() for promise in self._promises.values()]
@@ -185,13 +189,13 @@ class Round:
         self.propose(Proposal(decide_redos(self.job, merged, promised, self._replica.map.known_format)), now)
 
     def _choose_result(self, now: float) -> None:
-        """A quorum is sealed, so between them they held every report that was ever saved."""
-        job, dry_in_s = self.job, max(one.dry_in_s for one in self._promises.values())
-        if not (cause := _cause(job, self._reason, dry_in_s, now)):
+        """Propose the result. The sealed quorum's tables, merged, hold every report that was ever saved."""
+        job, end_in_s = self.job, max(one.end_in_s for one in self._promises.values())
+        if not (cause := _cause(job, self._reason, end_in_s, now)):
             if self._reason == "inferred":
-                self.next_not_before = now + min(dry_in_s, TAKEOVER_S)
+                self.next_not_before = now + min(end_in_s, TAKEOVER_S)
             self.propose(Proposal(Redo()), now)
-        elif job.table.is_quick_to_choose:
+        elif job.table.has_quick_snapshot:
             self.phase = Phase.POOLING
             self._pool(cause)
             for name, promise in self._promises.items():
@@ -204,7 +208,7 @@ class Round:
     def _pool(self, cause: Cause) -> None:
         job = self.job
         if job.entry:
-            reports, digest = job.table.chosen(self._names)
+            reports, digest = job.table.snapshot(self._names)
             sealed = Sealed(job.entry, reports, digest, job.redos[:], job.note(), cause, job.is_covered())
             if sealed != self._sealed:
                 self._sealed = sealed
@@ -214,7 +218,7 @@ class Round:
         return self.pooled[1] if self.pooled and self.pooled[0] == self._sealed else None
 
     def needs(self, sealed: Sealed) -> bool:
-        """Whether it is still worth pooling."""
+        """Whether the round still needs this pooled."""
         return sealed is self._sealed and self.is_current and not self._result()
 
     def _fill(self, name: str, promise: Promise) -> bool:
@@ -258,11 +262,11 @@ class Round:
                 self._replica.on_decide(decide, now)
 
 
-def _cause(job: JobReplica, reason: Reason | None, dry_in_s: float, now: float) -> Cause | None:
+def _cause(job: JobReplica, reason: Reason | None, end_in_s: float, now: float) -> Cause | None:
     """Why the sealed job closes. `reason` held before the seal, and the merge may have changed it."""
     due_at, why = job.due(now)
-    if due_at <= now and why != "redo" and (why != "inferred" or dry_in_s <= MAX_DRY_GAP_S):
+    if due_at <= now and why != "redo" and (why != "inferred" or end_in_s <= MAX_END_GAP_S):
         return why
-    if job.is_covered() and (reason == "map_ended" or (reason == "inferred" and dry_in_s <= MAX_DRY_GAP_S)):
+    if job.is_covered() and (reason == "map_ended" or (reason == "inferred" and end_in_s <= MAX_END_GAP_S)):
         return reason
     return "deadline" if now >= job.opened_at + job.spec.deadline_s else None

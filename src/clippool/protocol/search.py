@@ -1,4 +1,4 @@
-"""Whether a job matches a search. The archive's indexes only narrow down which jobs to ask this of."""
+"""Whether a job matches a search. The archive's indexes only narrow down which jobs to check."""
 
 import msgspec
 import numpy as np

@@ -24,12 +24,12 @@ MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three ti
 
 @lru_cache(maxsize=1024)
 def kind_of(metrics: tuple[str, ...], has_task: bool) -> int:
-    """One number for what a job asks of a frame. Its lowest bit is for the task."""
+    """A hash of the metric names, with `has_task` as its lowest bit. A frame's must match its job's."""
     return key_of("\0".join(metrics)) >> 3 << 1 | has_task
 
 
 def ranges_of(spec: Spec) -> list[tuple[float, float] | None]:
-    """By column."""
+    """Each metric's value range, in column order."""
     return (
         [spec.metrics[name].value_range for name in spec.metric_names] if spec.metrics else [spec.value_range]
     )
@@ -81,7 +81,7 @@ class State:
             self._cached_bytes -= len(oldest.body) + len(oldest.workers)
 
     def job(self, key: int, now: float) -> JobReplica:
-        """For a key that is not closed, and is about to get a record."""
+        """Get or create a job that is not closed. The caller is about to log a record for it."""
         if not (job := self.jobs.get(key)):
             job = self.jobs[key] = JobReplica(key, now)
         job.segment = min(job.segment, self.segment)
@@ -93,7 +93,7 @@ class State:
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
         if granted := job.register.promise(prepare.ballot):
-            job.register.wish, job.register_changed_at = job.register.wish or prepare.wish, now
+            job.register.submitted, job.register_changed_at = job.register.submitted or prepare.submitted, now
         return granted
 
     def proposal_in(self, job: JobReplica, accept: Accept) -> Proposal | None:
@@ -112,13 +112,13 @@ class State:
         if reports := job.register.reports_named(digest):
             return reports
         if job.entry:
-            reports, held_digest = job.table.chosen(self.names)
+            reports, held_digest = job.table.snapshot(self.names)
             if held_digest == digest:
                 return reports
         return Reports() if digest == NO_REPORTS else None
 
     def can_decide(self, decide: Decide) -> bool:
-        """False if this replica lacks what comes before the decision, or with it, and has to pull."""
+        """False if this replica lacks an earlier decision or the value's reports, and has to pull them."""
         job, value = self.jobs.get(decide.key), decide.value
         if isinstance(value, Closed):
             return True
@@ -160,7 +160,7 @@ class State:
         self._weigh(entry, 1)
 
     def _keep_taken_over(self, table: Table, entry: Entry, first_register: Register, now: float) -> None:
-        """The reports that the job took from an earlier one. A vote for its entry may be their last copy."""
+        """Merge the reports from the job's `from_job`. The vote for its entry may hold their last copy."""
         if reports := first_register.reports_named(entry.digest):
             self.names.by_key.update(reports.names)
             table.merge(reports, now)
@@ -209,7 +209,7 @@ class State:
         self.late_segment = min(self.late_segment, self.segment)
 
     def forget_late(self, count: int, segment: float) -> None:
-        """The first so many are archived. The rest were logged in that segment or later."""
+        """Drop the first `count` batches, which are archived. The rest were logged from `segment` on."""
         del self.late[:count]
         self.late_segment = segment if self.late else math.inf
 

@@ -1,4 +1,4 @@
-"""Reports as a team reads them: one by one, as provisional figures, and as the story of one shard."""
+"""What a team reads about reports: each counted one, provisional figures, and a shard's explanation."""
 
 import math
 from collections.abc import Iterator
@@ -16,7 +16,7 @@ State = Literal["counted", "missing", "void", "late", "skipped", "unused"]
 
 
 def counted_reports(spec: Spec, reports: Reports, start: int, end: int) -> Iterator[CountedReport]:
-    """Those at the places `start` to `end`."""
+    """The reports at indexes `start` to `end`."""
     rows, names, headline = reports.array[start:end], spec.metric_names, headline_column(spec)
     fields = "worker", "shard", "attempt", "generation", "unscored", "sample", "values"
     for worker, shard, attempt, generation, unscored, sample, values in zip(

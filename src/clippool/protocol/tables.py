@@ -27,8 +27,8 @@ Cells = NDArray[np.void]  # with no fields, since numpy copies such items far fa
 
 NEVER = 2**62
 WHOLE = slice(None)
-_NOT_CHOSEN = -1, Reports(), b""
-MAX_RIVALS = 2_000  # that wait to be judged
+_NO_SNAPSHOT = -1, Reports(), b""
+MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
 BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 
@@ -59,9 +59,9 @@ class Tables:
         self.cell_dtype = np.dtype([("row", self.dtype), ("stamp", "<u8")])  # one cache line, for one metric
         self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
         self._seen = Column(np.dtype(bool), FIRST_CELLS, huge_pages=True)
-        self._rivals: list[bytes] = []  # cells that met another in their place
-        self._rival_bases: list[int] = []  # of each one's table
-        self._contested: set[int] = set()  # the handles of those tables
+        self._duplicates: list[bytes] = []  # cells whose shard already had a report
+        self._duplicate_bases: list[int] = []  # of each one's table
+        self._with_duplicates: set[int] = set()  # the handles of those tables
         self._floors = Column(np.dtype("<u4"), FIRST_CELLS)  # the least generation that is not void
         self._free = [(0, FIRST_CELLS)]
         self._edit = 0
@@ -176,30 +176,35 @@ class Tables:
             self.changed_at,
         )
         gates = self.metrics, self._keys[: len(self.keys)], self._gates.view(np.uint8)
-        left, rivals, conflicting = place(
+        left, duplicates, conflicting = place(
             *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
         )
         size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
-        for at, handle in zip(rivals[::2], rivals[1::2], strict=True):
-            self._rivals.append(workers[8 * at : 8 * at + 8] + rows[size * at + 8 : size * at + size] + tail)
-            self._rival_bases.append(self.by_handle[handle].base)
-            self._contested.add(handle)
-        if len(self._rivals) > MAX_RIVALS:
+        for at, handle in zip(duplicates[::2], duplicates[1::2], strict=True):
+            self._duplicates.append(
+                workers[8 * at : 8 * at + 8] + rows[size * at + 8 : size * at + size] + tail
+            )
+            self._duplicate_bases.append(self.by_handle[handle].base)
+            self._with_duplicates.add(handle)
+        if len(self._duplicates) > MAX_DUPLICATES:
             self._settle()
         return left, conflicting
 
     def _settle(self) -> None:
-        """Rivals wait until a table with one is read. Then those of all jobs are judged at once."""
-        rivals, bases = b"".join(self._rivals), np.array(self._rival_bases)
-        self._rivals, self._rival_bases, self._contested = [], [], set()
-        self._contest(np.frombuffer(rivals, self._cells.array.dtype), bases)
+        """Resolve all jobs' duplicates at once. That is put off until a table with one is read."""
+        duplicates, bases = b"".join(self._duplicates), np.array(self._duplicate_bases)
+        self._duplicates, self._duplicate_bases, self._with_duplicates = [], [], set()
+        self._resolve(np.frombuffer(duplicates, self._cells.array.dtype), bases)
 
-    def _contest(self, rivals: Cells, bases: NDArray[np.int64] | int) -> None:
-        """For shards that already have a report, in the tables that start at those cells."""
+    def _resolve(self, duplicates: Cells, bases: NDArray[np.int64] | int) -> None:
+        """Keep the winning report of each duplicated shard. `bases` is where each one's table starts."""
         held, dtype = self._cells.array, self.cell_dtype
-        wanted = rivals.view(dtype)["row"]["shard"].astype(np.int64) + bases
+        wanted = duplicates.view(dtype)["row"]["shard"].astype(np.int64) + bases
         contested = distinct(wanted)
-        cells, places = np.concatenate([held.take(contested), rivals]), np.concatenate([contested, wanted])
+        cells, places = (
+            np.concatenate([held.take(contested), duplicates]),
+            np.concatenate([contested, wanted]),
+        )
         rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
         order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), places))
         cells, places = cells.take(order), places.take(order)
@@ -212,7 +217,7 @@ class Tables:
         held[contested] = winners
 
     def woken(self) -> list[int]:
-        """The keys of the jobs that have reached their `wake_at_count`, which is then spent."""
+        """The keys of the jobs that have reached their `wake_at_count`, which is then cleared."""
         handles = (self.count >= self.wake_at_count).nonzero()[0]
         if not len(handles):
             return []
@@ -220,7 +225,8 @@ class Tables:
         return [self.by_handle[handle].key for handle in handles.tolist()]
 
     def paused(self, since: float, sweep: int) -> list[int]:
-        """The keys of the jobs with new reports, and none since then. A busy one comes every few sweeps."""
+        """The keys of the changed jobs that have been quiet since `since`, and of busy ones every few
+        sweeps."""
         is_turn = (np.arange(len(self.count)) + sweep) % BUSY_SWEEPS == 0
         handles = ((self.edits > self._swept) & ((self.changed_at < since) | is_turn)).nonzero()[0]
         self._swept[handles] = self.edits[handles]
@@ -234,12 +240,12 @@ def _doubled(array: NDArray[Any]) -> NDArray[Any]:
 class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
-    __slots__ = ("_chosen", "_summed", "base", "generation", "handle", "key", "shards", "tables")
+    __slots__ = ("_snapshot", "_summed", "base", "generation", "handle", "key", "shards", "tables")
 
     def __init__(self, tables: Tables, key: int, handle: int, base: int, shards: int) -> None:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation = 0
-        self._chosen, self._summed = _NOT_CHOSEN, (-1, b"")  # each after the edit that it stands for
+        self._snapshot, self._summed = _NO_SNAPSHOT, (-1, b"")  # caches, each tagged with its `edit`
 
     @property
     def count(self) -> int:
@@ -294,7 +300,7 @@ class Table:
         return cells.compress(seen if wanted is None else seen & wanted[part])
 
     def column(self, name: str) -> NDArray[Any]:
-        """Of the reports that it has, in shard order."""
+        """One field of its reports, in shard order."""
         self._settle()
         column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
         return column.compress(self._own(self.tables._seen), axis=0)
@@ -311,21 +317,25 @@ class Table:
         if self.generation:
             is_valid = reports.array["generation"] >= self._own(tables._floors)[shards]
             cells, shards = cells[is_valid], shards[is_valid]
-        is_rival = seen[shards]
+        is_duplicate = seen[shards]
         if (shards[1:] <= shards[:-1]).any():  # a shard may come twice
-            is_rival[np.setdiff1d(np.arange(len(shards)), np.unique(shards, return_index=True)[1])] = True
-        is_new = ~is_rival
+            is_duplicate[np.setdiff1d(np.arange(len(shards)), np.unique(shards, return_index=True)[1])] = True
+        is_new = ~is_duplicate
         seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
-        rivals = cells.compress(is_rival)
-        if len(rivals := rivals.compress(rivals != self._own(tables._cells).take(shards[is_rival]))):
-            tables._contest(rivals, self.base)  # another replica's table differs in few cells, if any
+        duplicates = cells.compress(is_duplicate)
+        if len(
+            duplicates := duplicates.compress(
+                duplicates != self._own(tables._cells).take(shards[is_duplicate])
+            )
+        ):
+            tables._resolve(duplicates, self.base)  # another replica's table differs in few cells, if any
         tables._edit += 1
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
 
     def _settle(self) -> None:
         """Call before reading or emptying a cell."""
-        if self.handle in self.tables._contested:
+        if self.handle in self.tables._with_duplicates:
             self.tables._settle()
 
     def redo(self, ranges: list[tuple[int, int]], now: float) -> None:
@@ -345,12 +355,12 @@ class Table:
         return np.frombuffer(cells.view(split)["row"].tobytes(), self.tables.dtype)
 
     def slices(self) -> list[slice]:
-        """Of its shards."""
+        """Its shards, in slices of about `SLICE_BYTES`."""
         step = max(values.SLICE_BYTES // self.tables.dtype.itemsize, 1)
         return [slice(start, start + step) for start in range(0, self.shards, step)]
 
     def copy(self, names: Names, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Reports:
-        """With stamps, for another replica to merge."""
+        """Its reports with their stamps, for another replica to merge."""
         cells = self._cells(wanted, part)
         return reports_of(self._rows_in(cells), names, cells.view(self.tables.cell_dtype)["stamp"].tobytes())
 
@@ -359,7 +369,7 @@ class Table:
         return self._cells(wanted).view(np.uint64).reshape(-1, self.tables.cell_dtype.itemsize // 8)[:, :-1]
 
     def checksum(self, wanted: NDArray[np.bool_] | None = None) -> bytes:
-        """Of those shards' reports, to compare with another replica's. It is never stored."""
+        """A checksum of those shards' reports, to compare with another replica's. It is never stored."""
         if wanted is not None and not (self._own(self.tables._seen) > wanted).any():
             wanted = None
         if wanted is None and self._summed[0] == self.edit:
@@ -372,23 +382,23 @@ class Table:
         return total.digest()
 
     @property
-    def is_quick_to_choose(self) -> bool:
-        return self._chosen[0] == self.edit or self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
+    def has_quick_snapshot(self) -> bool:
+        return self._snapshot[0] == self.edit or self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
 
-    def chosen(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
-        """The set that a result would count now, and its digest, which the caller may know already."""
-        if self._chosen[0] != self.edit:
+    def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
+        """The reports that a result would count now, and their digest, which the caller may supply."""
+        if self._snapshot[0] != self.edit:
             reports = reports_of(self._rows_in(self._cells()), names)
-            self._chosen = self.edit, reports, digest or reports.digest()
-        return self._chosen[1:]
+            self._snapshot = self.edit, reports, digest or reports.digest()
+        return self._snapshot[1:]
 
     def still_has(self, checksum: bytes) -> bool:
         """Whether that was its last checksum, and it has not changed since."""
         return self._summed == (self.edit, checksum)
 
-    def choosing(self, names: Names) -> Iterator[None]:
-        """Does the work of `chosen` ahead, and yields after each slice. It gives up if the table changes."""
-        self._chosen = _NOT_CHOSEN
+    def snapshot_in_slices(self, names: Names) -> Iterator[None]:
+        """Compute `snapshot` ahead, yielding after each slice. Gives up if the table changes."""
+        self._snapshot = _NO_SNAPSHOT
         edit, digest, workers = self.edit, hashlib.sha256(), []
         packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
         for part in self.slices():
@@ -400,7 +410,7 @@ class Table:
             if self.edit != edit:
                 return
         reports = Reports(packed.getvalue(), names.of(np.concatenate(workers)), self.tables.metrics)
-        self._chosen = edit, reports, digest.digest()
+        self._snapshot = edit, reports, digest.digest()
 
 
 def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
@@ -409,7 +419,7 @@ def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
 
 
 def merged(sets: Sequence[Reports]) -> Reports | None:
-    """As a table would merge them. Between reports with no stamps, the earlier set's stands."""
+    """The sets, merged as a table would. Between reports with no stamps, the earlier set's wins."""
     sets = [one for at, one in enumerate(sets) if one.rows and one not in sets[:at]]  # replicas mostly agree
     if len(sets) < 2:
         return sets[0] if sets else None

@@ -18,7 +18,7 @@ _SAVED, _RETRY = int(Vote.SAVED), int(Vote.RETRY)
 
 
 class Votes(NamedTuple):
-    """On some rows of a part, in ascending order. The others are saved."""
+    """Votes on some rows of a part, in ascending order. The other rows are saved."""
 
     rows: list[int]
     votes: list[int]
@@ -57,7 +57,7 @@ class Part:
                 self.exceptions.append(Votes(own, ack.votes[start:end], ack.details[start:end]))
 
     def verdicts(self) -> Votes | None:
-        """Once a quorum has answered. None if every row is saved."""
+        """The outcome for each row, once a quorum has answered. None if every row is saved."""
         exceptions = self.exceptions
         if (clean_acks := self.acks - len(exceptions)) >= self.quorum:
             return None
@@ -73,7 +73,7 @@ class Part:
         return Votes(rows, [vote for vote, _ in verdicts], [detail for _, detail in verdicts])
 
     def is_stuck(self, health: PeerHealth) -> bool:
-        """Whether a replica has said no, and the answers still expected will not settle every row."""
+        """Whether a replica has refused or failed, and the answers still expected cannot make a quorum."""
         if not self.exceptions and self.acks + len(self.awaited) == len(self.reducers):
             return False
         expected = sum(map(health.is_live, self.awaited))

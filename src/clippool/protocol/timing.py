@@ -1,10 +1,10 @@
-"""The protocol's time-outs, as multiples of the silence that it takes for a failure."""
+"""The protocol's time-outs, as multiples of the silence after which a peer counts as failed."""
 
 FAILURE_TIMEOUT_S = 0.12
 
 TICK_S = FAILURE_TIMEOUT_S / 4  # and a heartbeat to each reducer that shares a partition
 RETRY_S = FAILURE_TIMEOUT_S / 24
-TAKEOVER_S = 4 * FAILURE_TIMEOUT_S  # from a replica that seems well, and yet does not act
+TAKEOVER_S = 4 * FAILURE_TIMEOUT_S  # before taking over from a replica that is live but does not act
 SLOW_TICK_S = 4 * FAILURE_TIMEOUT_S  # for upkeep, and a heartbeat to every other reducer
 CALL_TIMEOUT_S = 16 * FAILURE_TIMEOUT_S  # after this, a client hears 503
 TRANSFER_S_PER_SHARD = 5e-6

@@ -51,7 +51,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     id: str
     stored: StoredSpec
     accepted_ms: int
-    nonce: int  # tells a submitter its own write from a twin's
+    nonce: int  # tells a submitter its own submit from another with the same id
     owner: str | None = None
     digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
     task_code: dict[str, list[str]] = {}  # what the workers of those reports ran
@@ -62,7 +62,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
 
 
 class Redo(msgspec.Struct, frozen=True, tag=2):
-    """Opens the next generation. With no `request`, it only lifts a seal that turned out to be needless."""
+    """Starts the next generation. With no `request`, it only lifts a seal that proved needless."""
 
     request: str = ""
     shards: list[tuple[int, int]] = []  # inclusive ranges, whose reports so far are void
@@ -130,4 +130,4 @@ class Listed(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Unreadable(Exception):
-    """The archive cannot say now what it holds for a job. The replica abstains until it is mended."""
+    """The archive cannot read a job now. The replica abstains on that job until it is repaired."""

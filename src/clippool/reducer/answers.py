@@ -46,12 +46,12 @@ class Answers:
     def _on_submit(self, _sender: str, submit: Submit, reply: Reply) -> None:
         key, job = submit.key, self._state.jobs.get(submit.key)
         try:
-            standing = self._state.closed(key) or (job.entry if job else None)
+            decided = self._state.closed(key) or (job.entry if job else None)
         except Unreadable:
             reply(Nothing())
             return
-        if standing:
-            reply(Decide(key, 0, standing))
+        if decided:
+            reply(Decide(key, 0, decided))
         elif not self._replica.votes_on(key, submit.version):
             reply(Nothing())
         elif not job and (busy := self._refusal(key, submit.proposal.value)):

@@ -19,14 +19,14 @@ from clippool.protocol.messages import (
     Append,
     Copy,
     Decide,
-    Doubt,
-    Holding,
-    Look,
+    Fingerprints,
     Message,
     Nothing,
     Prepare,
     Promise,
     Pull,
+    ReadJob,
+    Reconcile,
     Reject,
     Working,
     encode,
@@ -80,16 +80,16 @@ class Driver:
 
         steps: dict[type, Callable[[str, Any, Reply, float], None]] = {
             AddNote: answer(replica.on_note),
-            Look: answer(replica.on_look),
+            ReadJob: answer(replica.on_read_job),
             Prepare: vote(replica.on_prepare),
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
             Reject: hear(proposer.on_reject),
             Working: hear(proposer.on_working),
-            Holding: hear(gaps.on_holding),
+            Fingerprints: hear(gaps.on_fingerprints),
             Pull: hear(gaps.on_pull),
             Copy: hear(lambda _, copy, now: replica.on_copy(copy, now)),
-            Doubt: hear(lambda _, doubt, __: out.wanted.update(doubt.keys)),
+            Reconcile: hear(lambda _, message, __: out.wanted.update(message.keys)),
         }
         for kind, step in steps.items():
             self._peers.handle(kind, partial(self._step, step))

@@ -21,7 +21,17 @@ from clippool.model.submission import Submission, check_goal
 from clippool.model.takeover import are_taken_over, check_rollouts, spec_taking_over
 from clippool.protocol.closing import check_expected
 from clippool.protocol.judging import out_of_range
-from clippool.protocol.messages import AddNote, Busy, Decide, Detail, Fetch, Fetched, Look, Standing, Submit
+from clippool.protocol.messages import (
+    AddNote,
+    Busy,
+    Decide,
+    Detail,
+    Fetch,
+    Fetched,
+    JobState,
+    ReadJob,
+    Submit,
+)
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.notes import Note, RedoRequest, keep_end
 from clippool.protocol.outcome import redone, task_code_of
@@ -95,13 +105,13 @@ class Jobs:
 
     async def _look_up(self, key: int) -> Entry | Closed | None:
         answer = await self._quorum.ask(
-            key, lambda version: Look(version, key, "entry"), lambda one: not one.step
+            key, lambda version: ReadJob(version, key, "entry"), lambda one: not one.step
         )
         found = answer if isinstance(answer, Closed) else answer[0].entry
         self._remember(key, found)
         return found
 
-    async def look(self, key: int, detail: Detail, shard: int | None = None) -> Closed | list[Standing]:
+    async def look(self, key: int, detail: Detail, shard: int | None = None) -> Closed | list[JobState]:
         """The result, or the word of a quorum that is at one step."""
         return await look(self._quorum, key, detail, shard)
 
@@ -218,7 +228,7 @@ class Jobs:
                     break
         if isinstance(last := answers[-1], Decide) and isinstance(last.value, Entry | Closed):
             return last.value
-        if call.is_in_doubt or call.poll.awaited or None in answers:
+        if call.may_have_acted or call.poll.awaited or None in answers:
             raise Unavailable(first.detail, first.retry_after_s)
         is_new = await self._is_new(key, call, refusals=sum(isinstance(one, Busy) for one in answers))
         raise (_SurelyNew if is_new else Overloaded)(first.detail, first.retry_after_s)
@@ -227,10 +237,10 @@ class Jobs:
         """A replica that refuses a job has not heard of it. In a flood, just enough others are asked."""
         needed = max(call.placement.quorum - refusals, 0)
         others = sorted(call.unasked, key=lambda name: name != self._peers.name)[:needed]
-        poll = self._peers.poll(others, Look(call.version, key, "entry"), call.silence_s)
+        poll = self._peers.poll(others, ReadJob(call.version, key, "entry"), call.silence_s)
         while needed and await poll.wait(call.silence_s):
             answer = await anext(poll)
-            needed -= isinstance(answer, Standing) and not answer.step
+            needed -= isinstance(answer, JobState) and not answer.step
         return not needed
 
     # Notes
@@ -270,7 +280,7 @@ class Jobs:
             raise Invalid("redo needs shards or workers")
         ranges = [(first, last) for first, last in shard_set(shards, total, "shards").ranges]
         asked = RedoRequest(request or f"{self._random.getrandbits(64):x}", ranges, list(workers))
-        answer: Closed | list[Standing] | None = await self.note(key, Note(redos=[asked]))
+        answer: Closed | list[JobState] | None = await self.note(key, Note(redos=[asked]))
         give_up_at = self._clock.now() + CALL_TIMEOUT_S + total * TRANSFER_S_PER_SHARD
         while not isinstance(answer, Closed):
             redos = answer[0].redos if answer else []

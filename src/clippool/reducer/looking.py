@@ -6,17 +6,17 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.protocol.messages import Detail, Look, Standing
+from clippool.protocol.messages import Detail, JobState, ReadJob
 from clippool.protocol.tables import merged
 from clippool.protocol.values import Closed, Reports
 from clippool.reducer.quorum import Quorum
 
 
-async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> Closed | list[Standing]:
-    """Reports that took several slices are merged already, and are all in the first `Standing`."""
+async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> Closed | list[JobState]:
+    """Reports that took several slices are merged already, and are all in the first `JobState`."""
 
-    async def ask(detail: Detail, start: int) -> Closed | list[Standing]:
-        return await quorum.ask(key, lambda version: Look(version, key, detail, shard, start), _step_of)
+    async def ask(detail: Detail, start: int) -> Closed | list[JobState]:
+        return await quorum.ask(key, lambda version: ReadJob(version, key, detail, shard, start), _step_of)
 
     while True:
         first = await ask(detail, 0)
@@ -41,11 +41,11 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
             page = more
 
 
-def _step_of(standing: Standing) -> int:
-    return standing.step
+def _step_of(state: JobState) -> int:
+    return state.step
 
 
-def _merged_before(page: list[Standing], end: int, seen: NDArray[np.bool_]) -> Reports:
+def _merged_before(page: list[JobState], end: int, seen: NDArray[np.bool_]) -> Reports:
     sets: list[Reports] = []
     for reports in (one.reports for one in page if one.reports):
         shards = reports.array["shard"]

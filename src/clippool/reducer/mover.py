@@ -40,7 +40,7 @@ class Mover:
         self._may_have = set(ports.archive.partitions())  # the partitions of which the archive may have jobs
         self._repair_at, self._dropped_for = -math.inf, 0
         self._repairs_wanted, self._repairs_done = 1, 0
-        self._archive.on_rot = self.want_repair
+        self._archive.on_corrupt = self.want_repair
 
     # Closed jobs
 

@@ -6,7 +6,7 @@ from typing import Any
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.health import has_lost_quorum
-from clippool.protocol.messages import Decide, Doubt, Message, Nothing, Watch
+from clippool.protocol.messages import Decide, Message, Nothing, Reconcile, Watch
 from clippool.protocol.partitions import Placement, partition_of
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
@@ -22,7 +22,7 @@ from clippool.reducer.ports import Clock
 from clippool.reducer.tasks import resolve, within
 
 WATCH_AGAIN_S = 4 * SLOW_TICK_S
-DOUBT_FROM_TRY = 2
+RECONCILE_FROM_TRY = 2
 
 
 class Quorum:
@@ -103,7 +103,7 @@ class Call:
         self._quorum, self._peers, self._now = quorum, quorum.peers, quorum.now
         self._key, self._request, self._in_turn, self._size_s = key, request, in_turn, size_s
         self._started_at, self.tries = self._now(), 0
-        self.is_in_doubt = False  # a replica may have acted on it, and will not say so
+        self.may_have_acted = False  # a replica may have acted on it, and will not say so
         self._try()
 
     def _try(self) -> None:
@@ -137,7 +137,7 @@ class Call:
                 if answer is not None and not isinstance(answer, Nothing):
                     self.answers += 1
                     return answer
-                self.is_in_doubt |= answer is None
+                self.may_have_acted |= answer is None
                 self.is_split |= not self._in_turn
             if self.unasked:
                 self.poll.ask(self.unasked.pop(0), self._message)
@@ -149,9 +149,9 @@ class Call:
     async def _try_again(self) -> None:
         if self._is_hopeless():
             raise self._quorum.unavailable(self._key)
-        self.is_in_doubt |= bool(self.poll.awaited)
-        if self.tries >= DOUBT_FROM_TRY and not self._in_turn:
+        self.may_have_acted |= bool(self.poll.awaited)
+        if self.tries >= RECONCILE_FROM_TRY and not self._in_turn:
             for reducer in self.placement.reducers:
-                self._peers.tell(reducer, Doubt([self._key]))
+                self._peers.tell(reducer, Reconcile([self._key]))
         await asyncio.sleep(backoff_s(self.tries))
         self._try()

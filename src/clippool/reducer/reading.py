@@ -21,7 +21,7 @@ from clippool.protocol import costs, stories
 from clippool.protocol.closing import waiting_for
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.job import headline_column
-from clippool.protocol.messages import Find, Found, Standing
+from clippool.protocol.messages import Find, Found, JobState
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running, summary_of
 from clippool.protocol.tables import merged
@@ -41,8 +41,8 @@ async def _no_fleet(job_id: str, spec: Spec) -> Fleet:
     return None, []
 
 
-def reports_in(standings: list[Standing]) -> Reports:
-    return merged([one.reports for one in standings if one.reports]) or Reports()
+def reports_in(states: list[JobState]) -> Reports:
+    return merged([one.reports for one in states if one.reports]) or Reports()
 
 
 class JobReader:
@@ -159,14 +159,14 @@ def _summary(listed: Listed) -> JobSummary:
     return msgspec.json.decode(listed.summary_json, type=JobSummary)
 
 
-def with_progress(entry: Entry, standings: list[Standing], fleet: Fleet = (None, [])) -> Job:
+def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, [])) -> Job:
     """By a quorum, which between them hold every saved report. A new job needs none."""
     spec, counted, short = entry.spec, ShardSet(), ShardSet()
-    note, first = add_up([one.note for one in standings]), headline_column(spec)
+    note, first = add_up([one.note for one in states]), headline_column(spec)
     lost = [0.0] * (len(spec.metric_names) or 1)  # by metric: the share of the job that `short` lacks
-    if standings:
-        seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in standings])
-        counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(standings).array
+    if states:
+        seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
+        counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(states).array
         if len(rows):
             short = ShardSet.of_sorted(rows["shard"])
             scored = metric_coverages(rows["values"][:, :, 2], rows["unscored"], spec.shards, first)
@@ -183,7 +183,7 @@ def with_progress(entry: Entry, standings: list[Standing], fleet: Fleet = (None,
         workers=fleet[0],
         rollout_coverage=shares[first],
         short=short,
-        generation=len(redone(standings[0].redos)) if standings else 0,
+        generation=len(redone(states[0].redos)) if states else 0,
         waiting_for=waiting_for(spec, count, shares, note.map_ended, fleet[0]),
     )
     return replace(running(entry), progress=progress)

@@ -122,11 +122,11 @@ class Rejoin:
         self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]
     ) -> list[Verdict]:
         known: dict[tuple[Disk, ...], Verdict] = {}
-        standings = list(zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True))
-        for own, *others in set(standings):
+        combinations = list(zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True))
+        for own, *others in set(combinations):
             copied = dict(zip(given, others, strict=True))
             known[own, *others] = judge(self._replica.map, placement, self._replica.name, own, copied)
-        return [known[standing] for standing in standings]
+        return [known[disks] for disks in combinations]
 
     async def _recover(self, placement: Placement, partitions: list[int]) -> None:
         replica = self._replica

@@ -21,7 +21,7 @@ class Snapshots:
         job = self._state.jobs.get(key)
         if key in self._waiting:
             self._waiting[key].append(then)
-        elif job and job.entry and job.is_sealed and not job.table.is_quick_to_choose:
+        elif job and job.entry and job.is_sealed and not job.table.has_quick_snapshot:
             self._waiting[key] = [then]
             self._tasks.spawn(self._take(job))
         else:
@@ -31,8 +31,8 @@ class Snapshots:
         def is_wanted() -> bool:
             return self._state.jobs.get(job.key) is job and job.is_sealed
 
-        while is_wanted() and not job.table.is_quick_to_choose:  # a merge makes it start again
-            for _ in job.table.choosing(self._state.names):
+        while is_wanted() and not job.table.has_quick_snapshot:  # a merge makes it start again
+            for _ in job.table.snapshot_in_slices(self._state.names):
                 await asyncio.sleep(0)
                 if not is_wanted():
                     break

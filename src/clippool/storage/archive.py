@@ -59,18 +59,20 @@ class Archive:
         segment_records: int = MAX_SEGMENT_RECORDS,
     ) -> None:
         self._on_damage, self._reader, self._writer = on_damage, read, write
-        self.on_rot: Callable[[], None] = lambda: None  # from any thread, once for each bad copy that is met
-        self._results = Results(Store(folder_of("results"), segment_records), lambda: self.on_rot())
+        # Called from any thread, once for each corrupt record found.
+        self.on_corrupt: Callable[[], None] = lambda: None
+        self._results = Results(Store(folder_of("results"), segment_records), lambda: self.on_corrupt())
         self._counted = Counted(
-            Store(folder_of("counted"), segment_records), self._results, lambda: self.on_rot()
+            Store(folder_of("counted"), segment_records), self._results, lambda: self.on_corrupt()
         )
         self._late = LateReports(
-            Store(folder_of("late"), LATE_SEGMENT_FACTOR * segment_records), lambda: self.on_rot()
+            Store(folder_of("late"), LATE_SEGMENT_FACTOR * segment_records), lambda: self.on_corrupt()
         )
         self._parts = self._results, self._late, self._counted
         self._expired_before_ms = 0
         self._has_surveyed = False
-        self.sequence = self._sequence()  # grows with each new result, so the log can tell an older archive
+        # Grows with each new result, so the log can detect an old copy of the archive.
+        self.sequence = self._sequence()
 
     def _sequence(self) -> int:
         return self._results.store.end - MARK_BYTES
@@ -122,7 +124,7 @@ class Archive:
         return unpack_closed(record.payload) if record else None
 
     async def put(self, jobs: Sequence[tuple[int, Closed, Reports | None]]) -> None:
-        """Durably. With None, the counted reports are lacking until repair finds them. Safe to repeat."""
+        """Store jobs durably. With None for reports, repair fetches them later. Safe to repeat."""
 
         def put() -> None:
             counted = {
@@ -145,11 +147,11 @@ class Archive:
             self._counted.unchecked.add(self._results.store.active)
 
     async def put_late(self, late: Sequence[LateRows]) -> None:
-        """Durably. For each shard the first one stays. They expire with the counted reports."""
+        """Store late reports durably. Each shard keeps its first. They expire with the counted reports."""
         await self._write(lambda: self._late.add(late))
 
     async def counted(self, key: int) -> Reports | None:
-        """Only if they match the job's digest."""
+        """The job's counted reports, if they are here and match its digest."""
 
         def read() -> Reports | None:
             with suppress(Unreadable):
@@ -159,13 +161,13 @@ class Archive:
                     if record := self._counted.record(key):
                         if (reports := unpack_reports(record.payload)).digest() == closed.digest:
                             return reports
-                        self._counted.note_rot(key, self._counted.store.index.get(key) or 0)
+                        self._counted.note_corrupt(key, self._counted.store.index.get(key) or 0)
             return None
 
         return await self._read(read)
 
     async def has_counted(self, key: int) -> bool:
-        """A copy that passes its checksum."""
+        """Whether a copy of the job's counted reports is here, and passes its checksum."""
         return await self._read(lambda: self._counted.record(key) is not None)
 
     async def late(self, key: int) -> Reports | None:
@@ -189,7 +191,7 @@ class Archive:
                     remove(number)
                     return True
                 if number == store.active and span.oldest_ms + span.newest_ms < 2 * before_ms:
-                    store.seal()  # or a trickle of new jobs would keep it for good
+                    store.seal()  # or a trickle of new jobs would keep this segment from ever expiring
             return False
 
         while await self._write(
@@ -204,29 +206,32 @@ class Archive:
         def drop() -> None:
             for store in (self._results.store, self._counted.store, self._late):
                 store.drop(partitions)
-            self._results.rotten.difference_update([key for key in self.rotten() if key not in self])
+            self._results.corrupt_keys.difference_update(
+                [key for key in self.corrupt_keys() if key not in self]
+            )
 
         await self._write(drop)
 
     # For repair and backups, which move values without unpacking them.
 
     def partitions(self) -> list[int]:
-        """Those with any job here."""
+        """The partitions with any job here."""
         return self._results.store.index.partitions()
 
     def index(self, kind: Kind) -> Index:
-        """To read only. The values are places, but those of late reports are digests."""
+        """An index, for reading only. Its values are places, or for late reports digests."""
         if kind == "late":
             return self._late.digests
         return self._counted.store.index if kind == "counted" else self._results.store.index
 
     async def is_lost_copy_of(self, key: int, closed: Closed) -> bool:
-        """So that a backup mends a bad result, and yet another job of that id cannot replace it."""
+        """Whether `closed` is this job's corrupt result, so that a backup may repair it but not replace
+        it."""
         return await self._read(lambda: self._results.is_lost_copy_of(key, closed))
 
-    def rotten(self) -> list[int]:
+    def corrupt_keys(self) -> list[int]:
         """The jobs whose `Closed` is known to be unreadable."""
-        return sorted(self._results.rotten.copy())
+        return sorted(self._results.corrupt_keys.copy())
 
     async def lacking(self, expired_before_ms: int) -> AsyncIterator[list[int]]:
         """The jobs whose counted reports should be here and are not, a segment at a time."""
@@ -241,12 +246,12 @@ class Archive:
                 yield keys
 
     def _check_newest(self) -> None:
-        """The newest jobs may have only two copies yet, so neither should wait for the scrub."""
+        """Verify the newest records now, not at the scrub, since their jobs may have only two copies yet."""
         for part in self._parts:
             for number in sorted(part.store.spans.copy())[-2:]:
-                for bad in part.store.find_rot(number, CHECKED_AT_START_BYTES):
+                for bad in part.store.find_corrupt(number, CHECKED_AT_START_BYTES):
                     for key, place in bad:
-                        part.note_rot(key, place)
+                        part.note_corrupt(key, place)
 
     async def export(self, kind: Kind, keys: Sequence[int], max_bytes: int) -> tuple[list[Item], int]:
         """The readable values of the first keys, until they pass `max_bytes`, and how many keys that took."""
@@ -274,7 +279,7 @@ class Archive:
         return await self._read(export)
 
     async def export_slice(self, key: int, start: int) -> Slice | None:
-        """Of a job's packed counted reports. The receiver checks the whole."""
+        """A slice of a job's packed counted reports. The receiver verifies the whole."""
 
         def read() -> Slice | None:
             place = self._counted.store.index.get(key)
@@ -324,16 +329,16 @@ class Archive:
         await self._write(absorb)
 
     async def scrub(self) -> AsyncIterator[None]:
-        """Read everything once, so that rot is found while other copies are good. Yields after each step."""
+        """Read everything once, to find corruption while other copies are good. Yields after each step."""
         for part in self._parts:
             for number in sorted({part.store.active, *part.store.spans.copy()}):
                 await self._write(partial(part.store.mend, number))
-                steps = part.store.find_rot(number)
+                steps = part.store.find_corrupt(number)
 
                 def step() -> bool:
                     bad = next(steps, None)  # noqa: B023
                     for key, place in bad or ():
-                        part.note_rot(key, place)  # noqa: B023
+                        part.note_corrupt(key, place)  # noqa: B023
                     return bad is not None
 
                 while await self._read(step):

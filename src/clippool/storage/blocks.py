@@ -32,7 +32,7 @@ _END_OF_2 = b"\xff"
 
 # Every format keeps this header, so that an earlier release can tell a later one's block from damage.
 _FIELDS = struct.Struct("<4sB?III")
-_PLACE = struct.Struct("<IQ")  # under the header's checksum, so a block's image inside a record is no block
+_PLACE = struct.Struct("<IQ")  # part of the header's checksum, so a copy of a block inside a record fails it
 HEADER_BYTES = _FIELDS.size + 4
 
 
@@ -55,7 +55,7 @@ def _stamp(segment: int) -> bytes:
 
 
 def payload_of(records: bytes, format: int) -> bytes:
-    """No record is long enough for its length to look like zstd's magic."""
+    """Compressed, if that may save a sector. No record's length is large enough to be zstd's magic."""
     return compress_quickly(records) if format > 2 and HEADER_BYTES + len(records) > _ROOM_BYTES else records
 
 
@@ -65,7 +65,7 @@ def block_bytes(payload_bytes: int, format: int) -> int:
 
 
 def aligned(size: int) -> memoryview:
-    """Zeros, placed as O_DIRECT needs."""
+    """A zeroed buffer, aligned as O_DIRECT needs."""
     return memoryview(mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE))
 
 
@@ -80,7 +80,7 @@ class Framer:
             sectors["stamp"], self._rooms = _stamp(segment), sectors["room"]
 
     def block(self, at: int, oldest: int, payload: bytes, *, is_last: bool = False) -> bytes | memoryview:
-        """It is valid until the next call."""
+        """The block's bytes, which are valid until the next call."""
         if (length := block_bytes(len(payload), self._format)) > len(self._buffer):
             return Framer(self._segment, self._format, aligned(length)).block(at, oldest, payload)
         fields = _FIELDS.pack(MAGIC, self._format, is_last, oldest, len(payload), crc32c(payload))
@@ -162,7 +162,10 @@ def _is_torn_or_unused(segment: int, data: bytes, at: int) -> bool:
 
 
 def _is_unwritten(segment: int, sector: bytes) -> bool:
-    """By this segment, and but for a stray bit at most. Any two stamps differ in more bits than two."""
+    """Whether the sector is zero or has an earlier segment's stamp, allowing for one flipped bit.
+
+    Any two stamps differ in more than two bits.
+    """
     if sector.endswith(_stamp(segment)):
         return False
     found = int.from_bytes(sector[-STAMP_BYTES:], "little")

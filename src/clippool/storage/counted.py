@@ -16,22 +16,22 @@ logger = logging.getLogger(__name__)
 
 
 class Counted:
-    def __init__(self, store: Store, results: Results, on_rot: Callable[[], None]) -> None:
-        self.store, self._results, self._on_rot = store, results, on_rot
+    def __init__(self, store: Store, results: Results, on_corrupt: Callable[[], None]) -> None:
+        self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.unchecked: set[int] = set()  # segments of results whose jobs may lack their reports
 
     def record(self, key: int) -> Record | None:
         if (place := self.store.index.get(key)) is None:
             return None
         if not (record := self.store.read(key, place)):
-            self.note_rot(key, place)
+            self.note_corrupt(key, place)
         return record
 
-    def note_rot(self, key: int, place: int) -> None:
+    def note_corrupt(self, key: int, place: int) -> None:
         if self.store.index.discard(key, place) and (at := self._results.store.index.get(key)):
             logger.error("the reports of job %016x are damaged, and will be copied from another replica", key)
             self.unchecked.add(at >> 32)
-            self._on_rot()
+            self._on_corrupt()
 
     def survey(self) -> None:
         """Fills `unchecked` from the indexes alone, so that a start does not go through every job."""
@@ -41,7 +41,7 @@ class Counted:
             self.unchecked.update(np.flatnonzero(np.bincount((at[lacking] >> 32).astype(np.intp))).tolist())
 
     def lacking_in(self, number: int, expired_before_ms: int) -> list[int]:
-        """Of the jobs in this segment of results."""
+        """The jobs in this segment of results that lack their counted reports."""
         self.unchecked.discard(number)  # first, so that a put beside this call is not missed
         span = self._results.store.spans.get(number)
         if not span or span.newest_ms < expired_before_ms:

@@ -19,7 +19,7 @@ MAX_PLAIN_RESULT_BYTES = 4000  # below this, a decompressor costs more to set up
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 RESULT_LEVEL = 1
 REPORTS_LEVEL = -5  # the fastest that still finds the repeats
-LOG_LEVEL = -20  # the log is soon dropped, so it spends fewer cycles and more bytes: see journal/291
+LOG_LEVEL = -20  # the log is soon dropped, so speed matters more than size
 
 _encode = msgspec.msgpack.encode
 _decode_closed = msgspec.msgpack.Decoder(Closed).decode
@@ -27,7 +27,7 @@ _decode_reports = msgspec.msgpack.Decoder(Reports).decode
 
 
 class _Compressors(threading.local):
-    """Making one costs as much as compressing a result with it."""
+    """Each thread's compressors. They are reused, since making one costs as much as using it."""
 
     def __init__(self) -> None:
         self.by_level = {
@@ -46,7 +46,7 @@ def compress_quickly(data: bytes) -> bytes:
 
 
 def decompress(data: bytes) -> bytes:
-    """Or leave as it is, if it was not compressed."""
+    """Data that was not compressed is returned as it is."""
     return zstd.decompress(data) if data.startswith(ZSTD_MAGIC) else data
 
 
@@ -60,7 +60,7 @@ def unpack_closed(packed: bytes) -> Closed:
 
 
 def pack_reports(reports: Reports) -> bytes:
-    """Column by column, since most columns are constant and compress at almost no cost.
+    """Packs column by column, since most columns are constant and compress at almost no cost.
 
     A large set is a list of such slices, since one long copy would hold the GIL.
     """

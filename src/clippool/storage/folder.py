@@ -27,7 +27,7 @@ def verified(stored: bytes) -> bytes | None:
 
 
 def twice(data: bytes) -> bytes:
-    """For the few bytes that say where everything else is, so that one flipped bit loses nothing."""
+    """Two checksummed copies, for metadata that must survive a flipped bit."""
     return with_checksum(data) * 2
 
 

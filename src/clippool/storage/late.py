@@ -1,8 +1,9 @@
 """Reports that came after their job closed.
 
-They trickle in, so they are appended as they come, and sorted out when they are read. Each record has a
-job's new rows, and the place of its record before. The tag is a digest of the shards of all its rows so far,
-repeats included: two replicas whose tags agree hold the same. Where they differ, `merge` drops the repeats.
+They trickle in, so they are appended as they come, and sorted when they are read. Each record has a job's
+new rows, and the place of its previous record. The tag is a digest of the shards of all its rows so far,
+repeats included, so two replicas whose tags agree hold the same. Where they differ, `merge` drops the
+repeats.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -11,7 +12,7 @@ import msgspec
 import numpy as np
 
 from clippool.model.rows import Rows
-from clippool.protocol.late import Grouped, LateOfJob, LateRows, grouped, sorted_out
+from clippool.protocol.late import Grouped, LateOfJob, LateRows, first_by_shard, grouped
 from clippool.protocol.values import Reports
 from clippool.storage.index import Index, Keys, mixed
 from clippool.storage.segment import Record
@@ -36,8 +37,8 @@ def _hashes(rows: Rows) -> Keys:
 
 
 class LateReports:
-    def __init__(self, store: Store, on_rot: Callable[[], None]) -> None:
-        self.store, self._on_rot = store, on_rot
+    def __init__(self, store: Store, on_corrupt: Callable[[], None]) -> None:
+        self.store, self._on_corrupt = store, on_corrupt
         self.digests = Index(shares_values=True)
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
         for partition in self.digests.partitions():
@@ -47,7 +48,7 @@ class LateReports:
                 self.digests.discard(key, digest)
 
     def read(self, key: int) -> tuple[Record, Reports] | None:
-        """The job's last record, and all its reports. With any record bad, it has none until repair."""
+        """The job's last record, and all its reports. If any record is corrupt, None until repair."""
         if not (head := self.store.index.get(key)):
             return None
         place, last, parts, unsorted_bytes = head, None, list[Reports](), 0
@@ -55,21 +56,21 @@ class LateReports:
             if not (record := self.store.read(key, place)):
                 if self.store.index.discard(key, head):
                     self.digests.discard(key, self.digests.get(key) or 0)
-                    self._on_rot()
+                    self._on_corrupt()
                 return None
             last, link = last or record, _decode(record.payload)
             parts.append(Reports(link.rows, link.names, link.metrics))
             if (unsorted_bytes := unsorted_bytes + len(link.rows)) > MAX_UNSORTED_BYTES:
-                parts, unsorted_bytes = [sorted_out(parts[::-1])], 0
+                parts, unsorted_bytes = [first_by_shard(parts[::-1])], 0
             place = link.previous
-        return (last, sorted_out(parts[::-1])) if last else None
+        return (last, first_by_shard(parts[::-1])) if last else None
 
-    def note_rot(self, key: int, _place: int) -> None:
-        """Reading tells whether that record is still in the job's chain."""
+    def note_corrupt(self, key: int, _place: int) -> None:
+        """Reading the job drops its chain if the corrupt record is still part of it."""
         self.read(key)
 
     def add(self, batches: Iterable[LateRows]) -> None:
-        """It reads nothing."""
+        """Append the batches, without reading from the disk."""
         for group in grouped(batches):
             if len(group.rows):
                 digests = self.digests.get_many(group.keys) + np.add.reduceat(
@@ -103,11 +104,12 @@ class LateReports:
         ]
 
     def merge(self, offered: Iterable[LateOfJob]) -> None:
-        """Each of these jobs, named once, starts a new chain with no repeats, unless it has just that."""
+        """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
+        it."""
         records = []
         for key, closed_ms, reports in offered:
             found = self.read(key)
-            both = sorted_out([found[1], reports] if found else [reports])
+            both = first_by_shard([found[1], reports] if found else [reports])
             if (digest := int(_hashes(both.array).sum())) != (found[0].tag if found else 0):
                 link = ChainLink(0, both.rows, both.names, both.metrics)
                 records.append(Record(key, closed_ms, digest, _encode(link)))

@@ -79,7 +79,7 @@ class FileLog:
         return self._writer.full or ("its disk, which has not finished a write for 5 s" if stuck else None)
 
     def use_latest_format(self) -> None:
-        """Until this is called, a log that release 0.4 can read stays so."""
+        """Until this is called, a log that release 0.4 can read stays readable by it."""
         self._format = FORMAT
 
     @staticmethod
@@ -145,7 +145,7 @@ class FileLog:
             self._on_failure(error)
 
     def drop_before(self, segment: int) -> None:
-        """They go once a block says so."""
+        """Delete the earlier segments, once a durable block records that they are not needed."""
         dropped = range(self.oldest_segment, segment)
         self.oldest_segment = max(segment, self.oldest_segment)
 

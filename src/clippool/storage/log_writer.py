@@ -1,7 +1,7 @@
-"""Writes the log's blocks, in a thread of its own, and turns the files of dropped segments into new ones.
+"""Writes the log's blocks, in a thread of its own, and reuses the files of dropped segments.
 
-A write to space that was never written commits the file system's journal, which all reducers share. So files
-are used again, and a new one is filled with zeros a little ahead of its blocks, while there is nothing to do.
+A write to space that was never written commits the file system's journal, which all reducers share. So
+files are reused, and while the log is idle a new one is filled with zeros a little ahead of its blocks.
 """
 
 import errno
@@ -23,7 +23,7 @@ LEAST_FILL = 0.8
 MAX_SPARE_FILES = 8
 ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
 BUFFER_BYTES = 8 * 2**20  # a larger block gets a buffer of its own
-# A burst's receipts wait for its large blocks. Only on a slow disk does compressing them save time.
+# Receipts wait while a large block is compressed, so that is done only on a slow disk, where it saves time.
 LARGE_BLOCK_BYTES, SLOW_DISK_BYTES_PER_S = 2**19, 200e6
 RETRY_FULL_DISK_S = 0.5
 
@@ -41,7 +41,7 @@ class LogWriter:
         self._folder, self._unended = folder, unended
         self._descriptor, self._format = -1, 0
         self._at = self._size = self._record_bytes = self._end_from = 0
-        self._written: dict[int, int] = {}  # how much of each file that may be used again was ever written
+        self._written: dict[int, int] = {}  # bytes ever written to each reusable file
         self._spares: deque[tuple[Path, int]] = deque()
         self._is_direct = True
         self._is_disk_slow = False  # at the last large block
@@ -84,7 +84,8 @@ class LogWriter:
             raise OSError("a write to the log was cut short")
 
     def _open(self, format: int) -> None:
-        """The page cache would write a whole page for each sync, and may have to read it first."""
+        """Open with O_DIRECT if possible: the page cache would write, and perhaps read, a whole page per
+        sync."""
         self._close()
         path, flags = path_of(self._folder, self.segment), os.O_WRONLY | os.O_CREAT | os.O_DSYNC
         try:
@@ -147,7 +148,8 @@ class LogWriter:
             os.close(descriptor)
 
     def discard(self, segments: range) -> None:
-        """From any thread. Only this run's files are used again, since their stamps are known to be lower."""
+        """Safe from any thread. Only this run's files are reused, since their stamps are known to be
+        lower."""
         for segment in segments:
             path, written = path_of(self._folder, segment), self._written.pop(segment, 0)
             if written and len(self._spares) < MAX_SPARE_FILES:

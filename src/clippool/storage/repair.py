@@ -30,7 +30,8 @@ from clippool.storage.segment import Slice
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
 MAX_FETCHED_KEYS = 1024
-MAX_FETCHED_BYTES = 2**20  # passed by one value at most. Counted reports of more than this come in slices
+# A page ends with the value that passes this; larger counted reports come in slices.
+MAX_FETCHED_BYTES = 2**20
 MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair
 MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
 LAST_KEY = 2**64 - 1
@@ -76,7 +77,7 @@ class FetchSlice(msgspec.Struct, tag=4):
 class FetchedItems(msgspec.Struct):
     items: list[Item]
     done: int  # how many of the keys this answers
-    has_more_later: bool  # it lacks some of them only so far
+    has_more_later: bool  # some that it lacks are still on their way to its archive
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
 
 
@@ -118,9 +119,9 @@ class _LateTurn(NamedTuple):
 
 
 class Repair:
-    """`ask` takes a message to the `answer` of the named reducer, or raises `Unavailable`.
+    """`ask` sends a message to the named reducer's `answer`, or raises `Unavailable`.
 
-    `is_on_its_way` tells of a job that the archive may yet get from this reducer's own log.
+    `is_on_its_way` says whether the archive may yet get a job from this reducer's own log.
     """
 
     def __init__(
@@ -243,13 +244,13 @@ class Repair:
         refused += await self._copy_in_order(donor, waiting)
         wanted = set(partitions)
         await self._copy(
-            donor, "results", [k for k in self._archive.rotten() if k >> PARTITION_SHIFT in wanted]
+            donor, "results", [k for k in self._archive.corrupt_keys() if k >> PARTITION_SHIFT in wanted]
         )
         if refused:
             raise Unavailable(f"{donor} cannot read {refused} of its closed jobs")
 
     async def _copy_in_order(self, donor: str, found: list[tuple[Keys, Keys]]) -> int:
-        """In the donor's order, its disk reads ahead, and our segments span short times, as listings need."""
+        """Copy in the donor's order, so that its disk reads ahead and our segments span short times."""
         if not found:
             return 0
         keys, places = (np.concatenate(column) for column in zip(*found, strict=True))
@@ -264,9 +265,10 @@ class Repair:
             await self._copy(donor, "late", chunks.tolist())
 
     async def _copy_lasting_late(self, donor: str, partitions: list[int]) -> None:
-        """Late rows never stop coming, so every partition differs at any moment, and mostly not for long.
+        """Copy the late reports that still differ at a second comparison.
 
-        So the partitions take turns, each twice in a row, and only a difference that both see is mended.
+        Late rows keep coming, so most differences are brief. The partitions take turns, each twice in a
+        row.
         """
         index, last = self._archive.index("late"), self._late_turns.get(donor, _LateTurn(0, _numbers(b"")))
         at = bisect_left(partitions, last.start)
@@ -283,12 +285,12 @@ class Repair:
     async def copy_reports(
         self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int, *, is_routine: bool = False
     ) -> int:
-        """Fetch rotten results, lacking reports and late ones, from a partition's other replicas.
+        """Fetch corrupt results, missing reports and late ones from a partition's other replicas.
 
-        Returns how many are still lacking because a holder did not answer.
+        Returns how many are still missing because a holder did not answer.
         """
         silent: set[str] = set()
-        waiting, lost = await self._copy_from_any("results", self._archive.rotten(), holders_of, silent)
+        waiting, lost = await self._copy_from_any("results", self._archive.corrupt_keys(), holders_of, silent)
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
                 more_waiting, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
@@ -301,7 +303,7 @@ class Repair:
             for holder in holders_of(partition):
                 shared.setdefault(holder, []).append(partition)
         for holder in sorted(shared.keys() - silent):
-            with suppress(Unavailable):  # recovery has brought those that a quorum kept
+            with suppress(Unavailable):  # best effort: recovery has already copied those that a quorum kept
                 await (self._copy_lasting_late if is_routine else self.copy_late)(holder, shared[holder])
         return waiting
 

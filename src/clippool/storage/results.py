@@ -40,9 +40,9 @@ def _newest_first(rows: NDArray[np.intp], times: Keys, keys: Keys, likely: int) 
 
 
 class Results:
-    def __init__(self, store: Store, on_rot: Callable[[], None]) -> None:
-        self.store, self._on_rot = store, on_rot
-        self.rotten: set[int] = set()  # keys whose record is known to be bad
+    def __init__(self, store: Store, on_corrupt: Callable[[], None]) -> None:
+        self.store, self._on_corrupt = store, on_corrupt
+        self.corrupt_keys: set[int] = set()  # keys whose record is known to be bad
         self._terms_lock = threading.Lock()
         self._building = store.active, TermsBuilder()  # may lag behind its segment
 
@@ -51,24 +51,24 @@ class Results:
             return None
         if record := self.store.read(key, place):
             return record
-        self.note_rot(key, place)
+        self.note_corrupt(key, place)
         raise Unreadable(f"the stored result of job {key:016x} fails its checksum")
 
-    def note_rot(self, key: int, place: int) -> None:
-        if self.store.index.get(key) == place and key not in self.rotten:
+    def note_corrupt(self, key: int, place: int) -> None:
+        if self.store.index.get(key) == place and key not in self.corrupt_keys:
             logger.error("the result of job %016x is damaged, and will be copied from another replica", key)
-            self.rotten.add(key)
-            self._on_rot()
+            self.corrupt_keys.add(key)
+            self._on_corrupt()
 
     def needs(self, key: int) -> bool:
-        return key in self.rotten or self.store.index.get(key) is None
+        return key in self.corrupt_keys or self.store.index.get(key) is None
 
     def is_lost_copy_of(self, key: int, closed: Closed) -> bool:
         """Whether the job's record is bad, and had this value's times."""
         place = self.store.index.get(key)
         if place is None or self.store.read(key, place):
             return False
-        self.note_rot(key, place)
+        self.note_corrupt(key, place)
         table = self.store.table(place >> 32)
         rows = table[table["offset"] == place & 0xFFFFFFFF]
         return bool(((rows["closed_ms"] == closed.closed_ms) & (rows["tag"] == closed.accepted_ms)).any())
@@ -78,7 +78,7 @@ class Results:
         if not jobs:
             return
         self.store.append([Record(key, c.closed_ms, c.accepted_ms, packed) for key, c, packed in jobs])
-        self.rotten.difference_update(key for key, _, _ in jobs)
+        self.corrupt_keys.difference_update(key for key, _, _ in jobs)
         with self._terms_lock:
             number, builder = self._building
             if number != self.store.active:
@@ -104,7 +104,7 @@ class Results:
             )
 
     def terms(self, number: int, table: Rows) -> Terms:
-        """Of at least the jobs in `table`."""
+        """The search terms of at least the jobs in `table`."""
         with self._terms_lock:
             if number == self._building[0]:
                 return self._caught_up(number, self._building[1], table)

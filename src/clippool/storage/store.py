@@ -67,8 +67,8 @@ class Store:
         self._end = MARK_BYTES
         self._rows: dict[int, bytearray] = {}  # the tables that are not on disk, as the active segment's
         self._void_before = np.zeros(PARTITIONS, np.uint64)
-        self._put_off: deque[Callable[[], None]] = deque()  # the writes that opening calls for, in order
-        self._is_damaged = False  # found so in opening, and not yet in the manifest
+        self._deferred: deque[Callable[[], None]] = deque()  # writes that opening the store needs, in order
+        self._is_damaged = False  # found while opening, and not yet in the manifest
         sizes = folder.sizes()
         self._manifest = self._read_manifest(sizes)
         for partition, place in self._manifest.dropped.items():
@@ -78,10 +78,10 @@ class Store:
             self._catch_up()
 
     def _catch_up(self) -> None:
-        """Call before any write."""
-        while self._put_off:
-            self._put_off[0]()
-            self._put_off.popleft()
+        """Do the writes that opening deferred. Call before any other write."""
+        while self._deferred:
+            self._deferred[0]()
+            self._deferred.popleft()
 
     @property
     def intact(self) -> bool:
@@ -135,26 +135,26 @@ class Store:
                 if not whole:
                     logger.error("%s/%s is damaged; the other replicas will refill it", self.folder, name)
                     self._is_damaged = True
-                    self._put_off.append(partial(self._save, intact=False))
+                    self._deferred.append(partial(self._save, intact=False))
                 if size < MARK_BYTES:
                     del lengths[number]
                     continue
                 self.folder.truncate(name, end)  # a killed run may have left records in the page cache alone
-                self._put_off.append(partial(self.folder.write, name, 0, segment.mark(end), sync=False))
+                self._deferred.append(partial(self.folder.write, name, 0, segment.mark(end), sync=False))
                 self._rows[number], self._end = bytearray(table.tobytes()), end
                 if number == self.active and whole:
                     can_grow = True
                 else:
                     lengths[number] = end
-                    self._put_off.append(partial(self._save_table, number))
+                    self._deferred.append(partial(self._save_table, number))
             self._widen(number, table)
             keys, at = table["key"], places(number, table)
             live = at >= self._void_before[partitions_of(keys)] if self._manifest.dropped else slice(None)
             yield keys[live].copy(), at[live]
         if can_grow:
-            self._put_off.append(partial(self._save, lengths=lengths))
+            self._deferred.append(partial(self._save, lengths=lengths))
         else:
-            self._put_off.append(partial(self._start_segment, lengths, self.active + 1))
+            self._deferred.append(partial(self._start_segment, lengths, self.active + 1))
             self.active, self._end = self.active + 1, MARK_BYTES
             self._rows[self.active] = bytearray()
 
@@ -209,7 +209,8 @@ class Store:
             yield segment.parse(data, key, place - start) or self.read(key, place)
 
     def append(self, records: Sequence[Record]) -> Rows:
-        """Durably, and all in one segment. A record replaces any earlier one of its key. Gives their rows."""
+        """Append durably, to one segment, and return the rows. A record replaces any earlier one of its
+        key."""
         if not records:
             return np.zeros(0, TABLE)
         self._catch_up()
@@ -257,7 +258,7 @@ class Store:
             self.folder.remove(file_name(number, kind))
 
     def drop(self, partitions: Sequence[int]) -> None:
-        """A segment's space comes back once all of its records are void."""
+        """Drop these partitions' records. A segment is deleted once all of its records are dropped."""
         if not (held := sorted(set(partitions) & set(self.index.partitions()))):
             return
         self._catch_up()
@@ -270,7 +271,7 @@ class Store:
             if (places(number, table) < self._void_before[partitions_of(table["key"])]).all():
                 self.remove(number)
 
-    def find_rot(self, number: int, last_bytes: int = 2**32) -> Iterator[list[tuple[int, int]]]:
+    def find_corrupt(self, number: int, last_bytes: int = 2**32) -> Iterator[list[tuple[int, int]]]:
         """Reads a segment in small steps, and gives the key and place of each bad record in the step."""
         table = self.table(number)
         ends = table["offset"].astype(np.int64) + HEADER_BYTES + table["size"]
@@ -292,7 +293,7 @@ class Store:
             raise FileNotFoundError(f"{self.folder}/{name}")
 
     def mend(self, number: int) -> None:
-        """Write again whatever describes the segment and has gone bad."""
+        """Rewrite the manifest or the segment's table, if either is corrupt."""
         self._catch_up()
         if self.folder.read("manifest") != twice(msgspec.msgpack.encode(self._manifest)):
             self._save()

@@ -1,4 +1,4 @@
-"""What the jobs of one segment can be searched by, in columns. Hashes may collide, so it only narrows."""
+"""A search index for one segment's jobs, in columns. Hashes may collide, so it only gives candidates."""
 
 import zlib
 from array import array
@@ -33,7 +33,7 @@ class Terms(msgspec.Struct, frozen=True):
     jobs: int
     ids: bytes  # in lower case, each followed by a newline
     terms: bytes  # uint32 hashes
-    term_jobs: bytes  # uint32: whose each is
+    term_jobs: bytes  # uint32: the job of each term
     workers: bytes  # the low 32 bits of their keys
     worker_groups: bytes
 
