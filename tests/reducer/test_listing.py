@@ -22,7 +22,7 @@ def test_a_job_that_is_being_archived_does_not_end_a_listing_early():
             reducer.archiver._portions = lambda: iter(())
             for key in map(key_of, JOBS):
                 reducer.state.unarchived[key] = Unarchived(reducer.ports.archive.lookup(key), None, 0)
-        page = await reducers[0].reading.page(Search(limit=3))
+        page = await reducers[0].listing.page(Search(limit=3))
         assert (len(page.jobs), bool(page.next), page.partial) == (3, True, False)
 
     run(scenario)
@@ -36,8 +36,8 @@ def test_a_vote_for_a_submit_that_lost_is_not_listed_beside_the_job():
         stale.state.drop(stale.state.jobs[key_of("job")])
         rival = replace(entry, accepted_ms=entry.accepted_ms + 5, nonce=0)
         stale.state.job(key_of("job"), 0).register.accept((0, 0, 0), Proposal(rival))
-        pages = [await stale.reading.page(Search(limit=1))]
-        pages.append(await reader.reading.page(Search(limit=1, before=(rival.accepted_ms, 0))))
+        pages = [await stale.listing.page(Search(limit=1))]
+        pages.append(await reader.listing.page(Search(limit=1, before=(rival.accepted_ms, 0))))
         assert [[job.id for job in page.jobs] for page in pages] == [[], ["job"]]
 
     run(scenario)

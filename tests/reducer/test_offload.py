@@ -11,8 +11,8 @@ from clippool.protocol import costs
 from clippool.protocol.notes import Note
 from clippool.protocol.outcome import Sealed, conclude
 from clippool.protocol.values import Entry, Reports, row_dtype
-from clippool.reducer.reading import _peek
 from clippool.server.offload import offload
+from clippool.server.reading import _peek
 
 
 def offloaded(work):

@@ -42,7 +42,7 @@ def test_a_partition_with_no_quorum_fails_only_its_own_calls_and_a_listing_says_
         await asyncio.sleep(2)
         assert [one for one in ids if isinstance(await submit(world, one), Unavailable)] == stranded
         assert await report(world, stranded[0], 0) == ["unavailable"]
-        page = await world.call(lambda reducer: reducer.reading.page(Search(100)), "n1/0")
+        page = await world.call(lambda reducer: reducer.listing.page(Search(100)), "n1/0")
         assert page.partial and {job.id for job in page.jobs} == set(ids) - set(stranded)
 
     run(scenario, nodes=5)

@@ -20,8 +20,8 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
 from clippool.protocol.tables import Table
 from clippool.reducer import driver, process, rejoin
+from clippool.reducer.listing import JobLister
 from clippool.reducer.quorum import Quorum
-from clippool.reducer.reading import JobReader
 from clippool.reducer.rejoin import Rejoin
 from clippool.scheduler import job as dealing
 from clippool.storage.repair import Repair
@@ -174,7 +174,7 @@ def reads_past_an_accepted_value(real, replica, look, now):
         return real(replica, look, now)
 
 
-@planted(JobReader, "page", "lost job")
+@planted(JobLister, "page", "lost job")
 async def never_says_partial(real, reading, search):
     return replace(await real(reading, search), partial=False)
 

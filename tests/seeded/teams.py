@@ -227,7 +227,7 @@ class Teams:
         )
         summaries, is_partial, paging = [], False, search
         while paging:
-            page = await self.insist(lambda reducer, paging=paging: reducer.reading.page(paging))
+            page = await self.insist(lambda reducer, paging=paging: reducer.listing.page(paging))
             if isinstance(page, Unavailable):
                 return False
             summaries, is_partial = summaries + page.jobs, is_partial or page.partial

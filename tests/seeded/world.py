@@ -18,6 +18,7 @@ from clippool.protocol.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.reducer.tasks import resolve, within
+from clippool.server.reading import JobReader
 from clippool.server.workers import routes as worker_routes
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
@@ -63,7 +64,9 @@ class Process:
             self.name, world.membership.nodes, world.tuning, self.machine.supervision_id, ports
         )
         world.on_start(self)
-        scheduling = Scheduling(ScheduledJobs(self.reducer), "secret", ports.random)
+        scheduled = ScheduledJobs(self.reducer)
+        scheduling = Scheduling(scheduled, "secret", ports.random)
+        self.reducer.reading = JobReader(self.reducer, scheduled.fleet)  # in place of the routes
         world.routes[self.reducer] = {route.pattern: route.handler for route in worker_routes(scheduling)}
         if self.machine.has_rot:
             self.loop.spawn(self._scrub(ports.archive))

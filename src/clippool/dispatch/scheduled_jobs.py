@@ -22,8 +22,8 @@ from clippool.protocol.notes import Note
 from clippool.protocol.outcome import redone
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
+from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
-from clippool.reducer.reading import reports_in
 
 STORE_PREFIX = "scheduling/"
 OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
@@ -57,14 +57,12 @@ class ScheduledJobs:
         self._schedulers: dict[str, str | None] = {}
         self._term = b""
 
+    async def fleet(self, job_id: str, spec: Spec) -> tuple[int | None, list[str]]:
+        found = await self._listener.fleet(job_id, spec)
+        return found.workers, found.slow_workers
+
     def listen(self, listener: Listener) -> None:
         reducer, self._listener = self._reducer, listener
-
-        async def fleet(job_id: str, spec: Spec) -> tuple[int | None, list[str]]:
-            found = await listener.fleet(job_id, spec)
-            return found.workers, found.slow_workers
-
-        reducer.reading.fleet = fleet
         reducer.driver.on_decided.append(self._on_decided)
         self._peers.handle_extension("scheduling", listener.on_ask)
         self._peers.handle_extension("announce", self._on_announcement)
@@ -232,7 +230,7 @@ class ScheduledJobs:
         found = {}
         for worker in workers:
             search = Search(limits.MAX_PAGE_JOBS, status="final", since_ms=since_ms, worker=key_of(worker))
-            found[worker] = [job.id for job in (await self._reducer.reading.page(search)).jobs]
+            found[worker] = [job.id for job in (await self._reducer.listing.page(search)).jobs]
         return found
 
     async def stored(self, prefix: str) -> dict[str, bytes]:

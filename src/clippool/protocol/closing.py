@@ -265,30 +265,3 @@ class Ending:
         if has_all and self._expected_count >= self._spec.min_shards:
             return self.ended_at, "map_ended"
         return drained_at if has_all else max(drained_at, self.ended_at + EXPECT_S), "map_ended"
-
-
-def waiting_for(
-    spec: Spec, counted: int, coverages: list[float], map_ended: bool, workers: int | None
-) -> str | None:
-    """What a running job needs other than the reports that are on their way, as `Progress` says it.
-
-    `coverages` has each metric's share of scored rollouts, in the order of their names.
-    """
-    if counted >= spec.min_shards and (least := min(coverages)) < spec.min_coverage:
-        metric = f" for {spec.metric_names[coverages.index(least)]!r}" if spec.metrics else ""
-        return (
-            f"Only {least:.1%} of the rollouts have a score{metric}, and min_coverage is "
-            f"{spec.min_coverage:g}: run the shards in `short` again with redo, or cancel the job "
-            "and submit it with from_job and without_shards."
-        )
-    if spec.task and workers == 0 and counted < spec.shards:
-        version = f" --task-version {spec.task_version}" if spec.task_version else ""
-        return f"No worker runs its task: start `clippool worker --task {spec.task}{version}`."
-    if counted < spec.min_shards:
-        lacking = spec.min_shards - counted
-        return (
-            f"The map phase has ended, but min_coverage needs {lacking} more shards." if map_ended else None
-        )
-    if spec.close == "manual" and not spec.task and not map_ended:
-        return "It has enough coverage, and waits for its last shards or for `close`."
-    return None

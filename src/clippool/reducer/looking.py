@@ -55,3 +55,7 @@ def _merged_before(page: list[JobState], end: int, seen: NDArray[np.bool_]) -> R
         if not sets or reports.rows != sets[0].rows:
             sets.append(reports)
     return merged(sets) or sets[0]
+
+
+def reports_in(states: list[JobState]) -> Reports:
+    return merged([one.reports for one in states if one.reports]) or Reports()

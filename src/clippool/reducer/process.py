@@ -23,13 +23,13 @@ from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
+from clippool.reducer.listing import JobLister
 from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
-from clippool.reducer.reading import JobReader
 from clippool.reducer.rejoin import Rejoin
 from clippool.reducer.tasks import Tasks
 from clippool.storage.repair import Repair
@@ -74,7 +74,7 @@ class Reducer:
         self.ingest = Ingest(peers, ports.clock)
         self._quorum = Quorum(peers, maps, ports.clock)
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
-        self.reading = JobReader(self.jobs, maps, peers, ports.offload)
+        self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, peers, ports)
         self._repair = Repair(ports.archive, self._ask_for_repair, self._is_on_its_way)
         self._rejoin = Rejoin(

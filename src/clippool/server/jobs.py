@@ -19,9 +19,9 @@ from clippool.protocol.outcome import without_unused
 from clippool.protocol.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
-from clippool.reducer.reading import with_progress
 from clippool.server import rendering
 from clippool.server.bodies import LargeBody, Turns
+from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
 
 DEFAULT_PAGE_JOBS = 50
@@ -77,8 +77,8 @@ def _search(request: Request) -> Search:
     )
 
 
-def routes(reducer: Reducer) -> list[Route]:
-    jobs, reading, turns = reducer.jobs, reducer.reading, Turns()
+def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
+    jobs, turns = reducer.jobs, Turns()
 
     async def owned(request: Request) -> str:
         """The id of a job that the caller may change."""
@@ -147,7 +147,7 @@ def routes(reducer: Reducer) -> list[Route]:
             return Response(to_json(await reading.explain(request.params["id"], int(shard))))
 
     async def page(request: Request) -> Response:
-        return Response(to_json(await reading.page(_search(request))))
+        return Response(to_json(await reducer.listing.page(_search(request))))
 
     return [
         Route("GET", "/v1/jobs/{id}", ("read", "submit"), read, query=("wait",)),

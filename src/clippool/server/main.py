@@ -36,6 +36,7 @@ from clippool.server.offload import offload
 from clippool.server.opening import ClientPort
 from clippool.server.polling import Poller
 from clippool.server.processor import SystemProcessor
+from clippool.server.reading import JobReader
 from clippool.server.routing import Router
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
@@ -78,11 +79,11 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
-    router = Router(Auth(settings.tokens))
+    router, scheduled = Router(Auth(settings.tokens)), ScheduledJobs(reducer)
     router.add(reports.routes(reducer.ingest, settings.secret))
-    router.add(jobs.routes(reducer))
+    router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet)))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
-    router.add(workers.routes(Scheduling(ScheduledJobs(reducer), settings.secret)))
+    router.add(workers.routes(Scheduling(scheduled, settings.secret)))
     router.add(
         [
             *metrics.routes(reducer, (router.arriving, router.unread)),

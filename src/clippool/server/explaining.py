@@ -1,4 +1,4 @@
-"""What a team reads about reports: each counted one, provisional figures, and a shard's explanation."""
+"""Reports as a team reads them, and the sentences that explain a shard or a job's wait."""
 
 import math
 from collections.abc import Iterator
@@ -135,3 +135,30 @@ def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
         text += f" A report{_by(report)} came later, and a job with from_job would take it over."
     state: State = "late" if report else "void" if is_void else "missing"
     return _explanation(job.id, job.spec, shard, text, state=state, report=report, failures=failures)
+
+
+def waiting_for(
+    spec: Spec, counted: int, coverages: list[float], map_ended: bool, workers: int | None
+) -> str | None:
+    """What a running job needs other than the reports that are on their way, as `Progress` says it.
+
+    `coverages` has each metric's share of scored rollouts, in the order of their names.
+    """
+    if counted >= spec.min_shards and (least := min(coverages)) < spec.min_coverage:
+        metric = f" for {spec.metric_names[coverages.index(least)]!r}" if spec.metrics else ""
+        return (
+            f"Only {least:.1%} of the rollouts have a score{metric}, and min_coverage is "
+            f"{spec.min_coverage:g}: run the shards in `short` again with redo, or cancel the job "
+            "and submit it with from_job and without_shards."
+        )
+    if spec.task and workers == 0 and counted < spec.shards:
+        version = f" --task-version {spec.task_version}" if spec.task_version else ""
+        return f"No worker runs its task: start `clippool worker --task {spec.task}{version}`."
+    if counted < spec.min_shards:
+        lacking = spec.min_shards - counted
+        return (
+            f"The map phase has ended, but min_coverage needs {lacking} more shards." if map_ended else None
+        )
+    if spec.close == "manual" and not spec.task and not map_ended:
+        return "It has enough coverage, and waits for its last shards or for `close`."
+    return None

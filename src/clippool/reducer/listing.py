@@ -1,0 +1,80 @@
+"""Lists jobs across all partitions, a page at a time."""
+
+import asyncio
+import heapq
+from collections import Counter
+
+import msgspec
+from msgspec.structs import replace
+
+from clippool.model.errors import NotFound, Unavailable
+from clippool.model.job import JobPage, JobSummary
+from clippool.protocol.messages import Find, Found
+from clippool.protocol.outcome import running, summary_of
+from clippool.protocol.timing import FAILURE_TIMEOUT_S
+from clippool.protocol.values import Closed, Listed, Search
+from clippool.reducer.jobs import Jobs
+from clippool.reducer.maps import Maps
+from clippool.reducer.peers import Peers
+
+
+class JobLister:
+    def __init__(self, jobs: Jobs, maps: Maps, peers: Peers) -> None:
+        self._jobs, self._maps, self._peers = jobs, maps, peers
+
+    async def page(self, search: Search) -> JobPage:
+        """The page is `partial` unless a quorum of every partition has answered."""
+        partition_map = self._maps.current
+        if not partition_map.version:
+            raise Unavailable("this node is waiting for the partition map")
+        holders = sorted({name for placement in partition_map.placements for name in placement.reducers})
+        poll = self._peers.poll(holders, Find(partition_map.version, replace(search, limit=search.limit + 1)))
+        found: dict[tuple[int, int], Listed] = {}
+        heard = Counter[int]()
+
+        def is_whole() -> bool:
+            return all(
+                heard[p] >= placement.quorum for placement, some in partition_map.grouped for p in some
+            )
+
+        def is_worth_waiting() -> bool:
+            return poll.has_time() and not is_whole() and not all(map(self._peers.is_lost, poll.awaited))
+
+        while await poll.wait(0) or is_worth_waiting():
+            if await poll.wait(FAILURE_TIMEOUT_S) and isinstance(answer := await anext(poll), Found):
+                heard.update(answer.partitions)
+                for listed in answer.jobs:
+                    place = listed.accepted_ms, listed.key
+                    if place not in found or _summary(found[place]).status == "running":
+                        found[place] = listed
+        if not heard:
+            raise Unavailable("no replica can list its jobs now")
+        newest = [found[place] for place in heapq.nlargest(search.limit + 1, found)]
+        shown = newest[: search.limit]
+        current = await asyncio.gather(*map(self._current, shown))
+        jobs = [job for job, _ in current if job and search.status in (None, job.status)]
+        cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
+        return JobPage(jobs, cursor, partial=not is_whole() or not all(is_sure for _, is_sure in current))
+
+    async def _current(self, listed: Listed) -> tuple[JobSummary | None, bool]:
+        """The job as a quorum has it, and whether that is certain. A listed submit may have lost a race."""
+        summary = _summary(listed)
+        if summary.status != "running":
+            return summary, True
+        try:
+            answer = await self._jobs.look(listed.key, "count")
+            decided = answer if isinstance(answer, Closed) else await self._jobs.find(summary.id)
+        except NotFound:
+            return None, True
+        except Unavailable:
+            return None, False
+        if decided.accepted_ms != listed.accepted_ms:
+            return None, True
+        if isinstance(decided, Closed):
+            return decided.summary, True
+        count = 0 if isinstance(answer, Closed) else max(one.count for one in answer)
+        return replace(summary_of(running(decided)), coverage=count / decided.spec.shards), True
+
+
+def _summary(listed: Listed) -> JobSummary:
+    return msgspec.json.decode(listed.summary_json, type=JobSummary)

@@ -1,0 +1,116 @@
+"""What a team can read of a job: its progress, provisional figures, and what became of a shard."""
+
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+import numpy as np
+from msgspec.structs import replace
+
+from clippool.model.coverage import metric_coverages
+from clippool.model.errors import Conflict, Expired
+from clippool.model.job import Job, Progress
+from clippool.model.shardset import ShardSet
+from clippool.model.spec import Spec, key_of
+from clippool.model.views import Explanation, Peek
+from clippool.protocol import costs
+from clippool.protocol.comparing import from_bitmap
+from clippool.protocol.job import headline_column
+from clippool.protocol.messages import JobState
+from clippool.protocol.notes import add_up
+from clippool.protocol.outcome import pool_reports, redone, running
+from clippool.protocol.values import Closed, Entry, Reports
+from clippool.reducer.jobs import check_shard
+from clippool.reducer.looking import reports_in
+from clippool.reducer.process import Reducer
+from clippool.server import explaining
+
+MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
+
+Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and the slow ones
+
+
+class JobReader:
+    def __init__(self, reducer: Reducer, fleet: Callable[[str, Spec], Awaitable[Fleet]]) -> None:
+        self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
+
+    async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
+        found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
+        if isinstance(found, Closed):
+            return found
+        fleet = await self._fleet(job_id, found.spec) if found.spec.task else (None, [])
+        answer = await self._jobs.look(key_of(job_id), "progress")
+        if isinstance(answer, Closed):
+            return answer
+        work = partial(with_progress, found, answer, fleet)
+        return await self._offload(work) if found.spec.shards > MAX_INLINE_SHARDS else work()
+
+    async def with_reports(self, job_id: str) -> Closed:
+        """The closed job. Raises if it is still running, or if its counted reports have expired."""
+        found = await self._jobs.find(job_id)
+        closed = found if isinstance(found, Closed) else await self._jobs.look(key_of(job_id), "count")
+        if not isinstance(closed, Closed):
+            raise Conflict(f"job {job_id} is still running; its counted reports are fixed when it closes")
+        self._jobs.check_kept(closed)
+        return closed
+
+    async def peek(self, job_id: str) -> Peek:
+        spec = (await self._jobs.find(job_id)).spec
+        answer = await self._jobs.look(key_of(job_id), "reports")
+        if isinstance(answer, Closed):
+            raise Conflict(f"job {job_id} is closed: read its result")
+        reports, age_s = reports_in(answer), max(one.age_s for one in answer)
+        return await self._offload(
+            costs.pooling_work(spec, len(reports.array), _peek, job_id, spec, reports, age_s)
+        )
+
+    async def explain(self, job_id: str, shard: int) -> Explanation:
+        spec = (await self._jobs.find(job_id)).spec
+        check_shard(spec, shard)
+        answer = await self._jobs.look(key_of(job_id), "reports", shard)
+        if isinstance(answer, Closed):
+            result = answer.job.result
+            was_sealed = result and (shard in result.counted or shard in result.unused)
+            fetch = self._jobs.counted if was_sealed else self._jobs.late
+            reports = Reports()
+            with suppress(Expired):
+                reports = await fetch(answer)
+            return explaining.explain_closed(answer.job, shard, reports)
+        failures = add_up([one.note for one in answer]).failures
+        return explaining.explain_open(
+            job_id, spec, shard, reports_in(answer), failures, redone(answer[0].redos)
+        )
+
+
+def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float) -> Peek:
+    return explaining.peek(job_id, spec, pool_reports(spec, reports), age_s)
+
+
+def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, [])) -> Job:
+    """The running job, from the `states` of a quorum of its replicas, or from none if it is new."""
+    spec, counted, short = entry.spec, ShardSet(), ShardSet()
+    note, first = add_up([one.note for one in states]), headline_column(spec)
+    lost = [0.0] * (len(spec.metric_names) or 1)  # by metric: the share of the job that `short` lacks
+    if states:
+        seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
+        counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(states).array
+        if len(rows):
+            short = ShardSet.of_sorted(rows["shard"])
+            scored = metric_coverages(rows["values"][:, :, 2], rows["unscored"], spec.shards, first)
+            lost = [len(rows) / spec.shards - share for share in scored]
+    count = len(counted)
+    shares = [count / spec.shards - share for share in lost]
+    progress = Progress(
+        coverage=count / spec.shards,
+        counted=counted,
+        missing=counted.complement(spec.shards),
+        map_ended=note.map_ended,
+        failures=[failure for failure in note.failures if failure.shard not in counted],
+        slow_workers=fleet[1],
+        workers=fleet[0],
+        rollout_coverage=shares[first],
+        short=short,
+        generation=len(redone(states[0].redos)) if states else 0,
+        waiting_for=explaining.waiting_for(spec, count, shares, note.map_ended, fleet[0]),
+    )
+    return replace(running(entry), progress=progress)
