@@ -59,7 +59,7 @@ def gaps_s(times):
 
 def test_a_full_group_is_refreshed_slowly_and_only_while_a_parity_shard_runs():
     asked = times_asked([(4, 2)], lambda now: 5)
-    assert asked[0] < uplink.RETRY_S and RUN_S / 2 - 2 * uplink.REGROUP_S < asked[-1] < RUN_S / 2
+    assert asked[0] < uplink.RESEND_S and RUN_S / 2 - 2 * uplink.REGROUP_S < asked[-1] < RUN_S / 2
     assert min(gaps_s(asked)) >= uplink.REGROUP_S
     assert times_asked([None], lambda now: 5) == []
 
@@ -67,9 +67,9 @@ def test_a_full_group_is_refreshed_slowly_and_only_while_a_parity_shard_runs():
 def test_a_fleet_smaller_than_the_group_is_asked_for_ever_less_often():
     gaps = gaps_s(times_asked([(4, 2)], lambda now: 2))
     assert gaps[0] < gaps[1] < gaps[2] < uplink.REGROUP_S <= min(gaps[3:])
-    assert max(gaps) < uplink.REGROUP_S + 2 * uplink.RETRY_S
+    assert max(gaps) < uplink.REGROUP_S + 2 * uplink.RESEND_S
 
 
 def test_a_growing_fleet_is_followed_closely_for_the_widest_running_shard():
-    gaps = gaps_s(times_asked([(1, 1), (8, 2)], lambda now: min(9, 1 + int(now / uplink.RETRY_S))))
-    assert max(gaps[:8]) < 2 * uplink.RETRY_S and min(gaps[8:]) >= uplink.REGROUP_S
+    gaps = gaps_s(times_asked([(1, 1), (8, 2)], lambda now: min(9, 1 + int(now / uplink.RESEND_S))))
+    assert max(gaps[:8]) < 2 * uplink.RESEND_S and min(gaps[8:]) >= uplink.REGROUP_S

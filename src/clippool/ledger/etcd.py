@@ -19,7 +19,7 @@ from clippool.model.errors import Unavailable
 
 GIVE_UP_AFTER_S = 2.0
 ASK_ANOTHER_AFTER_S = 0.1  # etcd drops what it is sent during an election, and says so only seconds later
-RETRY_S = 0.02
+AFTER_FAILURE_S = 0.02
 SCAN_PAGE_KEYS = 2000
 
 # Members are started with these limits.
@@ -158,7 +158,7 @@ class EtcdStore:
                     if len(alike) < len({one for one, _, _ in answers}):
                         trouble = "the ledger's members give different answers"
                 if not done or not asking or has_failed:
-                    await asyncio.sleep(RETRY_S if done else 0)
+                    await asyncio.sleep(AFTER_FAILURE_S if done else 0)
                     ask()
         finally:
             for task in asking:

@@ -40,8 +40,8 @@ from clippool.protocol.partitions import PartitionMap, node_of
 from clippool.reducer.process import Reducer
 
 EXTENSION = "migration"
-RETRY_S = 0.2
-SLOW_RETRY_S = 2.0
+POLL_S = 0.2
+SLOW_POLL_S = 2.0
 ANSWER_TIMEOUT_S = 30.0
 
 logger = logging.getLogger(__name__)
@@ -71,10 +71,10 @@ class Migration:
                 break
             except Unavailable as error:
                 self._set_waiting(str(error))
-                await asyncio.sleep(RETRY_S)
+                await asyncio.sleep(POLL_S)
             except OSError as error:
                 self._set_waiting(f"its disk: {error}")
-                await asyncio.sleep(SLOW_RETRY_S)
+                await asyncio.sleep(SLOW_POLL_S)
         self._disk = self._reducer.preparing = None
         if not self._reducer.maps.current.run_of(self._name).incarnation:
             self._start_clocks()
@@ -132,7 +132,7 @@ class Migration:
             return State("freed")
         await self._drop_removed_nodes()
         for name in self._everyone():
-            await self._ask(name, msgspec.msgpack.encode(Present()), SLOW_RETRY_S)
+            await self._ask(name, msgspec.msgpack.encode(Present()), SLOW_POLL_S)
         now_ms = self._reducer.ports.clock.wall_ns() // 10**6
         return State("copying", now_ms - int(self._reducer.tuning.keep_reports_s * 1000))
 
@@ -164,7 +164,7 @@ class Migration:
         accept_loss = current.accept_loss_before > 0
         # Check that all answer first, since a failure would restart the whole copy.
         for name in self._everyone():
-            await self._ask(name, msgspec.msgpack.encode(GetOpen([])), SLOW_RETRY_S)
+            await self._ask(name, msgspec.msgpack.encode(GetOpen([])), SLOW_POLL_S)
         async with self._ledger() as ledger:
             sources = Sources(ledger, self._everyone(), self._ask, state.expired_before_ms, accept_loss)
             opened = await copy_open(sources, partitions, self._import)
@@ -219,7 +219,7 @@ class Migration:
                     logger.info("freed the ledger's copy of the old jobs")
                     return
             except Unavailable:
-                delay_s = max(delay_s, SLOW_RETRY_S)
+                delay_s = max(delay_s, SLOW_POLL_S)
 
 
 async def _logging_failure(work: Callable[[], None]) -> None:

@@ -1,4 +1,4 @@
-"""What a replica does for callers, beside voting: new jobs, watches, stored reports and listings."""
+"""How a replica answers requests other than votes: submits, watches, stored reports and listings."""
 
 import asyncio
 import heapq
@@ -27,7 +27,8 @@ class Answers:
         self._admission, self._peers = admission, peers
         self._archive, self._now = ports.archive, ports.clock.now
         self.on_result: Callable[[int, Closed], None] = lambda key, closed: None
-        # Each has two generations, since callers ask again for as long as they care.
+        # Each has a newer and an older generation. The older is dropped, since callers that still wait ask
+        # again.
         self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}
         self._watchers: tuple[dict[int, set[str]], ...] = {}, {}
         self._reads: dict[int, asyncio.Future[Reports | None]] = {}
@@ -85,7 +86,8 @@ class Answers:
         if isinstance(value, Closed):
             self.on_result(key, value)
             names = {name for watchers in self._watchers for name in watchers.pop(key, ())}
-            # A replica hears anyway. Only now is it known who is one: a watcher may have left since.
+            # Replicas learn the result anyway. Filter them out only now, since a watcher may have lost its
+            # slot.
             for watcher in sorted(names.difference(self._replica.map.placement_of(key).reducers)):
                 self._peers.tell(watcher, Decide(key, 0, value))
         if isinstance(value, Entry) and not any(key in submitters for submitters in self._submitters):
@@ -96,7 +98,7 @@ class Answers:
                     reply(Decide(key, 0, value))
 
     async def _counted(self, key: int) -> Reports | None:
-        """A large set is read once for all its slices and readers, and let go soon after the last."""
+        """The job's counted reports. A large set is cached briefly, so that all its slices take one read."""
         if (unarchived := self._state.unarchived.get(key)) and unarchived.reports and unarchived.reports.rows:
             return unarchived.reports
         if key not in self._reads:
@@ -147,7 +149,8 @@ class Answers:
         ]
         entries = {}
         for key, job in self._state.jobs.items():
-            # What this replica has only accepted may be decided, so the reader has to look.
+            # A value that this replica has only accepted may be decided, so list it, and the reader will
+            # check.
             accepted = job.register.accepted.value if job.register.accepted else None
             if epochs[partition_of(key)] <= find.version:
                 if isinstance(accepted, Closed) and matches_closed(search, key, accepted) and job.entry:

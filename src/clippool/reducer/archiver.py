@@ -1,4 +1,4 @@
-"""Moves closed jobs from the log to the archive, and lets the log's old segments go."""
+"""Moves closed jobs from the log to the archive, and frees the log's old segments."""
 
 import asyncio
 import logging
@@ -17,12 +17,12 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve
 
 MAX_PUT_BYTES = 16 * 2**20
-MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer is short of disk speed
-SPARE_SEGMENTS = 8  # the log may have this many, and three times what its open jobs need
-SEGMENT_SHARDS = 2**18  # about what one holds
+MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer reports that its disk is too slow
+SPARE_SEGMENTS = 8  # the log may keep this many, plus three times what its open jobs need
+SEGMENT_SHARDS = 2**18  # about how many reports one segment holds
 GATHER_S = SLOW_TICK_S
 STUCK_AFTER_S = 2 * SLOW_TICK_S  # of one write to the archive
-COPY_OVERHEAD_BYTES = 5_000  # a job with no reports takes about as long as so many bytes of them
+COPY_OVERHEAD_BYTES = 5_000  # a job's fixed cost, counted against a slice's size
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +56,7 @@ class Archiver:
             yield portion
 
     async def archive_if_due(self) -> None:
-        """What has closed waits a while, so that a burst of closes is over first, and shares its syncs."""
+        """Closed jobs wait `GATHER_S`, so that a burst of closes ends first and shares its syncs."""
         state, now = self._state, self._now()
         if not state.unarchived and not state.late:
             self._due_at = math.inf
@@ -81,7 +81,7 @@ class Archiver:
                 state.forget_late(len(late), late_segment)
 
     async def mend_archive(self) -> None:
-        """Call once the log says that this disk has to be filled again."""
+        """Mark the archive intact again. Call only once the log records that this disk needs refilling."""
         while not self._archive.intact:
             try:
                 await self._write(self._archive.mark_intact())
@@ -103,7 +103,7 @@ class Archiver:
             self._writing_since = math.inf
 
     async def archive_unless_stuck(self) -> None:
-        """For a peer that wants all that is here. A full or hung disk still gives what it has."""
+        """Archive what has closed, before answering a peer. Gives up on a full or hung disk."""
         ended: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
         async def archive() -> None:
@@ -112,13 +112,13 @@ class Archiver:
             finally:
                 resolve(ended, True)
 
-        def patience_s() -> float:
+        def left_s() -> float:
             return min(self._writing_since - self._now(), 0) + STUCK_AFTER_S
 
-        if (self._state.unarchived or self._state.late) and patience_s() > 0:
+        if (self._state.unarchived or self._state.late) and left_s() > 0:
             self._tasks.spawn(archive())
-            while patience_s() > 0 and not ended.done():
-                await asyncio.wait([ended], timeout=patience_s() + RETRY_S)
+            while left_s() > 0 and not ended.done():
+                await asyncio.wait([ended], timeout=left_s() + RETRY_S)
 
     async def checkpoint(self) -> None:
         replica = self._driver.replica
@@ -134,7 +134,8 @@ class Archiver:
             self._driver.flush_soon()
 
     def _copies(self, job: JobReplica) -> Iterator[Copy]:
-        """Its slices in turn. A replay opens it at the first, and so takes whatever changes meanwhile."""
+        """The job's slices, for the log. A replay opens the job at the first, so it misses no later
+        change."""
         self._driver.flush()
         segment, parts = self._log.segment, job.table.slices() if job.entry else [WHOLE]
         for part in parts:
@@ -145,7 +146,7 @@ class Archiver:
             yield job.copy(self._state.names, self._now(), part=part, whole=is_last)
 
     async def reclaim(self) -> None:
-        """A job that stays open is written again, so that it does not hold old segments for ever."""
+        """Rewrite long-open jobs to the log's end, and drop the segments that no job needs."""
         state, log = self._state, self._log
         state.prune_names()
         if log.problem:

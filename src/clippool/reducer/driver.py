@@ -1,7 +1,7 @@
 """Runs the replica's state machines: feeds them messages and the time, and carries out their effects.
 
-Effects go once for each turn of the event loop. Records go to the log first, and votes wait until it is on
-disk.
+Effects are flushed once for each turn of the event loop. Records go to the log first, and votes wait until
+it is on disk.
 """
 
 import asyncio
@@ -100,14 +100,14 @@ class Driver:
     def _step(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
     ) -> None:
-        self._take_frames()  # they came first
+        self._take_frames()  # frames that arrived earlier must be handled first
         step(sender, message, reply, self._now())
         self.flush_soon()
 
     def _step_with_value(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
     ) -> None:
-        """A result names its reports by their digest, which is looked for in the table."""
+        """A result names its reports by digest, so wait until the table's own digest is ready."""
         if isinstance(message.value, Closed):
             self._snapshots.when_ready(message.key, partial(self._step, step, sender, message, reply))
         else:

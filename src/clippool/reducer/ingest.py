@@ -25,8 +25,8 @@ from clippool.reducer.tasks import resolve
 
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
-WINDOW_BYTES = 2**21  # on their way at once, so that a replica's turn of the loop stays short
-MAX_ROUND_S = 0.07  # with one more round, under the quiet that ends a job's drain
+WINDOW_BYTES = 2**21  # in flight at once, so that a replica's turn of the loop stays short
+MAX_ROUND_S = 0.07  # plus one round, this must stay under `closing.DRAIN_QUIET_S`
 BUSY_LAG_S = 0.005
 RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
 
@@ -49,7 +49,7 @@ class Reporters:
     """The sockets of clients that send reports, which need not be watched while a batch gathers."""
 
     def pause(self) -> None:
-        """Their messages may wait for `read`."""
+        """Stop watching the sockets. Their messages wait until `read`."""
 
     def read(self) -> None:
         pass
@@ -68,7 +68,7 @@ class Ingest:
         self._forwarded: dict[Kind, Gathered] = {}
         self._batches: dict[Batch, Gathered] = {}
         self._queued: deque[tuple[Batch, Gathered]] = deque()
-        self._window: dict[Batch, float] = {}  # those that a live replica has yet to answer, and since when
+        self._window: dict[Batch, float] = {}  # batches that a live replica has yet to answer, and since when
         self._window_bytes = 0
         self._retrying: set[Batch] = set()
         self._is_gathering, self._sent_at = False, -math.inf
@@ -130,7 +130,7 @@ class Ingest:
         self._is_gathering = True
         if self._peers.lag_s(self._peers.name) < BUSY_LAG_S:
             self.reporters.pause()
-        else:  # it does not sleep anyway, and a ping must not wait for a round as well
+        else:  # a busy loop never sleeps, so pausing saves nothing, and would delay pings
             self.reporters.resume()
         if self._linger.is_in_rounds:
             self._loop.call_later(self._linger.until_round_s(self._clock.wall_ns() / 1e9), self._on_round)
@@ -164,7 +164,7 @@ class Ingest:
         for kind, one in gathered.items():
             self._sent_at, self._last_batch = self._now(), self._start(kind, one, relays)
             self._linger.spend(self._sent_at, len(self._last_batch.awaited))
-        if self._is_gathering:  # a refusal's callback has sent more
+        if self._is_gathering:  # a refusal's callback has submitted more reports
             return
         if self._linger.is_in_rounds:
             self._gather()
@@ -213,7 +213,7 @@ class Ingest:
         self.backlog_bytes += batch.rows.nbytes
         if not gathered.is_forwarded:
             self.reports_received += len(batch.rows)
-        if relays:  # it takes its place in the relay's window
+        if relays:  # it counts against the relay's window, not ours
             self._batches[batch] = gathered
             self._send(batch, relays)
         else:
@@ -274,8 +274,8 @@ class Ingest:
             self._send(batch, self._routes)
 
     def tick(self) -> None:
-        """Requests whose replicas have voted must not wait for those of a slow or dead set."""
-        for batch, sent_at in list(self._window.items()):  # one sick replica must not set the pace
+        """Answer the requests that are settled, so that they do not wait for a slow or dead replica set."""
+        for batch, sent_at in list(self._window.items()):  # a slow replica must not hold the window
             lag_s = max(map(self._peers.lag_s, batch.awaited), default=0)
             if self._now() - sent_at > FAILURE_TIMEOUT_S + 4 * lag_s:
                 self._leave_window(batch)

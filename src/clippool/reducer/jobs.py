@@ -51,7 +51,7 @@ MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
 
 
 class _SurelyNew(Overloaded):
-    """A quorum has no job with the id."""
+    """The job is refused, and a quorum has confirmed that its id is unused."""
 
 
 def check_shard(spec: Spec, shard: int) -> None:
@@ -79,7 +79,7 @@ class Jobs:
     # Finding
 
     async def find(self, job_id: str) -> Entry | Closed:
-        """An `Entry` says that the job was accepted, and not that it is still open."""
+        """The job's result, or else its `Entry`. An `Entry` does not prove that the job is still open."""
         key = key_of(check_job_id(job_id))
         if not (found := self._known(key) or await self._look_up(key)) or id_of(found) != job_id:
             raise NotFound(f"no job has the id {job_id}")
@@ -112,7 +112,7 @@ class Jobs:
         return found
 
     async def look(self, key: int, detail: Detail, shard: int | None = None) -> Closed | list[JobState]:
-        """The result, or the word of a quorum that is at one step."""
+        """The job's result, or the states of a quorum of replicas that are at the same step."""
         return await look(self._quorum, key, detail, shard)
 
     async def wait(self, job_id: str, wait_s: float) -> Closed | None:
@@ -129,7 +129,7 @@ class Jobs:
         if not (found := self._known(key)):
             try:
                 found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))
-            except (Overloaded, Expired, Invalid) as error:  # an existing id is never refused
+            except (Overloaded, Expired, Invalid) as error:  # a repeat of an existing job must not be refused
                 if isinstance(error, _SurelyNew) or not (found := await self._look_up(key)):
                     raise
             self._remember(key, found)
@@ -144,7 +144,7 @@ class Jobs:
         return found.nonce == nonce, found
 
     async def restore(self, closed: Closed, reports: Reports | None) -> Entry | Closed:
-        """Add a closed job from a backup, unless its id is taken. Gives what stands."""
+        """Add a closed job from a backup, unless its id is taken. Returns the job that has the id."""
         return await self._decide_first(key_of(closed.summary.id), Proposal(closed, reports or Reports()))
 
     async def _proposal(self, job_id: str, asked: Submission, owner: str | None, nonce: int) -> Proposal:
@@ -221,7 +221,7 @@ class Jobs:
             size_s=len(proposal.reports.array) * TRANSFER_S_PER_SHARD,
         )
         answers = [first := await call.answer()]
-        if isinstance(first, Busy):  # 429 says that the job left no trace, so all who were asked must refuse
+        if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
             async for answer in call.poll:
                 answers.append(answer)
                 if isinstance(answer, Decide):
@@ -234,7 +234,7 @@ class Jobs:
         raise (_SurelyNew if is_new else Overloaded)(first.detail, first.retry_after_s)
 
     async def _is_new(self, key: int, call: Call, refusals: int) -> bool:
-        """A replica that refuses a job has not heard of it. In a flood, just enough others are asked."""
+        """Whether a quorum lacks the job. Those that refused it count, so only a few others are asked."""
         needed = max(call.placement.quorum - refusals, 0)
         others = sorted(call.unasked, key=lambda name: name != self._peers.name)[:needed]
         poll = self._peers.poll(others, ReadJob(call.version, key, "entry"), call.silence_s)
@@ -315,7 +315,8 @@ class Jobs:
         placement = self._quorum.placement(key)
         holders = [*placement.reducers, *(slot.leaver for slot in placement.slots if slot.leaver)]
         holders.sort(key=lambda name: (not self._peers.is_live(name), name != self._peers.name))
-        for pause_s in 0, FAILURE_TIMEOUT_S:  # a replica that accepted the result may be about to learn of it
+        # Try twice: a replica may have accepted the result and not yet seen it decided.
+        for pause_s in 0, FAILURE_TIMEOUT_S:
             await asyncio.sleep(pause_s)
             lacking = 0
             for holder in holders:
@@ -343,7 +344,7 @@ class Jobs:
         return replace(first.reports, rows=rows.getvalue())
 
     async def late(self, closed: Closed) -> Reports:
-        """Each was kept by a quorum before it was refused."""
+        """The job's late reports, from a quorum. Each was saved on a quorum before it was refused."""
         placement = self._quorum.placement(key := key_of(closed.summary.id))
         fetch = Fetch(key, late=True, version=self._maps.current.version)
         asked = [self._fetch(name, closed, fetch) for name in placement.reducers if self._peers.is_live(name)]

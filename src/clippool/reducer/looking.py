@@ -1,4 +1,4 @@
-"""Asks a quorum how an open job stands. Its reports come a slice at a time, with other jobs' work between."""
+"""Reads an open job from a quorum. Its reports come a slice at a time, so other jobs are not held up."""
 
 import io
 

@@ -84,12 +84,13 @@ class Maps:
         return partition_map
 
     async def latest(self) -> tuple[PartitionMap, Stored | None]:
-        """The ledger's map, once it has one that is no older than any that this process has seen."""
+        """The ledger's map. If it has none, or one older than this process has seen, write one first."""
         known = self.current
         stored = await read_stored_map(self._store, fresh=True)
         while not (found := self._take(stored)) or found.version < known.version:
             nodes = self.membership.nodes
-            if known.version:  # the ledger has lost it, so later versions may exist that it must not repeat
+            # The ledger lost the map, so skip far past any version that others may have seen.
+            if known.version:
                 seed = known.renewed(known.version + self._random.randrange(10**6, 10**9))
             else:
                 seed = PartitionMap.first(plan(nodes, replicas_for(nodes)))
@@ -97,7 +98,7 @@ class Maps:
         return found, stored
 
     async def swap(self, stored: Stored | None, changed: PartitionMap) -> None:
-        """It fails quietly if another change came first. `current` then shows what stands."""
+        """Compare-and-swap the map. If another change came first, `current` shows that one."""
         self._take(await swap_map(self._store, stored, changed))
 
     async def change(self, change: Callable[[PartitionMap], PartitionMap | None]) -> None:

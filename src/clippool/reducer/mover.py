@@ -17,7 +17,7 @@ from clippool.reducer.ports import Ports
 from clippool.storage.repair import Repair
 
 REPAIR_EVERY_S = 20 * SLOW_TICK_S  # a job may open and close while one of its replicas hears nothing
-REPAIR_AGAIN_S = 4 * SLOW_TICK_S  # after one that a silent peer cut short
+REPAIR_AGAIN_S = 4 * SLOW_TICK_S  # after a repair that a silent peer cut short
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +45,7 @@ class Mover:
     # Closed jobs
 
     def want_repair(self) -> None:
-        """It is not well again until a repair that began after this has found all that it lacks."""
+        """`lacks_copies` holds until a repair that began after this call has finished."""
         self._repairs_wanted += 1
 
     @property
@@ -119,7 +119,7 @@ class Mover:
             await self._maps.change(lambda latest: self._stepped(latest, copied))
 
     async def _copy_ahead(self, placement: Placement, partitions: list[int]) -> None:
-        """So that the slot is without a vote only while the open jobs are copied."""
+        """Copy closed jobs before taking the slot, so that it abstains only while open jobs are copied."""
         self._may_have.update(partitions)
         donors = filter(self._peers.is_started, placement.reducers)
         for donor in sorted(donors, key=lambda name: not self._peers.is_able(name, partitions[0])):
@@ -136,7 +136,7 @@ class Mover:
         return latest.place(steps) if steps else None
 
     def _settled(self, latest: PartitionMap) -> PartitionMap | None:
-        """Its new slots, once it votes in them and has their counted reports."""
+        """The map with this reducer's new slots settled, once it votes in them and has their reports."""
         replica, changes = self._replica, dict[int, Placement]()
         for placement, partitions in latest.grouped if not self.lacks_copies else ():
             if (slot := placement.slot_of(self._name)) and not slot.settled:
@@ -171,7 +171,8 @@ class Mover:
     # The layout
 
     def _wanted_nodes(self, partition_map: PartitionMap) -> tuple[list[Node], int]:
-        """A node that drains, or has long been silent, is left out as long as there are enough others."""
+        """The nodes to hold partitions. Draining and long-silent ones are left out, if there are enough
+        others."""
         nodes, peers = self._maps.membership.nodes, self._peers
         planned = set(map(node_of, partition_map.planned_for))
         replicas = min(replicas_for(nodes, len(partition_map.placements[0].target)), len(nodes))
@@ -196,12 +197,12 @@ class Mover:
         return latest.aim_at(plan(nodes, replicas, [latest.placement(p).target for p in range(PARTITIONS)]))
 
     async def replan(self) -> None:
-        """The first reducer that has started does this. Should two think so, each plan is still safe.
+        """Update the target layout. Only the first live reducer does, but it is safe if two do.
 
-        It runs apart from `move`, which waits for this reducer's disk.
+        It runs apart from `move`, which can be stuck on this reducer's disk.
         """
         peers = self._peers
-        # One that waits for its disk before its claim is alive, but has yet to run this.
+        # Skip a reducer that is live but has not claimed its slots: it does not run this yet.
         alive = [
             n for n in peers.everyone if peers.is_started(n) or not (peers.is_live(n) or peers.is_lost(n))
         ]

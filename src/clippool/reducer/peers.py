@@ -22,7 +22,7 @@ from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TIC
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
-MAX_BEATS_PER_SLOW_TICK = 48  # to those that are not siblings, unless there is news
+MAX_BEATS_PER_SLOW_TICK = 48  # to reducers that are not siblings, unless the heartbeat has changed
 FORGET_CALL_AFTER_S = 30 * CALL_TIMEOUT_S
 
 Reply = Callable[[Any], None]
@@ -36,12 +36,13 @@ def _ignore(_: Message) -> None:
 
 
 def _not_yet(_sender: str, _message: Message, reply: Reply) -> None:
-    """This process is still starting."""
+    """The handler for any message while this process is starting."""
     reply(Nothing())
 
 
 class Peers:
-    """Siblings share a partition with this reducer. They beat more often, and so are missed sooner."""
+    """Siblings are the reducers that share a partition with this one. They exchange heartbeats more often,
+    so their failures are noticed sooner."""
 
     def __init__(self, name: str, ports: Ports, tasks: Tasks) -> None:
         self.name = name
@@ -142,7 +143,7 @@ class Peers:
         except msgspec.ValidationError as error:
             logger.warning("ignored a message from %s, which may run a later release: %s", sender, error)
             return
-        self._heard_at[sender] = self._now()  # a busy peer's heartbeats may be far down its queue
+        self._heard_at[sender] = self._now()  # any frame shows life: a busy peer's heartbeats may be queued
         if version > self.version:
             self.on_newer_map(sender)
         if number < 0:
@@ -158,7 +159,7 @@ class Peers:
     # Who is alive
 
     def is_live(self, reducer: str) -> bool:
-        """It and this process hear each other."""
+        """Whether it and this process hear each other."""
         return reducer in self._live
 
     def is_started(self, reducer: str) -> bool:
@@ -168,7 +169,7 @@ class Peers:
         return self.is_started(reducer) and not self._abstains[reducer] >> partition & 1
 
     def is_lost(self, reducer: str) -> bool:
-        """Silent for long enough to fail a call over it, which a short stall must not do."""
+        """Whether it has been silent long enough to fail calls, which a short stall is not."""
         return self.silent_for_s(reducer) > SLOW_TICK_S
 
     def unheard_s(self, reducer: str) -> float:
@@ -186,7 +187,11 @@ class Peers:
         return heartbeat.delay_s if heartbeat else 0
 
     def beat(self, heartbeat: Heartbeat, lag_s: float, *, to_everyone: bool) -> None:
-        """`lag_s`: for so long this process has not been listening, so others' silence means nothing."""
+        """Send heartbeats, and time out silent peers.
+
+        This process was stalled for `lag_s` and could hear nobody, so that time does not count against
+        them.
+        """
         now = self._now()
         self._on_heartbeat(self.name, heartbeat, _ignore)
         turns = math.ceil(len(self.everyone) / MAX_BEATS_PER_SLOW_TICK)
@@ -210,7 +215,7 @@ class Peers:
             )
 
     def _next_to_tell(self, heartbeat: Heartbeat, turns: int) -> list[str]:
-        """In a large cluster they take turns, or every reducer's heartbeats would grow with its size."""
+        """Who gets this heartbeat. In a large cluster, non-siblings take turns, which bounds the traffic."""
         news = heartbeat.run_id, heartbeat.abstains, heartbeat.waiting_for, heartbeat.short_of
         if news != self._told_everyone:
             self._told_everyone, turns = news, 1
@@ -224,7 +229,7 @@ class Peers:
     def _on_heartbeat(self, sender: str, heartbeat: Heartbeat, _reply: Reply) -> None:
         last = self.heartbeats.get(sender) if sender in self._abstains else None
         self.heartbeats[sender] = heartbeat
-        if sender not in self._heard:  # it need not wait for our next beat to learn that the link works
+        if sender not in self._heard:  # answer at once, so that it learns that the link works
             self._heard.add(sender)
             self.tell(sender, self.heartbeats[self.name])
         if not last or (last.abstains, last.run_id) != (heartbeat.abstains, heartbeat.run_id):
@@ -243,8 +248,8 @@ class Peers:
         self._set_live(reducer, False)
         self._give_up(lambda asked, _: asked == reducer)
 
-    def _give_up(self, is_hopeless: Callable[[str, float], bool]) -> None:
-        for number in [number for number, call in self._calls.items() if is_hopeless(call[0], call[2])]:
+    def _give_up(self, is_abandoned: Callable[[str, float], bool]) -> None:
+        for number in [number for number, call in self._calls.items() if is_abandoned(call[0], call[2])]:
             if call := self._calls.pop(number, None):
                 call[1](None)
 

@@ -1,4 +1,4 @@
-"""Pools sealed jobs in turn, so that neither a crowd of them nor a heavy one holds up the event loop."""
+"""Pools sealed jobs, so that neither many small ones nor one heavy one holds up the event loop."""
 
 import asyncio
 from collections import deque
@@ -11,13 +11,13 @@ from clippool.protocol.values import Closed
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
-# A turn of pooling lasts as long as other work has had since the last, but must not delay heartbeats.
+# Pooling gets the loop for as long as other work has had it since the last turn, within these limits.
 MIN_TURN_S, MAX_TURN_S = 0.005, 0.05
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 
 
 class Pooler:
-    """Light jobs are pooled on the event loop. The others wait in two queues, for work beside it."""
+    """Light jobs are pooled on the event loop. The others run off it, from a short queue and a long one."""
 
     def __init__(self, on_pooled: Callable[[int, Sealed, Closed], None], ports: Ports, tasks: Tasks) -> None:
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks

@@ -34,7 +34,7 @@ class Processor(Protocol):
 
 
 class OwnCore:
-    """For a simulation."""
+    """A `Processor` that never waits for its core, for simulations."""
 
     cores = 1.0
 

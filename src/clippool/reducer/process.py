@@ -97,12 +97,13 @@ class Reducer:
         self._rejoin.on_recovered = self._on_recovered
 
     def _judge_disk(self, is_log_whole: bool, misfits: set[int]) -> None:
-        """A job that does not replay may fail so on every replica, so it blanks only its own partition."""
+        """Distrust damaged data. A job that fails to replay may fail on every replica, so that blanks only
+        its own partition."""
         history, archive = self._history, self.ports.archive
         if not is_log_whole or misfits:
             self.archiver.first_sound_segment = self.ports.log.segment
         everything = set(history.whole)
-        doubts = {
+        damage = {
             "its log is damaged": everything if not is_log_whole else set(),
             "its archive is damaged": everything if not archive.intact else set(),
             "its archive is older than its log": (
@@ -110,7 +111,7 @@ class Reducer:
             ),
             f"its log does not rebuild {len(misfits)} jobs": everything & set(map(partition_of, misfits)),
         }
-        for reason, partitions in doubts.items():
+        for reason, partitions in damage.items():
             if partitions:
                 logger.error("this disk counts as lost for %d partitions: %s", len(partitions), reason)
                 history.whole = {p: known for p, known in history.whole.items() if p not in partitions}
@@ -171,7 +172,7 @@ class Reducer:
         }
         names.update(
             *(placement.target for placement in shared)
-        )  # a newcomer watches them, so must hear them
+        )  # a new replica times their heartbeats, so it must get them
         self.peers.set_siblings(names - {"", self.name})
         self._has_peer_changed = True
         self.driver.flush_soon()
@@ -198,7 +199,8 @@ class Reducer:
         return await self.peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S)
 
     def _is_on_its_way(self, key: int) -> bool:
-        """A peer asks only for closed jobs, so one that is open here has a result to be learned."""
+        """Whether the archive will get this job. A peer asks only for closed jobs, so pull any that is
+        open."""
         if key in self.state.jobs:
             self.replica.out.wanted.add(key)
             self.driver.flush_soon()
@@ -222,7 +224,8 @@ class Reducer:
         self._beat(lag_s, to_everyone=is_slow)
         self.ingest.tick()
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
-        if self._lost - lost and self.replica.has_claimed:  # it may have missed whole jobs meanwhile
+        # A peer is back, and this reducer may have missed whole jobs.
+        if self._lost - lost and self.replica.has_claimed:
             self._mover.want_repair()
         self._cut_off_from = self._find_cut_off()
         if lag_s > SLOW_TICK_S / 2 or lost - self._lost or (lost and self._cut_off_from):
@@ -239,7 +242,7 @@ class Reducer:
         return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
 
     async def _time_arrivals(self) -> None:
-        """A job whose end is inferred learns its pauses. One that has had none lately can wait its turn."""
+        """Update the arrival times of jobs that infer their end: at a pause, and now and then while busy."""
         self._sweeps += 1
         for tables in self.state.tables.values():
             for key in tables.paused(self._now() - SLOW_TICK_S / 4, self._sweeps):
@@ -291,7 +294,7 @@ class Reducer:
         return None
 
     def cut_off_from(self) -> str | None:
-        """Why this process cannot even pass requests on. Every client of a busy node asks."""
+        """Why this process cannot even forward requests. It is quick if nothing is wrong, since pings ask."""
         return self._cut_off_from and self._find_cut_off()
 
     def _find_cut_off(self) -> str | None:
@@ -304,7 +307,7 @@ class Reducer:
         return None
 
     def waiting_for(self) -> str | None:
-        """Why this process is not fully able, if it is not."""
+        """Why this process is not fully ready, or None."""
         if reason := self.ports.log.problem or self.archiver.problem:
             return reason
         if self.maps.is_ledger_silent:
@@ -354,7 +357,7 @@ class Reducer:
         )
 
     def open_jobs(self) -> int:
-        """In the whole cluster, from the live reducers' counts and the share of the slots that they have."""
+        """The cluster's open jobs, estimated from the live reducers' counts and their share of the slots."""
         slots = sum(
             len(some) * sum(map(self.peers.is_live, one.reducers)) for one, some in self.maps.current.grouped
         )

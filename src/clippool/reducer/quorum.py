@@ -72,7 +72,7 @@ class Quorum:
             resolve(future, closed)
 
     def watch_again(self) -> None:
-        """Replicas forget their watchers, and change."""
+        """Renew every watch, since replicas forget their watchers, and partitions move."""
         self._watch(list(self._waiting))
 
     def _watch(self, keys: list[int]) -> None:
@@ -85,9 +85,9 @@ class Quorum:
 
 
 class Call:
-    """One request to a job's replicas, tried again until its caller is content or time is up.
+    """One request to a job's replicas, retried until its caller stops asking for answers or time is up.
 
-    They are asked at once, or `in_turn`: the first that is able, and the next whenever one cannot say or is
+    They are asked at once, or `in_turn`: the first that can vote, and the next whenever one declines or is
     silent for long. `size_s` is the time that the request takes to travel.
     """
 
@@ -103,14 +103,14 @@ class Call:
         self._quorum, self._peers, self._now = quorum, quorum.peers, quorum.now
         self._key, self._request, self._in_turn, self._size_s = key, request, in_turn, size_s
         self._started_at, self.tries = self._now(), 0
-        self.may_have_acted = False  # a replica may have acted on it, and will not say so
+        self.may_have_acted = False  # a replica that never answered may have acted on the request
         self._try()
 
     def _try(self) -> None:
         self.placement, self.version = self._quorum.placement(self._key), self._quorum.maps.current.version
         self.unasked = list(reducers := self.placement.reducers)
         self.tries, self.answers = self.tries + 1, 0
-        self.is_split = False  # so this try should not wait for a silent replica
+        self.is_split = False  # the replicas disagree, so retry without waiting for a silent one
         lag_s = max(map(self._peers.lag_s, reducers))
         self.silence_s = FAILURE_TIMEOUT_S + self._size_s + 3 * lag_s
         self._give_up_at = self._started_at + CALL_TIMEOUT_S + 2 * self._size_s + 8 * lag_s
@@ -118,19 +118,19 @@ class Call:
         self.poll = self._peers.poll((), self._message, self._give_up_at - self._now())
         if self._in_turn:
             self.unasked.sort(key=lambda name: not self._peers.is_able(name, partition_of(self._key)))
-            if self._is_hopeless():  # so that a cluster with no quorum is left with no half-accepted job
+            if self._must_give_up():  # fail before sending, so that no half-accepted job is left behind
                 raise self._quorum.unavailable(self._key)
         for _ in range(1 if self._in_turn else len(reducers)):
             self.poll.ask(self.unasked.pop(0), self._message)
 
-    def _is_hopeless(self) -> bool:
+    def _must_give_up(self) -> bool:
         return self._now() >= self._give_up_at or has_lost_quorum(self._peers, self.placement.reducers)
 
     def _has_new_epoch(self) -> bool:
         return self._quorum.maps.current.epoch(self._quorum.placement(self._key)) > self.version
 
     async def answer(self) -> Any:
-        """The next one, other than `Nothing`. Raises `Unavailable`."""
+        """The next answer other than `Nothing`. Raises `Unavailable`."""
         while True:
             if is_answered := await self.poll.wait(self.silence_s if self.unasked else TICK_S):
                 answer = await anext(self.poll)
@@ -142,12 +142,12 @@ class Call:
             if self.unasked:
                 self.poll.ask(self.unasked.pop(0), self._message)
             elif not is_answered and (
-                not self.poll.awaited or self.is_split or self._is_hopeless() or self._has_new_epoch()
+                not self.poll.awaited or self.is_split or self._must_give_up() or self._has_new_epoch()
             ):
                 await self._try_again()
 
     async def _try_again(self) -> None:
-        if self._is_hopeless():
+        if self._must_give_up():
             raise self._quorum.unavailable(self._key)
         self.may_have_acted |= bool(self.poll.awaited)
         if self.tries >= RECONCILE_FROM_TRY and not self._in_turn:

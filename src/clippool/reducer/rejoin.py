@@ -47,7 +47,7 @@ class Rejoin:
         )
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
-        self._failed_donors: set[str] = set()  # at their last try
+        self._failed_donors: set[str] = set()  # those whose last copy failed
         self.on_recovered: Callable[[], None] = lambda: None
         peers.answer(Recover, self._on_recover)
 
@@ -82,7 +82,8 @@ class Rejoin:
         ]
 
     async def _on_recover(self, _sender: str, recover: Recover) -> Donation | None:
-        """By having the asker's map, this replica has left the old epoch."""
+        """Answer only with the requester's map or a later one, so that this replica has left the old
+        epoch."""
         replica, state, now = self._replica, self._state, self._ports.clock.now()
         if replica.map.version < recover.version or not replica.has_claimed:
             return None
@@ -138,7 +139,7 @@ class Rejoin:
             return
         self._reasons.pop(placement, None)
         probed = await self._copy_from_enough(placement, partitions, probed)
-        # A donor that restarted meanwhile may have given from another disk.
+        # Probe again: a donor that restarted meanwhile may have sent data from another disk.
         again = await self._probe(probed, partitions)
         for name, first in probed.items():
             if (
@@ -156,9 +157,9 @@ class Rejoin:
     async def _copy_from_enough(
         self, placement: Placement, partitions: list[int], probed: dict[str, Donation]
     ) -> dict[str, Donation]:
-        """The donors whose copies it got whole. Only those may count towards its vote.
+        """Copy from donors, and return those that were copied in full. Only they count towards a vote.
 
-        It tries the soundest first, and goes on to the next when one fails. A disk that is not sure takes
+        The soundest donor is tried first, and the next when one fails. A disk that is not `SURE` copies
         from every sound donor, needed or not.
         """
 

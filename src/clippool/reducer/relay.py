@@ -1,8 +1,8 @@
-"""Chooses relays, through which a round's reports take two hops, so that its frames stay few and thick.
+"""Chooses relays. Reports take two hops through them, so that a round has fewer and larger frames.
 
-Sent straight to their replicas, a round of 12 reducers takes 132 frames. Through one relay it takes 22, and
-each replica syncs once. In a large cluster that would be too much for one, so the ring is cut into arcs, and
-each reducer has its own relay in every arc: 26 frames for each of 144 reducers.
+Sent straight to their replicas, a round of 12 reducers takes 132 frames. Through one relay it takes 22,
+and each replica syncs once. In a large cluster that would be too much for one, so the ring is cut into
+arcs, and each reducer has its own relay in every arc: 26 frames for each of 144 reducers.
 """
 
 import math
@@ -48,11 +48,11 @@ class Relays:
                 self._choices.append([*arc[usual:], *arc[:usual]])
 
     def note_missed(self, relay: str, now: float) -> None:
-        """It is passed over until it is heard again."""
+        """Avoid this relay until it is heard from again."""
         self._missed_at[relay] = now
 
     def routes(self, bytes_per_s: float, now: float) -> Routes | None:
-        """For a reducer that takes reports at this rate. None if they had better go straight."""
+        """The routes through relays at this rate of reports, or None to send straight to the replicas."""
         peers = self._peers
 
         def is_well(name: str) -> bool:
@@ -60,7 +60,7 @@ class Relays:
             return is_heard and peers.is_started(name)
 
         relays = [next(filter(is_well, arc), arc[0]) for arc in self._choices]
-        if len(relays) == 1:  # all share it, and all would wait for it
+        if len(relays) == 1:  # every reducer shares this relay, so do not overload it
             is_too_much = bytes_per_s * len(self._choices[0]) > MAX_SHARED_BYTES_PER_S
             if is_too_much or peers.lag_s(relays[0]) > MAX_SHARED_LAG_S:
                 return None

@@ -1,6 +1,6 @@
 """Copies and digests a large sealed table a slice at a time, with other jobs' work in between.
 
-Whatever needs the copy waits for it. To the protocol that is only a late message.
+A message that needs the copy waits for it, which the protocol sees only as a delay.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ class Snapshots:
         self._waiting: dict[int, list[Callable[[], None]]] = {}
 
     def when_ready(self, key: int, then: Callable[[], None]) -> None:
-        """At once, for most jobs."""
+        """Call `then` once the job's snapshot is ready, which for most jobs is at once."""
         job = self._state.jobs.get(key)
         if key in self._waiting:
             self._waiting[key].append(then)

@@ -29,7 +29,7 @@ class Tasks:
             self.spawn(work(*args), name)
 
     def every(self, period_s: float, work: Callable[[], Awaitable[None]]) -> None:
-        """Waking costs more than most periodic work, so all of it drifts to the same times of day."""
+        """Repeat `work`. Waking is costly, so all periodic work drifts to the same wall-clock ticks."""
 
         async def repeat() -> None:
             while True:
@@ -57,7 +57,7 @@ def resolve(future: "asyncio.Future[Any]", value: Any = None) -> None:
 
 
 async def within(timeout_s: float, future: "asyncio.Future[Any]") -> Any:
-    """The future's value, or None if it has none in time. The future is spent either way."""
+    """The future's value, or None on a time-out, which also resolves the future."""
     timer = future.get_loop().call_later(timeout_s, resolve, future)
     try:
         return await future

@@ -11,7 +11,7 @@ from clippool.model.errors import Forbidden, Unauthorized, Unavailable
 from clippool.model.tokens import Caller, digest
 
 FOLLOW_EVERY_S = 0.25  # most of these reads are answered by the store itself
-RETRY_S = 0.1
+FIRST_READ_RETRY_S = 0.1
 NOBODY = Caller(frozenset())
 
 Needed = Role | tuple[Role, ...] | None
@@ -22,7 +22,7 @@ def any_of(needed: Role | tuple[Role, ...]) -> tuple[Role, ...]:
 
 
 def credential_in(authorization: str) -> bytes:
-    """What stands for a header's token. It is checked at each call, so a revocation reaches open streams."""
+    """The hash of the header's token. It is checked at each call, so revoking affects open streams."""
     scheme, _, token = authorization.strip().partition(" ")
     return digest(token.strip()) if scheme.lower() == "bearer" and token.strip() else b""
 
@@ -40,7 +40,7 @@ class Auth:
                     one.sha256: Caller(frozenset(one.roles), name) for name, one in named
                 } | self._own
                 self._has_named = True
-            await asyncio.sleep(FOLLOW_EVERY_S if self._has_named else RETRY_S)
+            await asyncio.sleep(FOLLOW_EVERY_S if self._has_named else FIRST_READ_RETRY_S)
 
     def require(self, credential: bytes, needed: Needed) -> Caller:
         if needed is None:

@@ -27,7 +27,7 @@ class LargeBody:
 
     @classmethod
     async def of(cls, parts: Iterable[bytes]) -> "LargeBody":
-        """Other work goes on between the parts. A thread would hold it up more, by contending for the GIL."""
+        """Yields to the loop between parts. A thread would delay it more, by contending for the GIL."""
         body, since = cls(), time.thread_time()
         for part in parts:
             body._blocks.append(block := zstd.compress(part, 1))
@@ -55,7 +55,7 @@ Body = bytes | LargeBody
 
 
 def slices(body: Body) -> Iterator[tuple[bytes, int]]:
-    """Each comes with the memory that counts against its reader."""
+    """The body in slices, each with the memory that counts against its reader."""
     if isinstance(body, LargeBody):
         return body.slices()
     return ((body[at : at + SLICE_BYTES], len(body)) for at in range(0, len(body), SLICE_BYTES))
@@ -78,7 +78,7 @@ class Turns:
         self._turn.release()
 
     async def once(self, name: str, make: Callable[[], Awaitable[LargeBody]]) -> LargeBody:
-        """For an answer that never changes."""
+        """Make an answer that never changes, or take it from the cache."""
         if name not in self._kept:
             async with self:
                 if name not in self._kept:

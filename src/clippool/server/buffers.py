@@ -11,7 +11,7 @@ Abort = Callable[[], None]
 
 
 class Buffers:
-    """A holder is known by the function that ends its connection."""
+    """Each connection is identified by the function that aborts it."""
 
     def __init__(self) -> None:
         self.held_bytes = 0
@@ -19,7 +19,7 @@ class Buffers:
         self._held: dict[Abort, tuple[int, float]] = {}  # how much, and when it last made progress
 
     def hold(self, abort: Abort, size: int) -> None:
-        """It has made progress, and now holds this much."""
+        """Note that the connection has made progress, and now holds `size` bytes."""
         self.release(abort)
         if size > SLICE_BYTES:
             self._held[abort] = size, time.monotonic()
@@ -32,7 +32,7 @@ class Buffers:
             self.held_bytes -= held[0]
 
     def _drop_worst(self) -> None:
-        """By bytes times the length of the stall. By time alone, a flood pushes out small requests."""
+        """Abort the largest bytes times stall. By the stall alone, a flood would push out small requests."""
         now, held = time.monotonic(), self._held
         self.release(abort := max(held, key=lambda one: held[one][0] * (now - held[one][1])))
         self.dropped += 1

@@ -14,7 +14,7 @@ from clippool.protocol.partitions import node_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
 
-LEDGER_PATIENCE_S = 0.5  # the status must come quickly when the ledger has no quorum
+LEDGER_TIMEOUT_S = 0.5  # the status must come quickly when the ledger has no quorum
 
 
 class Health(msgspec.Struct):
@@ -24,7 +24,7 @@ class Health(msgspec.Struct):
 
 def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
     def waiting_for() -> str | None:
-        """Any of a node's reducers may get the request, so each answers for all."""
+        """Why any reducer of this node is not ready. They share a port, so each answers for all."""
         try:
             return (node_dir / WAITING_FILE).read_text().strip() or "room on its disk"
         except FileNotFoundError:
@@ -48,7 +48,7 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
         with suppress(Unavailable):
             ledger_bytes = await reducer.ports.store.size_bytes()
         with suppress(Unavailable, TimeoutError):  # so that a node which was just removed is not shown
-            await asyncio.wait_for(reducer.maps.hear_ledger(), LEDGER_PATIENCE_S)
+            await asyncio.wait_for(reducer.maps.hear_ledger(), LEDGER_TIMEOUT_S)
         return Response(to_json(msgspec.structs.replace(reducer.view(), ledger_bytes=ledger_bytes)))
 
     return [Route("GET", "/healthz", None, health), Route("GET", "/v1/cluster", "read", cluster)]

@@ -44,7 +44,7 @@ class Http:
     async def _write(
         self, request: web.BaseRequest, answer: web.StreamResponse, body: Body
     ) -> web.StreamResponse:
-        """At the pace of the reader."""
+        """Write the body in slices, at the pace of the reader."""
         answer.content_length, abort = len(body), partial(_abort, request)
         try:
             await answer.prepare(request)

@@ -35,7 +35,7 @@ async def _job(job: Job | Closed, status: int = 200) -> Response:
 
 
 def _nonce(request: Request) -> int | None:
-    """It covers the body, so that a repeat with another spec never passes for the try that made the job."""
+    """A hash of the nonce and the body, so that a submit with another spec never counts as a retry."""
     if not request.nonce:
         return None
     digest = hashlib.blake2b(ascii(request.nonce).encode() + request.body, digest_size=8).digest()

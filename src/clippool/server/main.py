@@ -59,12 +59,12 @@ class SystemClock:
 
     @staticmethod
     def busy_s() -> float:
-        """A large answer fills the loop's idle time and gives way to all else, so it is no sign of load."""
+        """CPU time, less that for large answers: they yield to all other work, so they are not load."""
         return time.thread_time() - LargeBody.making_s
 
 
 def _die(code: int, message: str, error: BaseException | None) -> NoReturn:
-    """State that a bug or a failed write has touched must not vote. The supervisor starts a fresh process."""
+    """Exit at once, since state that a bug or a failed write touched must not vote. It is restarted."""
     logger.critical(message, exc_info=error)
     os._exit(code)
 

@@ -85,7 +85,7 @@ class _State(Collector):
 
 
 class _Closings:
-    """Every replica hears of a closed job. Only its first live replica counts it, so sums are of jobs."""
+    """Counts closed jobs. Only a job's first live replica counts it, so that sums count each job once."""
 
     def __init__(self, reducer: Reducer, registry: CollectorRegistry) -> None:
         self._reducer = reducer

@@ -18,7 +18,7 @@ from typing import TypeVar
 from clippool import __version__
 from clippool.protocol.costs import Heavy
 
-NICENESS = 5  # it gives way to reducers, and yet gets a quarter of a busy core
+NICENESS = 5  # it yields to reducers, but still gets a quarter of a busy core
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)

@@ -18,7 +18,7 @@ from clippool.wire.stream import FORMAT_HEADER, REQUEST_LINE, SWITCHED
 
 OPENING_TIMEOUT_S = 30
 MAX_OPENING_BYTES = 16 * 1024
-_UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped it
+_UPGRADE = re.compile(rb"\r\nupgrade: *clippool\.1\b", re.IGNORECASE)  # a proxy may have dropped this header
 _AUTHORIZATION = re.compile(rb"\r\nauthorization:([^\r]*)", re.IGNORECASE)
 
 
@@ -71,7 +71,7 @@ class _Opening(asyncio.Protocol):
             self.data_received(b"")
 
     def _pass_on_early(self) -> None:
-        """uvloop cannot be kept from reading a new connection, so the client's hello may come before TLS."""
+        """Give TLS the bytes that came before it began, since uvloop reads a new connection at once."""
         if len(self._early) > MAX_OPENING_BYTES:
             self._socket.abort()
         elif self._early and not self._socket.is_closing():
@@ -98,7 +98,8 @@ class _Opening(asyncio.Protocol):
         header = _AUTHORIZATION.search(head)
         credential = credential_in(header[1].decode("latin-1") if header else "")
         try:
-            if FORMAT_HEADER[0].lower().encode() not in head.lower():  # it would retry after any other error
+            # 403, since that SDK retries any other error.
+            if FORMAT_HEADER[0].lower().encode() not in head.lower():
                 raise Forbidden("this cluster no longer serves the SDK of release 0.3: upgrade clippool")
             port.router.auth.require(credential, ("read", "submit", "report"))
         except ClippoolError as error:

@@ -34,10 +34,10 @@ class Poller(Reporters):
             self._sockets[descriptor] = transport, receiver_of(transport.get_protocol())
 
     def remove(self, transport: asyncio.Transport) -> None:
-        """The event loop reads it again."""
+        """Give the socket back to the event loop."""
         if (descriptor := self._descriptors.pop(transport, None)) is None:
             return
-        if self._sockets[descriptor][0] is transport:  # or it is closed, and the number is in use again
+        if self._sockets[descriptor][0] is transport:  # otherwise it has closed, and its descriptor is reused
             del self._sockets[descriptor]
             with suppress(OSError):
                 self._epoll.unregister(descriptor)

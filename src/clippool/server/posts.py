@@ -1,7 +1,7 @@
-"""An HTTP connection that only posts small batches of reports, as a worker in another language does.
+"""A fast path for HTTP connections that only post small batches of reports.
 
-A general server spends several times as long on such a request as its reports take. So this serves the
-plainest form of it, one at a time, and gives the connection to that server at the first sight of another.
+aiohttp spends several times as long on such a request as its reports take. So this serves the plainest
+form of it, one at a time, and hands the connection to aiohttp at the first request of another form.
 """
 
 import asyncio
@@ -38,7 +38,7 @@ class _Head(NamedTuple):
 
 @lru_cache(maxsize=2048)
 def plain_head(head: bytes) -> _Head | None:
-    """None unless every parser would read it the same way."""
+    """The parsed head, or None unless it is so plain that every HTTP parser would read it alike."""
     if not (match := _HEAD.fullmatch(head)):
         return None
     lines = [line.partition(":") for line in match[2].decode().split("\r\n")[1:]]
@@ -70,7 +70,7 @@ def _before_length(response: Response, second: int) -> bytes:
 
 
 def in_http(response: Response) -> bytes:
-    """For one with a small body, and no headers of its own."""
+    """The bytes of a response that has a small body and no headers of its own."""
     body = cast(bytes, response.body)
     head = _before_length(Response(b"", *response[1:4]), int(time.time()))
     return b"%bContent-Length: %d\r\n\r\n%b" % (head, len(body), body)
@@ -117,7 +117,7 @@ class Posts(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._data += data
-        if (self._is_serving or self._is_full) and not self._is_paused:  # it did not wait for its answer
+        if (self._is_serving or self._is_full) and not self._is_paused:  # the client is pipelining requests
             self._is_paused = True
             self._poller.remove(self._socket)
             self._transport.pause_reading()

@@ -29,7 +29,7 @@ async def running_job(job: Job) -> Body:
     bare = to_json(replace(job, progress=replace(progress, counted=ShardSet(), missing=ShardSet())))
     head, _, tail = bare.rpartition(
         b'"counted":[],"missing":[]'
-    )  # only the spec, before it, can have another
+    )  # the last match, since the spec before it may hold the same text
 
     def parts() -> Iterator[bytes]:
         yield head + b'"counted":['

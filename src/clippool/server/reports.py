@@ -127,7 +127,7 @@ def _columns(report: Report) -> tuple[tuple[str, ...], tuple[float, ...]]:
 
 
 def _pack_plain(reports: list[Any]) -> bytes | None:
-    """The usual batch, in a third of the time: one unnamed metric, no ticket, and nothing amiss."""
+    """A fast path for the usual batch: one unnamed metric, no ticket, and nothing invalid."""
     pack, inf = packed(1).pack, math.inf
     try:
         rows = [
@@ -144,7 +144,7 @@ def _pack_plain(reports: list[Any]) -> bytes | None:
 
 
 def _answer(receipt: Receipt) -> Response:
-    """A client that knows no `unavailable` must not take it for final, so it gets a 503."""
+    """Answers 503 if any report is `unavailable`, so that a simple client does not take that as final."""
     for refusal in receipt.refused:
         if refusal.code == "unavailable":
             document = Unsaved("about:blank", "Service Unavailable", 503, refusal.code, refusal.detail)
@@ -154,7 +154,7 @@ def _answer(receipt: Receipt) -> Response:
 
 
 def submit_plain(ingest: Ingest, body: bytes, team: int, respond: Callable[[Response], None]) -> bool:
-    """The route's work for the usual batch, with no task. False, with nothing done, for any other."""
+    """Submit the usual batch without starting a task. Returns False, having done nothing, for others."""
 
     def done(refused: list[Refusal], conflicting: list[int]) -> None:
         respond(_answer(Receipt(len(batch.reports) - len(refused), refused, conflicting)))

@@ -80,7 +80,7 @@ def problem(error: ClippoolError) -> Response:
 
 
 def _query(route: Route, text: str) -> tuple[dict[str, str], tuple[str, ...]]:
-    """A filter that was ignored would give a wrong list, and nothing would say so."""
+    """Refuses unknown parameters, since an ignored filter would silently give a wrong list."""
     if not text or not route.pattern.startswith("/v1/"):
         return {}, ()
     pairs, query = parse_qsl(text, keep_blank_values=True), dict[str, str]()

@@ -39,7 +39,7 @@ class Stream(Framed):
         super().__init__()
         self._poller, self._socket, self._is_polled = poller, socket, False
         self._reducer, self._router, self._credential = reducer, router, credential
-        self._unsent: deque[Body] = deque()  # what the client has not made room for
+        self._unsent: deque[Body] = deque()  # waiting for the client to read
         self._unsent_bytes = self._writing_bytes = 0
         self._writer: asyncio.Task[None] | None = None
         self._calls: set[asyncio.Task[None]] = set()
@@ -66,7 +66,7 @@ class Stream(Framed):
         self.connection_lost(None)
 
     def _set_polled(self, is_polled: bool) -> None:
-        """It is while it sends only small batches of reports, and reads its answers."""
+        """A stream is polled while it sends only small batches of reports, and reads its answers."""
         self._is_polled = is_polled
         (self._poller.add if is_polled else self._poller.remove)(self._socket)
 
@@ -107,7 +107,7 @@ class Stream(Framed):
         self._note_progress()
 
     async def _write_unsent(self) -> None:
-        """In slices, since TLS would take any amount and hide it from the budget."""
+        """Write in slices, since TLS would buffer any amount outside the memory budget."""
         while self._unsent:
             body = self._unsent.popleft()
             self._unsent_bytes -= len(body) if isinstance(body, bytes) else 0
@@ -123,7 +123,7 @@ class Stream(Framed):
         self._note_progress()
 
     def pause_writing(self) -> None:
-        """A client that does not read is not listened to."""
+        """Stop reading from a client that does not read its answers."""
         self._writable.clear()
         self._set_polled(False)
         self.transport.pause_reading()

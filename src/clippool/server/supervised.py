@@ -25,7 +25,7 @@ from clippool.storage.encoding import PackedJob, is_one_slice, unpack_closed, un
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
-MAX_EXPORTED_BYTES = 4 * 2**20  # passed by one job at most
+MAX_EXPORTED_BYTES = 4 * 2**20  # an answer ends with the job that passes this
 RESTORED_AT_ONCE = 32
 REST_PER_CPU_S = 2
 
@@ -66,7 +66,7 @@ Outcome = Literal["stands", "mended", "conflicts"]  # mended: the reducer's own 
 
 
 def serve(reducer: Reducer) -> None:
-    """From now on. The process ends when the supervisor has gone."""
+    """Answer the supervisor from a thread. The process exits when the supervisor has gone."""
     loop = asyncio.get_running_loop()
     threading.Thread(target=_relay, args=(reducer, loop), name="supervised", daemon=True).start()
 
@@ -110,7 +110,7 @@ async def _paced(reducer: Reducer, work: Awaitable[T]) -> T:
 async def _listing(reducer: Reducer, start: int) -> Listing:
     jobs, open_ids = reducer.state.jobs, {}
     if not start:
-        # A result that was accepted here may have reached its team already.
+        # Wait for results that were accepted here to be decided, since their teams may have seen them.
         accepted = [key for key, job in jobs.items() if job.register.accepted]
         for _ in range(round(CALL_TIMEOUT_S / TICK_S)):
             if accepted := [key for key in accepted if key in jobs and jobs[key].register.accepted]:
@@ -133,7 +133,7 @@ async def _restore_all(reducer: Reducer, jobs: list[PackedJob]) -> list[Outcome]
 
 
 async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
-    """Large reports are not proposed with their result. They go to each replica's archive, as they are."""
+    """Restore one job. Large reports skip the register, and go straight to each replica's archive."""
     archive, closed = reducer.ports.archive, unpack_closed(job.closed)
     key, is_large = key_of(closed.summary.id), bool(job.counted and not is_one_slice(job.counted))
     reports = unpack_reports(job.counted) if job.counted and not is_large else None

@@ -11,7 +11,7 @@ from clippool.model.errors import Unavailable
 from clippool.wire.work import MAX_POLL_S, Assignment, Fragment, Take, WorkerInfo
 from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.slots import Outcome, Slot
-from clippool.worker.uplink import CALL_TIMEOUT_S, RETRY_S, Attempt, Caller, Uplink
+from clippool.worker.uplink import CALL_TIMEOUT_S, RESEND_S, Attempt, Caller, Uplink
 
 log = logging.getLogger(__name__)
 
@@ -134,7 +134,7 @@ class Worker:
                 body = await uplink.call("/v1/work/take", Take(uplink.info), MAX_POLL_S + CALL_TIMEOUT_S)
                 given = _assignment(body)
             except Unavailable:
-                await asyncio.sleep(RETRY_S)
+                await asyncio.sleep(RESEND_S)
         self._waiting.remove(uplink)
         if given:
             self._begin(uplink, given)

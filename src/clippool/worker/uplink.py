@@ -30,7 +30,7 @@ from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.slots import Slot
 
 CALL_TIMEOUT_S = 5.0
-RETRY_S = 0.25
+RESEND_S = 0.25
 GATHER_S = 0.005  # a status waits this long, so that the slot's next request can carry it
 REGROUP_S = 2.0
 
@@ -92,7 +92,7 @@ class Uplink:
         self._group: list[Mailbox] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = self._sent_at = math.inf
-        self._regrouped_at, self._regroup_s = -math.inf, RETRY_S
+        self._regrouped_at, self._regroup_s = -math.inf, RESEND_S
         self._tells = 0  # in flight
         self._is_regrouping = self._is_failing = self._is_closed = False
 
@@ -180,7 +180,7 @@ class Uplink:
             orders = _orders(await self.call("/v1/work/tell", tell, timeout_s))
         except Unavailable:
             orders = [
-                Order(final.news.job, final.news.shard, final.news.attempt, RETRY_S) for final in finals
+                Order(final.news.job, final.news.shard, final.news.attempt, RESEND_S) for final in finals
             ]
         except ClippoolError as error:
             if not news or (isinstance(error, Unauthorized) and not isinstance(error, Forbidden)):
@@ -226,8 +226,8 @@ class Uplink:
                 with contextlib.suppress(ClippoolError):
                     self._group = _mailboxes(await self.call("/v1/work/mates", self.info, CALL_TIMEOUT_S))
                 has_changed = len(self._group) != known
-                self._regroup_s = RETRY_S if has_changed else min(2 * self._regroup_s, REGROUP_S)
-            await asyncio.sleep(RETRY_S)
+                self._regroup_s = RESEND_S if has_changed else min(2 * self._regroup_s, REGROUP_S)
+            await asyncio.sleep(RESEND_S)
         self._is_regrouping = False
 
     async def call(self, path: str, message: object, timeout_s: float) -> bytes:
