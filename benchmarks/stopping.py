@@ -45,6 +45,8 @@ class Fleet(NamedTuple):
     lie: float | None = None  # what the first `LIARS` workers report
     instant: bool = False
     assignment: str = "random"
+    workers: int = WORKERS
+    is_capped: bool = True  # each worker gets only its share of a look
 
 
 def passes(rng, rates):
@@ -104,9 +106,7 @@ def models_in(folder):
                 found["SWE-bench"][entry["name"]][task] = float(details["resolved"])
     for path in sorted(folder.glob("cruxeval_output.jsonl")):
         for row in map(json.loads, path.read_text().splitlines()):
-            found["CRUXEval"][f"{row['model']} {row['hyperparams']}"][row["example_id"]] = float(
-                row["result"]
-            )
+            found["CRUXEval"][f"{row['model']} {row['hyperparams']}"][row["example"]] = float(row["result"])
     return {name: list(models.values()) for name, models in found.items()}
 
 
@@ -142,6 +142,12 @@ def cases(public):
         yield f"{name}, no change", paired, (0.0,), liars
     yield "1% lie at once, gain of 0.05", paired, (0.05,), Fleet(lie=0.0, instant=True)
     yield "1% lie at once, 1% of tasks pass", rare, (0.01, 0.01), Fleet(lie=1.0, instant=True)
+    uncapped, few = Fleet(lie=1.0, instant=True, is_capped=False), Fleet(workers=20, is_capped=False)
+    yield "1% lie at once, no cap, to ±0.03", differing, (), uncapped
+    yield "1% lie at once, no cap, no change", paired, (0.0,), uncapped
+    yield "20 workers, to ±0.03", differing, (), few
+    yield "20 workers, gain of 0.05", paired, (0.05,), few
+    yield "20 workers, no change", paired, (0.0,), few
     for benchmark in models_in(public) if public else ():
         yield f"pairs of models, {benchmark}", real_pair, (public, benchmark), honest
     if public:
@@ -170,13 +176,17 @@ def spec_of(rng, tasks, fleet):
 def run(rng, rule, tasks, fleet):
     """Gives which shards reported, every score and worker, the shards started, and the time."""
     x, took = tasks.scores.copy(), (3 - 2 * tasks.scores) * rng.lognormal(0, fleet.spread, SHARDS)
-    worker, is_in, held = rng.integers(LIARS, WORKERS, SHARDS), np.zeros(SHARDS, bool), np.zeros(WORKERS, int)
-    idle = deque(range(WORKERS) if fleet.instant else rng.permutation(WORKERS).tolist())
+    worker, is_in, held = (
+        rng.integers(LIARS, fleet.workers, SHARDS),
+        np.zeros(SHARDS, bool),
+        np.zeros(WORKERS, int),
+    )
+    idle = deque(range(WORKERS) if fleet.instant else rng.permutation(fleet.workers).tolist())
     running, order, now, dealt, deal_to = [], rule.order.tolist(), 0.0, 0, rule.looks[0]
     have = dict.fromkeys(rule.looks, 0)
     marks = {(size, math.ceil(share * size)) for size in rule.looks[:-1] for share in READ_AT}
     while True:
-        cap = math.ceil(deal_to / WORKERS)  # each worker's share of the look
+        cap = math.ceil(deal_to / fleet.workers) if fleet.is_capped else SHARDS
         for _ in range(len(idle) if dealt < deal_to else 0):
             if held[one := idle.popleft()] >= cap:
                 idle.append(one)
@@ -200,7 +210,7 @@ def run(rng, rule, tasks, fleet):
             is_met, deal_to = rule.advise(as_scores(is_in.nonzero()[0], x, worker, tasks.n))
             if is_met:
                 break
-    return is_in, x, worker, dealt, now / (took.sum() / WORKERS + np.quantile(took, 0.98))
+    return is_in, x, worker, dealt, now / (took.sum() / fleet.workers + np.quantile(took, 0.98))
 
 
 def trial(arguments):

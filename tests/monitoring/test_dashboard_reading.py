@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
+from clippool.stopping import order_of
 from tests.monitoring.browsing import MARKUP, PHONE, needs_chromium, region, sign_in, strict_page
 
 pytestmark = needs_chromium
@@ -133,3 +134,17 @@ def test_many_far_lies_leave_the_funnel_its_scale_and_times_have_a_zone(browser,
         expect(region(page, "Funnel plot")).to_contain_text("154 off the scale")
         assert page.locator("svg[role=application] .mark.counted").bounding_box()["width"] > 400
         expect(page.locator(".heading")).to_contain_text(re.compile(r"Accepted [-\d]+ [:\d]+ GMT\+5:30"))
+
+
+def test_a_stopped_job_says_where_and_why(page, cluster, client, name):
+    job = client.submit(name, shards=2000, deadline_s=600, value_range=(0, 1), stop={"half_width": 0.1})
+    with client.reporter() as reporter:
+        first = order_of(job.status().spec)[:110]
+        reporter.report_many(name, first, np.random.default_rng(0).random(110), 100, 20)
+    job.result(60)
+    sign_in(page, cluster, f"?search={name}")
+    expect(region(page, "Jobs")).to_contain_text("stopped at 100 shards")
+    page.get_by_role("link", name=name).click()
+    said = re.compile("100 of 2,000 shards, look 1 of 9: the interval is within ±0.1.*first metric only")
+    expect(region(page, "Stopped early")).to_contain_text(said)
+    expect(region(page, "Shards")).to_contain_text("1,890 were skipped and 10 are unused")

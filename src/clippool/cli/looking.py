@@ -135,7 +135,7 @@ def _print_page(page: JobPage) -> None:
     rows = (
         (
             job.id,
-            job.status,
+            f"{job.status}, stopped at {job.stopped_at:,}" if job.stopped_at else job.status,
             f"{job.shards:,}",
             "-" if job.coverage is None else render.percent(job.coverage),
             "-" if job.estimate is None else f"{job.estimate:.6g}",

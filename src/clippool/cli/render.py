@@ -119,6 +119,9 @@ def _estimate_fields(result: Result) -> Fields:
     fields = [("estimate", figure(result.estimate, stderr) + error)]
     if result.interval:
         fields.append(("95% interval", span(result.interval, stderr)))
+    if result.interval_these_tasks not in (None, result.interval):
+        narrower = span(result.interval_these_tasks or (0, 0), stderr)
+        fields.append(("these tasks", f"{narrower}  (were just these tasks run again)"))
     if result.other_reading is not None:
         fields.append(("other reading", figure(result.other_reading, stderr)))
     if result.missing and result.interval_with_missing not in (None, result.interval):

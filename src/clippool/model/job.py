@@ -52,6 +52,7 @@ class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
     # Both are None for a job that closed before release 0.5.0.
     metric: str | None = None  # the one that `estimate` is of; "" if the job names none
     rollout_coverage: float | None = None  # the least of any metric, once the job has closed
+    stopped_at: int | None = None  # shards, for a job that met its goal early
 
 
 class JobPage(msgspec.Struct, frozen=True):

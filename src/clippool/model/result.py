@@ -66,6 +66,7 @@ class MetricResult(msgspec.Struct, frozen=True, kw_only=True):
     estimate: float | None = None
     stderr: float | None = None
     interval: tuple[float, float] | None = None
+    interval_these_tasks: tuple[float, float] | None = None
     other_reading: float | None = None
     doubts: list[Doubt] = []
     missing_range: tuple[float, float] | None = None
@@ -88,6 +89,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     stderr: float | None = None  # the sampling error alone
     interval: tuple[float, float] | None = None  # 95%, allowing for every doubt
     interval_with_missing: tuple[float, float] | None = None  # `interval`, where a range was declared
+    interval_these_tasks: tuple[float, float] | None = None  # `interval`, but for no new draw of tasks
     clip_bound: float | None = None
     plain_mean: float | None = None
     precision_share: float | None = None

@@ -18,6 +18,7 @@ from clippool.model.spec import Assignment, Spec, Weighting
 from clippool.pooling.bound import clip_bound, limits_of_verdict
 from clippool.pooling.doubts import interval_of
 from clippool.pooling.estimator import Weighed, fit, judges_of, on_log_scale, verdict_of
+from clippool.pooling.fixed_tasks import for_these_tasks
 from clippool.pooling.flags import accused, flags
 from clippool.pooling.interval import Interval
 from clippool.pooling.precision import precision_cap
@@ -191,9 +192,9 @@ def _pool_metrics(
 def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     absent_shards = plan.total_shards - int(reports.groups.total(reports.groups.planned))
-    is_missing = interval.allow_for_missing(
-        absent_shards, len(plan.group_shards) - len(reports.groups.present)
-    )
+    absent_groups, fixed = len(plan.group_shards) - len(reports.groups.present), for_these_tasks(interval)
+    if is_missing := interval.allow_for_missing(absent_shards, absent_groups):
+        fixed.allow_for_missing(absent_shards, absent_groups)
     groups, low, high, ends = reports.groups, interval.low, interval.high, reports.value_range
     may_be_rates = 0 <= fit.estimate <= 1
     if (
@@ -210,12 +211,18 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
         shards = reports.shard[flagged]
         return ShardSet.of_sorted(np.sort(shards) if plan.group_names else shards)
 
-    by_shard = survey.settings.weighting == "shards"
+    def holding_estimate(least: float, highest: float) -> Range:
+        return min(least, fit.estimate), max(highest, fit.estimate)
+
+    least, highest, by_shard = groups.of_job(low), groups.of_job(high), survey.settings.weighting == "shards"
     n = survey.size if by_shard else reports.rollouts
     return {
         "estimate": fit.estimate,
         "stderr": groups.of_job(interval.chance.stderr),
-        "interval": (min(groups.of_job(low), fit.estimate), max(groups.of_job(high), fit.estimate)),
+        "interval": holding_estimate(least, highest),
+        "interval_these_tasks": holding_estimate(
+            max(groups.of_job(fixed.low), least), min(groups.of_job(fixed.high), highest)
+        ),
         "other_reading": interval.other_reading,
         "doubts": sorted(interval.doubts.values(), key=lambda doubt: -doubt.below - doubt.above),
         "missing_range": interval.possible[0] if is_missing else None,

@@ -169,4 +169,5 @@ def summary_of(job: Job) -> JobSummary:
         owner=job.owner,
         metric=next(iter(job.spec.metrics or ()), ""),
         rollout_coverage=_least_coverage(result) if result else None,
+        stopped_at=result.stop.shards if result and result.stop and result.closed_by == "stopped" else None,
     )

@@ -125,6 +125,7 @@ def _of_job(own: Figures, look: Look, spec: Spec) -> Figures:
     }
     return replace(
         own,
+        interval_these_tasks=own.interval,  # the tasks that ran are only a sample of the benchmark's
         coverage=round(own.coverage * size) / spec.shards,
         rollout_coverage=round((own.rollout_coverage or 0) * size, 8) / spec.shards,
         flags={name: _ids(flagged, look) for name, flagged in own.flags.items()},

@@ -53,12 +53,15 @@ export function tiles(job, peek) {
     const left = peek?.time_left_s && tile("Time left", duration(peek.time_left_s), "If the pace so far holds");
     return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job, peek), left];
   }
-  const { estimate, stderr, interval, plain_mean, clip_bound, other_reading } = result;
+  const { estimate, stderr, interval, plain_mean, clip_bound, other_reading, interval_these_tasks: narrower } = result;
   const [first] = job.metricNames;
   const isHuge = Math.abs(plain_mean) > 1e8 * stderr; // in full, it would not fit a phone's tile
   const within = interval ? `95% interval ${span(interval, stderr)}` : "Too few shards for an interval";
   return [
     tile("Estimate", figure(estimate, stderr), first ? `${first}: ${within}` : within),
+    narrower &&
+      `${narrower}` !== `${interval}` &&
+      tile("These tasks", span(narrower, stderr), "The 95% interval, were just these tasks run again"),
     typeof other_reading === "number" &&
       tile("Other reading", figure(other_reading, stderr), "If the undecided shards were judged the other way"),
     tile("Plain mean", isHuge ? short(plain_mean) : figure(plain_mean, stderr), "With no report clipped"),

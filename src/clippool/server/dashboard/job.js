@@ -7,6 +7,7 @@ import { doubtCard, groupsCard, metricsCard, provisionalCards, tiles } from "./f
 import { funnelPlot } from "./funnel.js";
 import { intervalPlot } from "./plots.js";
 import { shardsPart } from "./shards.js";
+import { stopCard } from "./stop.js";
 
 const MAX_REPORTS_LOADED_UNASKED = 200_000;
 const REPORTS_TIMEOUT_MS = 120_000;
@@ -19,6 +20,7 @@ const CLOSED_BY = {
   inferred: "reports stopped arriving",
   deadline: "the deadline passed",
   cancelled: "it was cancelled",
+  stopped: "it met its goal",
 };
 
 function heading({ id, status, spec, accepted_at, owner, result, progress }) {
@@ -188,6 +190,7 @@ export function jobPage(id) {
     const top = [
       heading(job),
       waitingCard(job),
+      stopCard(job),
       html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, seen)),
     ];
     if (job.status === "final") return [top, finalParts(view)];

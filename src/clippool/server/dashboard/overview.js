@@ -66,7 +66,7 @@ function jobRow(job, progress) {
   const metric = job.metric && html("span", { class: "quiet" }, ` ${job.metric}`);
   const cells = [
     [jobLink(job.id), labelBadges(job.labels), waitingFor && quiet(withCode(waitingFor))],
-    badge(job.status),
+    [badge(job.status), job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`)],
     job.coverage === null ? "unknown" : [meter, percent(coverage)],
     whole(job.shards),
     job.estimate === null ? "" : [figure(job.estimate, scaleOf(job.interval)), metric],

@@ -139,7 +139,7 @@ function sharesOf(ranges, shards, cells) {
 
 // A cell is filled to the share of its shards that are missing, from below, and that are short of scores, from
 // above. No mark is thinner than `LEAST_MARK`, so one shard in a million is still seen.
-export function coverageStrip(missing, short, shards, kind) {
+export function coverageStrip(missing, short, shards, kind, past) {
   const cells = Math.min(shards, STRIP_CELLS);
   function marks(ranges, kind, edge, direction) {
     const bar = (share, at) => `M${at} ${edge}h1v${direction * Math.max(share, LEAST_MARK).toFixed(3)}h-1z`;
@@ -149,7 +149,7 @@ export function coverageStrip(missing, short, shards, kind) {
   const attributes = { viewBox: `0 0 ${cells} 1`, preserveAspectRatio: "none", class: "strip", "aria-hidden": true };
   const ends = [html("span", {}, "0"), html("span", {}, whole(shards - 1))];
   return [
-    svg("svg", attributes, marks(short, "short", 0, 1), marks(missing, kind, 1, -1)),
+    svg("svg", attributes, marks(past, "past", 1, -1), marks(short, "short", 0, 1), marks(missing, kind, 1, -1)),
     html("div", { class: "ends quiet" }, ends),
   ];
 }

@@ -67,11 +67,15 @@ export function shardsPart(id) {
   }
 
   function shardCards(view, { spec, result, progress }) {
-    const { missing, short = [], unscored, failures } = result ?? progress;
+    const { missing, short = [], skipped = [], unused = [], unscored, failures } = result ?? progress;
+    const past = [...skipped, ...unused];
+    const note = `Past the stop, ${whole(sizeOf(skipped))} were skipped and ${whole(sizeOf(unused))} are unused.`;
     const shards = card(
       "Shards",
-      coverageStrip(missing, short, spec.shards, result ? "missing" : "awaited"),
-      listing(view, spec, "missing", missing, result ? "missing" : "") || quiet("Every shard has reported."),
+      coverageStrip(missing, short, spec.shards, result ? "missing" : "awaited", past),
+      past.length && quiet(note),
+      listing(view, spec, "missing", missing, result ? "missing" : "") ||
+        quiet(past.length ? "Every shard before the stop has reported." : "Every shard has reported."),
       listing(view, spec, "short of scores", short, "short"),
       unscored && quiet(`No score came from ${count(unscored, "rollout")}.`),
       (result?.redone ?? []).map(({ generation, shards }) =>

@@ -1,0 +1,37 @@
+"""The interval for a fixed benchmark: were these same tasks run again, only their rollouts would differ."""
+
+import math
+from copy import copy
+
+from clippool.pooling.chance import t_975
+from clippool.pooling.interval import Interval
+from clippool.pooling.reports import count, total
+
+UNSEEN_ROLLOUTS = 3.0  # no odd rollout in n leaves room for 3 in n
+
+
+def for_these_tasks(interval: Interval) -> Interval:
+    """A copy whose job-wide ends lack the variance between tasks. It is yet to allow for what is missing."""
+    fit, chance, groups = interval.fit, interval.chance, interval.groups
+    survey, reports = fit.judge.survey, fit.judge.reports
+    margin, share = groups.of_job(chance.margin), groups.each(chance.planned)
+    errors = share * chance.parts * survey.error / survey.root
+    variance, claims = total(errors * errors), survey.claimed
+    if claims < reports.count:
+        # Several rollouts that all pass or all fail show no noise. Any other shard just does not say.
+        is_silent = ~survey.has_claim & ((reports.n < 2) | ((reports.x != 0) & (reports.x != 1)))
+        terms = share * chance.terms * is_silent
+        variance, claims = variance + total(terms * terms), claims + count(is_silent)
+    ends = reports.value_range or (min(survey.ascending[0], 0.0), max(survey.ascending[-1], 1.0))
+    unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) / total(survey.believed_n)
+    square = t_975(claims) * t_975(claims) * variance + unseen * unseen
+    # A report that was cut leaves its task's score unknown.
+    square += margin * margin * (1 - total(fit.kept) / reports.count)
+    removed = margin * margin - square
+    narrowed = copy(interval)
+    narrowed.doubts = {}
+    if removed > 0 and math.isfinite(removed):
+        below, above, ops = chance.mean - interval.low, interval.high - chance.mean, groups.ops
+        narrowed.low = chance.mean - ops.sqrt(ops.maximum(below * below - removed, 0.0))
+        narrowed.high = chance.mean + ops.sqrt(ops.maximum(above * above - removed, 0.0))
+    return narrowed
