@@ -14,7 +14,7 @@ import time
 import numpy as np
 
 import clippool
-from clippool.client.channel import PATIENCE_S, Channel
+from clippool.client.channel import PING_TIMEOUT_S, Channel
 from clippool.model.errors import Unavailable
 from clippool.node.local import LocalCluster
 
@@ -40,8 +40,8 @@ class LongTimeout(FixedTimeout):
 class FixedPatience(Channel):
     """Learns nothing from slow pings."""
 
-    def _patience_s(self):
-        return PATIENCE_S
+    def _ping_timeout_s(self):
+        return PING_TIMEOUT_S
 
 
 placed = []

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from clippool.model.cluster import Node
-from clippool.node.guard import Report, Roster, Start, Wait, decide
+from clippool.node.guard import MemberReport, Roster, Start, Wait, decide
 
 BLANK = (0, 0)
 
@@ -20,7 +20,7 @@ def roster(size, index=9):
 def reports(*positions, index=9, **flags):
     """A flag names the members for which it is true, as in `claimed="n0 n2"`."""
     return {
-        f"n{at}": Report(
+        f"n{at}": MemberReport(
             roster=roster(len(positions), index),
             position=position,
             **{flag: f"n{at}" in names for flag, names in flags.items()},
@@ -83,7 +83,9 @@ def test_a_silent_voter_is_waited_for_unless_an_operator_forces_a_start():
 
 
 def test_the_newest_roster_says_who_must_answer():
-    heard = reports((2, 9), (2, 9), (2, 9)) | {"n1": Report(roster=roster(5, index=10), position=(2, 9))}
+    heard = reports((2, 9), (2, 9), (2, 9)) | {
+        "n1": MemberReport(roster=roster(5, index=10), position=(2, 9))
+    }
     assert "n3, n4 must answer" in decide("n0", heard).reason
 
 

@@ -1,4 +1,4 @@
-"""The checker passes a right story, and names the rule that each wrong one breaks."""
+"""The checker passes a right history, and names the rule that each wrong one breaks."""
 
 import json
 from dataclasses import replace as edit
@@ -62,7 +62,7 @@ def broken(*more, end=None, at=10, sent=REPORTS, counted=REPORTS):
     return {violation.rule for violation in rules.violations(History(calls))}
 
 
-def test_right_stories_pass():
+def test_right_histories_pass():
     assert broken() == set()
     assert broken(call("get", 10.2, 200, RUNNING), call("get", 0.2, 404), call("cancel", 7, 0)) == set()
     assert broken(report(0.2, LAST, "unknown_job"), report(11, LAST, "closed")) == set()
@@ -99,7 +99,7 @@ def test_one_wrong_answer_is_caught(wrong, rule):
 
 
 @pytest.mark.parametrize(
-    ("story", "rule"),
+    ("ending", "rule"),
     [
         ({"end": RUNNING}, "closes_in_the_end"),
         ({"counted": None}, "one_report_a_shard"),
@@ -120,8 +120,8 @@ def test_one_wrong_answer_is_caught(wrong, rule):
         ),
     ],
 )
-def test_a_wrong_ending_is_caught(story, rule):
-    assert rule in broken(**story)
+def test_a_wrong_ending_is_caught(ending, rule):
+    assert rule in broken(**ending)
 
 
 def test_counted_reports_that_read_differently_are_caught():

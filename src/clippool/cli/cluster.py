@@ -79,14 +79,14 @@ def drain(
     undo: Annotated[bool, typer.Option("--undo", help="Let the node take jobs again.")] = False,
     timeout_s: Timeout = TIMEOUT_S,
 ) -> None:
-    """Move a node's partitions, with all their jobs, to the others. It keeps its seat in the ledger."""
+    """Move a node's partitions, with all their jobs, to the others. It stays a member of the ledger."""
     _run(folder, lambda operator: operator.undrain(name) if undo else operator.drain(name), timeout_s)
     print(f"{name} takes jobs again." if undo else f"{name} is drained.")
 
 
 @verbs.command()
 def remove(folder: Folder, name: Name, timeout_s: Timeout = TIMEOUT_S) -> None:
-    """Drain a node, alive or dead, hand its ledger seat on, and drop it."""
+    """Drain a node, alive or dead, move its ledger member elsewhere, and drop it."""
     _run(folder, lambda operator: operator.remove(name), timeout_s)
     print(f"{name} is removed. Stop it, and delete its data.")
 
@@ -125,7 +125,7 @@ def ledger(
     members = [name.strip() for name in names.split(",")]
 
     async def steps(operator: "Operator") -> None:
-        await operator.seat(members)
+        await operator.set_members(members)
         await operator.wait_for_replicas()
 
     _run(folder, steps, timeout_s)

@@ -18,7 +18,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, check_value_range, key_of
 
 if TYPE_CHECKING:
-    from clippool.formats import Reports, Rules
+    from clippool.formats import FileReports, Rules
 
 MAX_LISTED_REFUSALS = 100
 
@@ -90,7 +90,7 @@ def register(app: typer.Typer) -> None:
     app.command()(report)
 
 
-def _read(paths: list[str] | None, rules: "Rules") -> "Reports":
+def _read(paths: list[str] | None, rules: "Rules") -> "FileReports":
     from clippool import formats
 
     paths = paths or ["-"]
@@ -168,7 +168,7 @@ def pool(
         _note("shards count from 0, so shard 0 is missing")
 
 
-def _pool(reports: "Reports", spec: dict[str, Any]) -> Result:
+def _pool(reports: "FileReports", spec: dict[str, Any]) -> Result:
     import numpy as np
 
     from clippool.pooling import arguments_of, pool_counted
@@ -186,7 +186,7 @@ def _pool(reports: "Reports", spec: dict[str, Any]) -> Result:
     return msgspec.structs.replace(result, flags=result.flags | {"invalid": reports.invalid})
 
 
-def _note_uneven(reports: "Reports", result: Result) -> None:
+def _note_uneven(reports: "FileReports", result: Result) -> None:
     """Tasks that ran more often than others pull the mean of all rollouts away from the mean of tasks."""
     rows = reports.rows[reports.rows["values"][:, 0, 2] > 0]
     if not len(rows):

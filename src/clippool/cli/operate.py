@@ -117,7 +117,7 @@ def _prepare(folder: Path, nodes: int | None, port: int | None, reducers: int | 
             )
     try:
         for each in held:
-            supervisor.check_ports(each)  # or another cluster's answers would pass for ours
+            supervisor.check_ports(each)  # or the health check could be answered by another cluster
     except Conflict as error:
         if not is_new:
             raise

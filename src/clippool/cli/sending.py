@@ -9,7 +9,7 @@ from clippool.cli import render
 from clippool.client import AsyncClient
 from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
-from clippool.formats import Reports
+from clippool.formats import FileReports
 from clippool.model.errors import Forbidden, Invalid, NotFound
 from clippool.model.spec import Spec
 
@@ -25,14 +25,14 @@ async def spec_of(job: str) -> Spec | None:
             return None
 
 
-def metrics_to_send(reports: Reports, spec: Spec | None, asked: bool) -> list[str]:
+def metrics_to_send(reports: FileReports, spec: Spec | None, asked: bool) -> list[str]:
     """Sorted. Empty for the headline alone, which is all that a job with no named metrics takes."""
     if spec and spec.metrics and len(reports.metrics) == 1 and reports.metrics[0] not in spec.metrics:
         return [next(iter(spec.metrics))]  # one column, whatever the file calls it, is the first metric
     return sorted(reports.metrics) if asked or (spec and spec.metrics) else []
 
 
-def check_fit(reports: Reports, spec: Spec, first_shard: int) -> Iterator[str]:
+def check_fit(reports: FileReports, spec: Spec, first_shard: int) -> Iterator[str]:
     """Notes on how the job's result will differ from `clippool pool`'s. Raises if its groups are others."""
     rows, advice = reports.rows, "`clippool pool --print-spec` gives a spec that fits"
     sizes = rows["values"][:, 0, 2] + rows["unscored"]
@@ -55,7 +55,7 @@ def check_fit(reports: Reports, spec: Spec, first_shard: int) -> Iterator[str]:
 
 
 async def send(
-    reports: Reports, metrics: list[str], worker: str | None, first_shard: int | None, generation: int
+    reports: FileReports, metrics: list[str], worker: str | None, first_shard: int | None, generation: int
 ) -> tuple[int, list[Unsaved]]:
     """Send each worker's rows under its name, so that the service can tell a lying worker."""
     saved, conflicting, unsaved = 0, 0, list[Unsaved]()
@@ -91,8 +91,8 @@ async def send(
     return saved, unsaved
 
 
-async def _check_whole(client: AsyncClient, reports: Reports) -> None:
-    """Two parts of a job that were each numbered from 0 would pass for repeats, and one would not count."""
+async def _check_whole(client: AsyncClient, reports: FileReports) -> None:
+    """Catch parts of a job that were each numbered from 0, since they would be taken for repeats."""
     advice = "Give all of the job's files at once, or say where this part starts with --first-shard"
     for job in filter(None, reports.jobs):
         try:

@@ -1,4 +1,4 @@
-"""The verbs that break a cluster, and that hold what its clients saw against the promises."""
+"""The verbs that inject faults, and check what clients saw against the promises."""
 
 import contextlib
 import signal
@@ -144,11 +144,11 @@ def check(
     ] = None,
     as_json: AsJson = False,
 ) -> None:
-    """Hold the records of a load against every promise. Exits 1 if one is broken."""
+    """Check the records of a load against every promise. Exits 1 if one is broken."""
     from clippool.simulate.checker import check
 
     if job:
-        print(*map(printable, check.story_of(folder, job)), sep="\n")
+        print(*map(printable, check.timeline_of(folder, job)), sep="\n")
         return
     _conclude(str(folder), check.check(folder, forge=forge), as_json)
 

@@ -26,7 +26,7 @@ def wait_for(handle: "JobHandle", timeout_s: float | None) -> Job:
 
 
 def _wait_with_notes(handle: "JobHandle", until: float) -> Job:
-    """A job that needs more than reports says so once, or a script would hang without a word."""
+    """Wait, and print once whatever the job needs besides reports, so that a script never hangs silently."""
     said, job = None, None
     while True:
         left_s = max(until - time.monotonic(), 0)

@@ -1,4 +1,4 @@
-"""Where the cluster is, and how to be let in."""
+"""The cluster's URLs, and the credentials for it."""
 
 import itertools
 import os
@@ -54,13 +54,14 @@ class Access(NamedTuple):
         return ",".join(self.urls)
 
     def addresses(self) -> list[Address]:
-        """In this client's order of preference.
+        """The nodes in this client's order of preference.
 
-        Clients take turns at the first place, and shuffle the rest so that a lost node's clients scatter.
+        Successive clients prefer successive nodes, and shuffle the rest so that a lost node's clients
+        scatter.
         """
         addresses = [self._parse(url) for url in self.urls]
         first = addresses.pop((os.getpid() + next(_clients_made)) % len(addresses))
-        # Not the global generator: a team's seeded rollouts must not depend on this.
+        # Leave the global generator alone, since a team's seeded rollouts depend on it.
         random.SystemRandom().shuffle(addresses)
         return [first, *addresses]
 

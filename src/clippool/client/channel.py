@@ -1,11 +1,12 @@
-"""Gets each request answered by some node. Every request is safe to repeat, so any doubt means a resend.
+"""Gets each request answered by some node. Every request is safe to repeat, so an unsure one is resent.
 
 A closed connection or a 503 sends the request to the next node at once, and backs off once all were tried.
 
 Silence is harder, since a paused node and a busy one look alike. When a request is overdue, its node is
 pinged. When the ping is overdue too, another node is pinged, and requests move only if that one answers
 first. So a service that is busy everywhere gets pings, and no resends. The old connection stays open, and
-the first answer from either node counts. A client that has lately seen slow pings waits longer for the next.
+the first answer from either node counts. A client that has lately seen slow pings waits longer for the
+next.
 """
 
 import asyncio
@@ -23,10 +24,10 @@ from clippool.model.errors import ClippoolError, Overloaded, Unauthorized, Unava
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
 OVERDUE_S = 0.06  # a request unanswered for this long gets its node pinged
-USUAL_MARGIN, MAX_USUAL_S = 1.5, 0.15  # but not within the time that its receipts have lately taken
-MAX_PING_GAP_S = 0.15  # pings thin out to this while a request is held
-PATIENCE_S = 0.04  # the least, for a ping's answer; doubles each time that silence moves the same request
-MAX_BUSY_S = 0.5  # a ping that takes longer met a node that had stopped, and says nothing about load
+USUAL_MARGIN, MAX_USUAL_S = 1.5, 0.15  # nor is it overdue within its recent receipts' usual time
+MAX_PING_GAP_S = 0.15  # the longest gap between pings during a long poll
+PING_TIMEOUT_S = 0.04  # the least wait for a ping's answer; it doubles each time that a request is moved
+MAX_BUSY_S = 0.5  # a slower ping met a stopped node, so it is no measure of load
 BUSY_HALF_LIFE_S = 2
 DEAD_S = 5  # a connection silent for this long is closed
 AVOID_S = 1  # after a node fails, others are preferred for this long
@@ -80,11 +81,11 @@ class Request:
     def write_to(self, transport: Transport) -> None:
         transport.send(self.message)
 
-    def stuck(self, now: float, patience_s: float) -> bool:
+    def stuck(self, now: float, ping_timeout_s: float) -> bool:
         if self.link is None:
             return False
-        patience_s = patience_s * 2.0**self.moves + self.size / USUAL_BYTES_PER_S
-        return self.link.unfit is not None or self.link.silent_s(now) > patience_s
+        ping_timeout_s = ping_timeout_s * 2.0**self.moves + self.size / USUAL_BYTES_PER_S
+        return self.link.unfit is not None or self.link.silent_s(now) > ping_timeout_s
 
 
 class _Node:
@@ -177,13 +178,14 @@ class Channel:
         if self._requests.pop(request.message.id, None):
             request.done(outcome)
 
-    def _patience_s(self) -> float:
-        """Twice the slowest recent ping, so that nodes that are all busy do not pass for silent in turn."""
+    def _ping_timeout_s(self) -> float:
+        """The time-out for a ping: twice the slowest recent one, so that busy nodes are not taken for
+        dead."""
         fading = 0.5 ** ((time.monotonic() - self._slow_ping_at) / BUSY_HALF_LIFE_S)
-        return max(PATIENCE_S, 2 * self._slow_ping_s * float(fading))
+        return max(PING_TIMEOUT_S, 2 * self._slow_ping_s * float(fading))
 
     def _is_silent(self, node: _Node) -> bool:
-        return node.link is not None and node.link.silent_s(self._ticker.now) > self._patience_s()
+        return node.link is not None and node.link.silent_s(self._ticker.now) > self._ping_timeout_s()
 
     def _others(self) -> list[_Node]:
         """The nodes after the current one, in order, that are not known to be silent."""
@@ -251,8 +253,8 @@ class Channel:
             self._finish(request, error)
 
     def _ping_answered(self, link: Link) -> None:
-        now, patience_s = self._ticker.now, self._patience_s()
-        if patience_s / 2 < (ping_s := now - link.pinged_at) < MAX_BUSY_S:
+        now, ping_timeout_s = self._ticker.now, self._ping_timeout_s()
+        if ping_timeout_s / 2 < (ping_s := now - link.pinged_at) < MAX_BUSY_S:
             self._slow_ping_s, self._slow_ping_at = ping_s, time.monotonic()
         if link.unfit:
             self._node_of(link).failed_at = time.monotonic()
@@ -262,7 +264,7 @@ class Channel:
         if self._rescuing:
             self._rescuing = False
             for request in self._requests.values():
-                if request.stuck(now, self._patience_s()):
+                if request.stuck(now, self._ping_timeout_s()):
                     self._current = self._node_of(link)
                     request.moves += 1
                     self._place(request)
@@ -297,7 +299,7 @@ class Channel:
 
     @property
     def late_after_s(self) -> float:
-        """A receipt that takes longer is later than usual."""
+        """The time after which a receipt is later than usual."""
         return USUAL_MARGIN * self._usual_s
 
     def _check_on(self, link: Link, overdue: list[Request]) -> None:
@@ -309,10 +311,10 @@ class Channel:
                 min(waited_s, MAX_PING_GAP_S), OVERDUE_S, link.transport.min_ping_gap_s
             ):
                 link.ping(now)
-        if not (link.unfit or link.silent_s(now) > PATIENCE_S):
+        if not (link.unfit or link.silent_s(now) > PING_TIMEOUT_S):
             return
-        patience_s = self._patience_s()
-        if not any(request.stuck(now, patience_s) for request in overdue):
+        ping_timeout_s = self._ping_timeout_s()
+        if not any(request.stuck(now, ping_timeout_s) for request in overdue):
             return
         for node in (self._current, *self._others()):
             if node.link is link or time.monotonic() - node.failed_at < AVOID_S:

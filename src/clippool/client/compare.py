@@ -176,7 +176,7 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
 
 
 def _after_looks(found: Difference, a: Job, b: Job) -> Difference:
-    """A job that could stop has had several looks. Against its own baseline, its verdict stands."""
+    """Widen the interval for jobs that could stop early. A verdict against a job's own baseline stands."""
     stops = [(job, stop) for job in (a, b) if (stop := _final(job).stop)]
     for job, stop in stops:
         other, way = (a, 1) if job is b else (b, -1)
@@ -318,7 +318,7 @@ def _strata(a: _Counted, b: _Counted, matched: Match) -> tuple[Strata, list[str]
     past = _past_stops(a, b, matched)
     if not own.job.spec.equal_groups:  # a stopped job's shares are those of the shards up to its stop
         shares /= np.bincount(index, ~_past_stop(own.job)) / np.bincount(index)
-    # A task that only one job planned or wanted goes in a group past the last, which no figure covers.
+    # A task that only one job planned or reached goes in an extra group, which no figure covers.
     index[apart[lead] | past[lead]] = other[apart[1 - lead] | past[1 - lead]] = len(shares)
     return Strata(index[at[lead]], (other, index) if lead else (index, other), shares), names
 

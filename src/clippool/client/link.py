@@ -74,7 +74,7 @@ class Link:
     def __init__(self, owner: Owner, address: Address, now: float) -> None:
         self.address = address
         self.transport: Transport | None = None  # None until the link is ready, and once it is lost
-        self.reached = False  # a clippool node has spoken, if only to say that it cannot serve
+        self.reached = False  # a clippool node has answered, if only to say that it cannot serve
         self.unfit: ClippoolError | None = None  # the node's answer to the last ping, if that was an error
         self.heard = False  # a byte has come since `silent_s` last looked
         self.pinged_at = -math.inf
@@ -92,7 +92,7 @@ class Link:
             self.transport.send(_PING)
 
     def silent_s(self, now: float) -> float:
-        """For how long the node has owed a prompt answer, to the upgrade or a ping, and sent no byte."""
+        """How long the node has sent nothing while an upgrade or a ping awaits its answer."""
         if self.heard:
             self.heard, self._quiet_since = False, now
         return now - self._quiet_since if self._pinging or not self.transport else 0

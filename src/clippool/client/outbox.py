@@ -149,7 +149,7 @@ class Outbox:
             return batch
 
     def settle(self, batch: Batch, to_retry: bytes = b"") -> int:
-        """The batch was answered. Returns how many are done with: all but those of `to_retry`."""
+        """Note the batch's answer. Returns how many reports are settled: all but those of `to_retry`."""
         with self.lock:
             self.in_flight.remove(batch)
             if to_retry:

@@ -53,7 +53,7 @@ def headlines(a: Job, b: Job) -> tuple[str | None, str | None]:
 
 
 def check_same_scale(a: Job, b: Job, names: tuple[str | None, str | None]) -> None:
-    """A score in percent is not higher than the same score as a fraction."""
+    """Refuse jobs whose scores seem to be on different scales, such as percent and fractions."""
     first, second = (
         spec.metrics[name or next(iter(spec.metrics))].value_range if spec.metrics else spec.value_range
         for spec, name in zip((a.spec, b.spec), names, strict=True)

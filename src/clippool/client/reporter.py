@@ -78,7 +78,7 @@ def _values_of_metric(name: str, given: Values | None) -> tuple[float, float, fl
 
 
 def _checked_names(names: Iterable[str]) -> Metrics:
-    """A batch with bad names would be refused whole, and for ever."""
+    """Check metric names here, since the service would refuse the whole batch at every try."""
     metrics = tuple(names)
     for name in metrics:
         if not (isinstance(name, str) and 0 < len(name) <= limits.MAX_NAME_CHARS and name.isprintable()):

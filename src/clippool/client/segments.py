@@ -57,7 +57,8 @@ def read_entries(data: bytes, path: Path) -> Iterator[Entry]:
             at, skipped = at + 1, skipped + 1
             continue
         entry = msgspec.msgpack.decode(payload, type=Entry)
-        if payload[:1] == _ARRAY_OF_3_OR_4[0]:  # not by `MAGIC`, which no checksum covers
+        # Tell the version by the payload, since no checksum covers `MAGIC`.
+        if payload[:1] == _ARRAY_OF_3_OR_4[0]:
             entry.records = records_of_rows(entry.records)
         yield entry
         at += _HEAD.size + len(payload)

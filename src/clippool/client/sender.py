@@ -28,8 +28,8 @@ from clippool.wire.stream import Answer, Records, Saved
 
 MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
 MAX_BATCHES_IN_FLIGHT = 64
-# A busy node saves in rounds, and answers early in one. A small batch sent at once would wait there for the
-# next round, and hold back later reports for yet another. So it gathers for part of the last receipt's time.
+# A busy node saves in rounds, and answers early in one. A small batch sent at once would only wait there for
+# the next round, and hold back later reports. So gather for part of the last receipt's time.
 LINGER_SHARE, MAX_LINGER_S = 0.7, 0.012
 BATCH_GAP_S = 0.05  # the wait for an answer before the next batch goes too, for each batch in flight
 MAX_BATCH_GAP_S = 0.25

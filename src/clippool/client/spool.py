@@ -19,6 +19,7 @@ from clippool.client.names import job_id_of, job_key
 from clippool.client.records import Source, record_bytes
 from clippool.client.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
 from clippool.model.errors import Invalid
+from clippool.model.files import sync_folder
 
 MAX_SEGMENT_BYTES = 4 * 2**20
 
@@ -82,7 +83,7 @@ class Spool:
             self._open = None
 
     def adopt(self, max_bytes: int) -> Iterator[Entry]:
-        """The entries that ended reporters left, which must be the first in the outbox."""
+        """Take over the entries that ended reporters left. They must be the first in the outbox."""
         position = size = 0
         for path in sorted(self.folder.glob("*.spool")):
             if size >= max_bytes:
@@ -130,7 +131,8 @@ class Spool:
             while True:
                 with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as file:
                     fcntl.flock(file, fcntl.LOCK_EX)
-                    if (status := os.fstat(file.fileno())).st_nlink:  # else it has just been taken
+                    # Otherwise another process has just taken the file.
+                    if (status := os.fstat(file.fileno())).st_nlink:
                         file.write(MAGIC[status.st_size :] + pack_entry(source, job, records))
                         file.flush()
                         os.fsync(file.fileno())  # before the segment that has them is trimmed
@@ -155,11 +157,7 @@ class Spool:
     def _sync_names(self) -> None:
         """A power cut loses a synced file unless its name, and any new folder's, is synced too."""
         for folder in self._folders:
-            fd = os.open(folder, os.O_RDONLY)
-            try:
-                os.fsync(fd)
-            finally:
-                os.close(fd)
+            sync_folder(folder)
 
     def close(self) -> None:
         """Leave what is unsent, durably, to the next reporter."""

@@ -10,19 +10,19 @@ from typing import Any, BinaryIO
 
 from clippool.formats import delimited, inspect_log, lm_eval, records, unlike
 from clippool.formats.inspect_metrics import Log
-from clippool.formats.reports import Reports, build
+from clippool.formats.reports import FileReports, build
 from clippool.formats.rules import Rules
 from clippool.formats.sources import Source, find
 from clippool.formats.table import Table, join
 from clippool.model.errors import Invalid
 
-__all__ = ["Reports", "Rules", "Source", "find", "read"]
+__all__ = ["FileReports", "Rules", "Source", "find", "read"]
 
 _ZIP_MAGIC = b"PK\x03\x04"
 _TABLE, _INSPECT, _LM_EVAL = "a table", "an Inspect AI log", "lm-eval samples"
 
 
-def read(sources: Sequence[Source], rules: Rules) -> Reports:
+def read(sources: Sequence[Source], rules: Rules) -> FileReports:
     """Read the files as one. Raises `Invalid`, naming the place and the cause."""
     kinds: dict[str, str] = {}
     contents: dict[str, Any] = {}

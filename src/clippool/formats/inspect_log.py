@@ -91,7 +91,8 @@ def unpack(file: BinaryIO, rules: Rules) -> Log:
 
 
 def _summaries_fall_short(log: Log, rules: Rules) -> bool:
-    """A summary cuts long metadata, and does not say that its sample was invalidated or its score edited."""
+    """Whether summaries will not do: they cut long metadata, and hide invalidated samples and edited
+    scores."""
     keys = {rules.shard_by, rules.group_by}
     keys.update(str(key) for name in ("cluster", "group_key") for key in options_in(all_declared(log), name))
     values = ((sample.get("metadata") or {}).get(key) for sample in log["samples"] for key in keys if key)
@@ -274,7 +275,7 @@ def _without_converted(
     rules: Rules,
     notes: list[str],
 ) -> list[tuple[str, str]]:
-    """Scores that the team's own function converts count only if Inspect's figure shows that it kept them."""
+    """Drop metrics that a team's function converts, unless Inspect's own figure shows no change."""
 
     def is_changed(metric: str, task: str) -> bool:
         if not converts_scores(figures := _figures(tasks[task], metric, rules)):
@@ -315,7 +316,7 @@ def _add_ids(
     columns["task"] = [one.task for one, _ in runs]
     columns["id"] = columns["sample"] = [one.id for one, _ in runs]
     columns["rollout"] = [f"{one.id} {epoch}" for one, epoch in runs]
-    # Samples that are not independent for one metric are not for any.
+    # Samples that one metric clusters are clustered for all metrics.
     clusters = {
         task: rules.shard_by or option([figures[task], all_declared(log)], "cluster")
         for task, log in tasks.items()

@@ -58,7 +58,7 @@ def _reduce(reducer: str, scores: list[Any]) -> float | None:
 
 
 class Reduction:
-    """The reduced scores that a log stores, held against those that its samples' scores give now.
+    """The reduced scores that a log stores, compared with those that its samples' scores give now.
 
     They differ if the reducer has options, which the log does not record, or if a score was edited since.
     """

@@ -163,7 +163,7 @@ def _is_close(mean: float, figure: float) -> bool:
 def _documents(
     file: str, task: Task, rules: Rules, refused: dict[str, str], notes: list[str]
 ) -> list[_Document]:
-    """Those of one filter, for the harness writes each once a filter. Adds to `refused` what is no mean."""
+    """The documents of one filter, since each is logged once for each. Adds non-mean metrics to `refused`."""
     by_filter: dict[str, list[int]] = {}
     for index, record in enumerate(task.records.values):
         by_filter.setdefault(str(record.get("filter", "none")), []).append(index)
@@ -242,7 +242,7 @@ def _choose_metrics(
     documents: list[_Document], refused: dict[str, str], rules: Rules, notes: list[str]
 ) -> list[str]:
     means = list(dict.fromkeys(name for one in documents for name in one.scores if name not in refused))
-    # Another metric must not stand in for a headline that only looks like a mean.
+    # If the headline only looks like a mean, do not fall back to another metric.
     first = next((name for one in documents for name in _metrics(one.sample)), "")
     is_corpus = any(type(one.sample.get(first)) in (list, dict) for one in documents) or first == "perplexity"
     for name in rules.metrics or ([] if means and is_corpus else [first]):

@@ -27,7 +27,7 @@ class Numbering(NamedTuple):
     shards: int  # the highest shard that the file mentions, plus 1
     names: list[str] | None  # shard i is names[i]; None if shards have no names
     has_own_ids: bool  # False if shards were numbered here, by name or by row
-    scopes: list[str] | None = None  # by shard: its task or suite, in which its name is its own
+    scopes: list[str] | None = None  # by shard: its task or suite, within which its name is unique
 
 
 class Groups(NamedTuple):
@@ -176,13 +176,13 @@ def _sorted_labels(check: Checker, column: str) -> tuple[Ints, list[str]]:
 
 
 def _mostly_numbers(cells: list[Any]) -> bool:
-    """One mistyped id is an error. It does not turn the others into names."""
+    """Whether most ids are numbers. Then a mistyped one is an error, and does not make them all names."""
     probe = cells[:: len(cells) // 100 + 1]
     return 2 * len(numbers.read_column("shard", probe, ".").unreadable) <= len(probe)
 
 
 def _note_lookalikes(names: list[str], notes: list[str], what: str = "shards") -> None:
-    """Ids are exact, so these stay apart, but a person may have typed one id in two ways."""
+    """Warn of ids that look alike. They stay apart, but may be one id typed in two ways."""
     seen: dict[str, str] = {}
     for name in names:
         first = seen.setdefault(unicodedata.normalize("NFKC", name).casefold().rstrip("."), name)

@@ -18,7 +18,7 @@ _MAX_PROOFS = 1000
 
 
 def _proof_of(mark: str) -> re.Pattern[str]:
-    """Finds a cell that has `mark` as its last mark where no thousands could be: 0,35 or 12,5, not 1,200."""
+    """Finds a cell that proves `mark` is the decimal mark: 0,35 or 12,5 does, and 1,200 does not."""
     return re.compile(
         rf"[{mark}](?:(?<=\n0[{mark}])\d+|(?<=\n-0[{mark}])\d+|(?<=\d{{4}}[{mark}])\d+"
         rf"|\d{{1,2}}|\d{{4,}}|\d+[eE][+-]?\d+) *\n"

@@ -33,7 +33,7 @@ from clippool.model.spec import Weighting, check_job_id
 
 
 @dataclass(frozen=True)
-class Reports:
+class FileReports:
     """`rows["job"]` indexes `jobs`, and `worker` indexes `workers`. An absent name is ""."""
 
     rows: Rows  # by job, then by shard; their values are in the order of `metrics`
@@ -48,7 +48,7 @@ class Reports:
     has_own_ids: bool  # False if shards were numbered here, by name or by row
     groups: Groups | None
     weighting: Weighting  # the default for a file of this kind
-    own_scores: bool  # they are the team's own facts, and no worker's claims
+    own_scores: bool  # the scores are the team's own, so none is a lie
     equal_groups: bool
     most_rollouts: int | None  # of any shard, where they were counted here; a report's own n is a claim
     conflicting: ShardSet
@@ -64,14 +64,14 @@ class Reports:
         return self.place_of_row(int(found.argmax()))
 
     def spec_fields(self, with_names: bool = True) -> dict[str, Any]:
-        """Those of a job that pools these reports as `clippool pool` does."""
+        """The spec of a job that pools these reports as `clippool pool` does."""
         fields: dict[str, Any] = {"shards": self.shards, "weighting": self.weighting}
         if self.own_scores:
             fields["own_scores"] = True
         if self.most_rollouts:
             fields["rollouts_per_shard"] = self.most_rollouts
         ranges = [{"value_range": ends} if ends else {} for ends in self.value_ranges]
-        # Even one metric keeps its name, so that `compare` never holds it against another.
+        # Even a single metric keeps its name, so that `compare` never pairs it with a different one.
         fields |= {"metrics": dict(zip(self.metrics, ranges, strict=True))} if self.metrics else ranges[0]
         if self.groups:
             fields["groups"] = self.groups.ranges()
@@ -82,7 +82,7 @@ class Reports:
             fields["shard_names"] = names
         return fields
 
-    def scored_by_first(self) -> "Reports":
+    def scored_by_first(self) -> "FileReports":
         """Without the reports that have scores only for later metrics."""
         kept = np.flatnonzero(self.rows["values"][:, 0, 2])
         return replace(
@@ -93,7 +93,7 @@ class Reports:
             place_of_row=lambda index: self.place_of_row(int(kept[index])),
         )
 
-    def renumbered(self, shard_names: list[str]) -> "Reports":
+    def renumbered(self, shard_names: list[str]) -> "FileReports":
         """With each named shard under the number that a job with these names has for it."""
         number = {name: shard for shard, name in enumerate(shard_names)}
         new = []
@@ -130,7 +130,7 @@ class Reports:
         return zip(names, np.split(rows, starts[1:]), strict=True)
 
 
-def build(table: Table, rules: Rules) -> Reports:
+def build(table: Table, rules: Rules) -> FileReports:
     if not len(table):
         raise Invalid("it has a header and no rows")
     if len(table.metrics) > limits.MAX_METRICS:
@@ -165,7 +165,7 @@ def build(table: Table, rules: Rules) -> Reports:
     groups = read_groups(check, shard, wanted, shards)
     sizes = rollouts_run(rows["values"][:, :, 2], rows["unscored"])
     _check_against_harness(table, rows, sizes)
-    return Reports(
+    return FileReports(
         rows=rows,
         metrics=table.metrics,
         value_ranges=[rules.value_range or first_range, *other_ranges],
@@ -286,7 +286,7 @@ def _one_per_shard(check: Checker, rows: Rows, candidates: Ints) -> tuple[Ints, 
 
 
 def _check_against_harness(table: Table, rows: Rows, sizes: Floats) -> None:
-    """A team can define any metric, so the log's own figure may be no mean at all."""
+    """Compare our mean with the harness's figure, which differs if the team's metric is not a mean."""
     estimates, _, ns = rows["values"][:, 0].T
     if table.harness_mean is None or table.equal_groups or not ns.any():
         return

@@ -117,7 +117,7 @@ def check_further_rollouts(check: Checker, order: Ints, starts: Ints, scores: Fl
 
 
 def _check_no_arms(table: Table, order: Ints, shard: Ints) -> None:
-    """A column of names that every task has equally often is an experiment's arms, whatever it is called."""
+    """Refuse a column of names that every task has equally often: those are an experiment's arms."""
     shards = int(shard[-1]) + 1
     if shards < _MIN_CROSSED_SHARDS or len(order) % shards:
         return

@@ -37,19 +37,19 @@ def peer_url(node: Node) -> str:
     return f"https://{node.address(node.ledger_peer_port)}"
 
 
-def member_of(node: Node, seats: list[MemberInfo]) -> MemberInfo | None:
-    return next((seat for seat in seats if peer_url(seat.node).lower() == peer_url(node).lower()), None)
+def member_of(node: Node, infos: list[MemberInfo]) -> MemberInfo | None:
+    return next((info for info in infos if peer_url(info.node).lower() == peer_url(node).lower()), None)
 
 
 async def members_known_to(member: Member) -> list[MemberInfo]:
     listed = await member.call(rpc.MemberListRequest())
-    seats = []
+    infos = []
     for each in listed.members:
         url = urlsplit(each.peerURLs[0])
         name = each.name or f"{each.ID:x}"
         node = Node(name=name, host=url.hostname, port=url.port - 2, reducers=0, ledger=True)
-        seats.append(MemberInfo(each.ID, node, each.isLearner))
-    return sorted(seats, key=lambda seat: seat.node.name)
+        infos.append(MemberInfo(each.ID, node, each.isLearner))
+    return sorted(infos, key=lambda info: info.node.name)
 
 
 class LedgerAdmin(EtcdStore):
@@ -65,10 +65,10 @@ class LedgerAdmin(EtcdStore):
                 return Leader(member, voters.pop(member), list(voters.values()))
             if informed := next((member for member, status in voters.items() if status.leader), None):
                 # The leader may be a member that is joining or leaving, and that we were not told of.
-                self.set_nodes([seat.node for seat in await members_known_to(informed)])
+                self.set_nodes([info.node for info in await members_known_to(informed)])
         raise Unavailable("the ledger has no leader")
 
-    async def seats(self) -> list[MemberInfo]:
+    async def list_members(self) -> list[MemberInfo]:
         await self.read([])
         return await members_known_to((await self.leader()).member)
 

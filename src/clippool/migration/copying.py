@@ -42,7 +42,7 @@ class Sources(NamedTuple):
     accept_loss: bool
 
 
-class OpenJob(NamedTuple):
+class ImportedJob(NamedTuple):
     entry: Entry
     reports: Reports
     note: Note
@@ -182,7 +182,7 @@ async def _readable(
 async def copy_open(
     sources: Sources,
     partitions: Collection[int],
-    take: Callable[[OpenJob], Awaitable[None]],
+    take: Callable[[ImportedJob], Awaitable[None]],
 ) -> int:
     """Each job gets the reports of every old disk, so it does not matter which disks were up to date."""
     entries = {key: load(value, OldEntry) async for key, value in _readable(sources, OPEN, partitions)}
@@ -208,7 +208,7 @@ async def _held_by(sources: Sources, reducer: str, page: dict[int, OldEntry]) ->
     return await _ask_all(sources, reducer, GetOpen(jobs), list[Held])
 
 
-async def _open_job(sources: Sources, old: OldEntry, disks: list[Held]) -> OpenJob:
+async def _open_job(sources: Sources, old: OldEntry, disks: list[Held]) -> ImportedJob:
     if sum(disk.is_whole for disk in disks) < majority(len(old.slots)) and not sources.accept_loss:
         raise Unavailable(
             f"an operator: two of the three disks of job {old.id} are lost, so saved reports may be missing. "
@@ -224,7 +224,7 @@ async def _open_job(sources: Sources, old: OldEntry, disks: list[Held]) -> OpenJ
         expect=next((note.expect for note in notes if note.expect is not None), None),
         failures=list({failure for note in notes for failure in note.failures}),
     )
-    return OpenJob(entry, reports, note, max(disk.age_s for disk in disks))
+    return ImportedJob(entry, reports, note, max(disk.age_s for disk in disks))
 
 
 async def _inherited(sources: Sources, spec: Spec) -> list[OldReports]:

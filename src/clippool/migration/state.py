@@ -18,22 +18,24 @@ KEY = job_key(OPEN, 0)
 FORMAT = b"\x02"
 
 
-class State(msgspec.Struct, frozen=True):
+class MigrationState(msgspec.Struct, frozen=True):
     stage: Literal["copying", "verified", "freed"]
     # One cut-off for all reducers, so that replicas agree on which reports have expired.
     expired_before_ms: int = 0
     verified_by: list[str] = []  # the reducers that have read their own copy back
 
 
-def _unpacked(stored: Stored | None) -> State | None:
+def _unpacked(stored: Stored | None) -> MigrationState | None:
     if not stored:
         return None
     if not (data := either_copy(stored.value[len(FORMAT) :])):
         raise Unavailable(f"a sound copy of the ledger's key {KEY.decode()}")
-    return msgspec.msgpack.decode(data, type=State)
+    return msgspec.msgpack.decode(data, type=MigrationState)
 
 
-async def change_state(store: Store, change: Callable[[State | None], State | None]) -> State | None:
+async def change_state(
+    store: Store, change: Callable[[MigrationState | None], MigrationState | None]
+) -> MigrationState | None:
     """Apply `change` until it returns None or changes nothing. Returns the state."""
     [stored] = await store.read([KEY])
     while (changed := change(state := _unpacked(stored))) and changed != state:

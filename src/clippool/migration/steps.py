@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from clippool.ledger.membership import read_membership
 from clippool.ledger.store import PAST_ALL
-from clippool.migration.copying import OpenJob, Sources, copy_closed, copy_open
+from clippool.migration.copying import ImportedJob, Sources, copy_closed, copy_open
 from clippool.migration.disk import (
     GetCounted,
     GetOpen,
@@ -31,7 +31,7 @@ from clippool.migration.disk import (
     shut_out_old_release,
 )
 from clippool.migration.ledger import STARTS, OldLedger, old_ledger
-from clippool.migration.state import State, change_state
+from clippool.migration.state import MigrationState, change_state
 from clippool.model.cluster import Tls
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
@@ -106,7 +106,7 @@ class Migration:
             names, key=lambda name: (name != self._name, node_of(name) != node_of(self._name), name)
         )
 
-    async def _advance(self) -> State:
+    async def _advance(self) -> MigrationState:
         state = await self._change(lambda _: None)
         if state and state.stage != "copying":
             if state.verified_by:
@@ -127,14 +127,14 @@ class Migration:
             raise Unavailable(f"{behind[0] if behind else 'more replicas'} to copy the old jobs")
         return state
 
-    async def _first_state(self) -> State:
+    async def _first_state(self) -> MigrationState:
         if not await self._reducer.ports.store.scan(STARTS, STARTS + PAST_ALL, limit=1):
-            return State("freed")
+            return MigrationState("freed")
         await self._drop_removed_nodes()
         for name in self._everyone():
             await self._ask(name, msgspec.msgpack.encode(Present()), SLOW_POLL_S)
         now_ms = self._reducer.ports.clock.wall_ns() // 10**6
-        return State("copying", now_ms - int(self._reducer.tuning.keep_reports_s * 1000))
+        return MigrationState("copying", now_ms - int(self._reducer.tuning.keep_reports_s * 1000))
 
     async def _drop_removed_nodes(self) -> None:
         """Drop nodes that were removed under 0.3 after a rollback, since 0.3 does not update the partition
@@ -150,7 +150,7 @@ class Migration:
 
         await self._reducer.maps.change(without_them)
 
-    def _with_own_name(self, state: State | None) -> State | None:
+    def _with_own_name(self, state: MigrationState | None) -> MigrationState | None:
         if not state or state.stage != "copying":
             return None
         names, placements = {*state.verified_by, self._name}, self._reducer.maps.current.placements
@@ -158,7 +158,7 @@ class Migration:
         stage = "verified" if is_safe and names.issuperset(self._everyone()) else "copying"
         return replace(state, stage=stage, verified_by=sorted(names))
 
-    async def _copy(self, state: State) -> None:
+    async def _copy(self, state: MigrationState) -> None:
         reducer, current = self._reducer, self._reducer.maps.current
         partitions = {p for placed, some in current.grouped if self._name in placed.reducers for p in some}
         accept_loss = current.accept_loss_before > 0
@@ -174,7 +174,7 @@ class Migration:
         await reducer.driver.durable()
         logger.info("copied and verified %d closed jobs and %d open ones from release 0.3", closed, opened)
 
-    async def _import(self, job: OpenJob) -> None:
+    async def _import(self, job: ImportedJob) -> None:
         self._ages_s[key_of(job.entry.id)] = job.age_s
         await self._reducer.import_open_job(*job)
 
@@ -199,7 +199,7 @@ class Migration:
             logger.error("cannot read the old files: %s", error)
             raise Unavailable(str(error)) from error
 
-    async def _clean_up(self, state: State) -> None:
+    async def _clean_up(self, state: MigrationState) -> None:
         if self._name in state.verified_by:
             await _logging_failure(partial(remove_old_files, self._folder))
         elif old_files(self._folder):
@@ -211,7 +211,7 @@ class Migration:
         while state.stage != "freed":
             await asyncio.sleep(delay_s)
             try:
-                state = await self._change(lambda _: None) or State("freed")
+                state = await self._change(lambda _: None) or MigrationState("freed")
                 if state.stage != "freed":
                     async with self._ledger() as ledger:
                         await ledger.free()

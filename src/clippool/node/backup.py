@@ -28,10 +28,10 @@ from clippool.storage.encoding import CheckedJob, PackedJob, checked
 from clippool.storage.index import Keys
 
 PAGE_JOBS = 1000
-PAGE_SHARDS = 200_000  # of a restore
+PAGE_SHARDS = 200_000  # shards in one page of a restore
 LIST_TIMEOUT_S = 5
-PATIENCE_S = 30  # for reducers that are restarting
-RETRY_S = 0.5
+RESTART_TIMEOUT_S = 30  # for reducers that are restarting
+RESTART_POLL_S = 0.5
 
 Home = tuple[Node, int]
 
@@ -70,12 +70,14 @@ async def back_up(operator: Operator, path: Path) -> Summary:
 class _Backup:
     def __init__(self, operator: Operator, writer: Writer) -> None:
         self._operator, self._writer = operator, writer
-        self._met: Keys = np.zeros(0, np.uint64)  # ascending: the jobs that are saved, or are in `_wanting`
-        self._wanting: set[int] = set()  # the copies so far were bad, or had no reports
+        self._seen: Keys = np.zeros(
+            0, np.uint64
+        )  # ascending: the jobs that are saved, or are in `_incomplete`
+        self._incomplete: set[int] = set()  # the copies so far were bad, or had no reports
         self._open: dict[int, str] = {}
 
     async def run(self) -> Summary:
-        copied: dict[str, set[int]] = {}  # by reducer, the partitions that it speaks for
+        copied: dict[str, set[int]] = {}  # by reducer, the partitions that were copied from it
         give_up_at = None
         while True:
             homes, partition_map = await _cluster(self._operator)
@@ -84,7 +86,7 @@ class _Backup:
             if not short:
                 break
             if give_up_at:
-                await asyncio.sleep(RETRY_S)
+                await asyncio.sleep(RESTART_POLL_S)
             for name, home in homes.items():
                 if name in copied and not any(
                     name in partition_map.placement(p).reducers for p in short - copied[name]
@@ -96,7 +98,7 @@ class _Backup:
                     trouble = str(error)
             if give_up_at and time.monotonic() > give_up_at:
                 raise Unavailable(f"too few replicas of {len(short)} partitions can answer: {trouble}")
-            give_up_at = give_up_at or time.monotonic() + PATIENCE_S
+            give_up_at = give_up_at or time.monotonic() + RESTART_TIMEOUT_S
         return await self._finish([homes[name] for name in copied if name in homes])
 
     async def _copy_from(self, home: Home) -> set[int]:
@@ -109,7 +111,7 @@ class _Backup:
         self._open |= pages[0].open
         keys = np.frombuffer(b"".join(page.keys for page in pages), np.uint64)
         places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
-        is_new = ~np.isin(keys, self._met, assume_unique=True)
+        is_new = ~np.isin(keys, self._seen, assume_unique=True)
         keys, done = keys[is_new][places[is_new].argsort()], 0
         fetching = asyncio.create_task(self._fetch(home, keys[:PAGE_JOBS].tolist()))
         try:
@@ -120,23 +122,23 @@ class _Backup:
                 page = await asyncio.to_thread(_checked, jobs)
                 whole = {k: s.packed for k, s in page.items() if s and not _lacks_reports(self._operator, *s)}
                 self._writer.add(list(whole.values()))
-                self._wanting |= page.keys() - whole.keys()
+                self._incomplete |= page.keys() - whole.keys()
                 done += len(page)
         finally:
             fetching.cancel()
-            self._met = np.sort(np.append(self._met, keys[:done]))
+            self._seen = np.sort(np.append(self._seen, keys[:done]))
         return set(pages[0].partitions).intersection(*(page.partitions for page in pages))
 
     async def _fetch(self, home: Home, keys: list[int]) -> dict[int, PackedJob | None]:
-        """The first of these jobs."""
+        """Export these jobs from one reducer. It may return only the first few."""
         if not keys:
             return {}
         answer = await self._operator.link.call(home[0], Export(home[1], keys), list[PackedJob | None])
         return dict(zip(keys, answer, strict=False))
 
     async def _finish(self, homes: list[Home]) -> Summary:
-        """Look on every reducer for what the first had no good copy of."""
-        summary, wanting = Summary(), sorted(self._wanting)
+        """Ask every reducer for the jobs that have no good copy yet."""
+        summary, wanting = Summary(), sorted(self._incomplete)
         for at in range(0, len(wanting), PAGE_JOBS):
             best = await self._best_copies(homes, wanting[at : at + PAGE_JOBS])
             found = [saved for saved in best.values() if saved]
@@ -146,7 +148,7 @@ class _Backup:
                 s.closed.summary.id for s in found if _lacks_reports(self._operator, *s)
             ]
         keys = np.fromiter(self._open, np.uint64, len(self._open))
-        summary.open = sorted(self._open[key] for key in keys[~np.isin(keys, self._met)].tolist())
+        summary.open = sorted(self._open[key] for key in keys[~np.isin(keys, self._seen)].tolist())
         summary.jobs = self._writer.header.jobs
         return summary
 
@@ -165,7 +167,7 @@ class _Backup:
 
 
 async def restore(operator: Operator, path: Path) -> Summary:
-    """Safe to repeat. It replaces no job, and mends lost reports of those that the cluster already has."""
+    """Safe to repeat. It replaces no job, and repairs lost reports of those that the cluster already has."""
     summary, silent = Summary(), set[str]()
     await backup_ledger.restore(operator.ledger, backup_file.read_ledger(path))
     for page in _pages(backup_file.read(path), summary):
@@ -210,13 +212,13 @@ def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list
 async def _restore_to(
     operator: Operator, homes: dict[str, Home], jobs: list[CheckedJob], silent: set[str]
 ) -> list[Outcome]:
-    """Through any one replica. What that adds to its own archive alone then goes to the others."""
+    """Restore through any one replica, and then repeat on the others whatever it had to repair."""
 
     async def send(name: str, some: list[CheckedJob]) -> list[Outcome]:
         node, index = homes[name]
         return await operator.link.call(node, Restore(index, [saved.packed for saved in some]), list[Outcome])
 
-    give_up_at = time.monotonic() + PATIENCE_S
+    give_up_at = time.monotonic() + RESTART_TIMEOUT_S
     while True:
         failure = Unavailable("a partition has no replica among the cluster's nodes")
         for name in sorted(homes, key=silent.__contains__):
@@ -237,4 +239,4 @@ async def _restore_to(
             return outcomes
         if time.monotonic() > give_up_at:
             raise failure
-        await asyncio.sleep(RETRY_S)
+        await asyncio.sleep(RESTART_POLL_S)

@@ -1,7 +1,7 @@
 """A backup on disk: one SQLite file, with a row for each closed job.
 
-SQLite checks nothing, so each value has a checksum, and the rows are numbered and counted. Damage then costs
-the jobs that it hits, and is never missed.
+SQLite has no checksums, so each value has its own, and the rows are numbered and counted. Damage is then
+always noticed, and costs only the jobs that it hits.
 """
 
 import contextlib
@@ -45,12 +45,12 @@ class Header(msgspec.Struct):
 
 
 def _row(number: int, job: PackedJob) -> list[bytes]:
-    """A value's place is under its checksum, so that none passes for another, or for an empty one."""
+    """Each checksum covers the value's row and column, so a value in the wrong place fails it."""
     return [with_checksum(_PLACE.pack(number, column) + (value or b"")) for column, value in enumerate(job)]
 
 
 def _values(number: int, row: Sequence[bytes | None]) -> Iterator[bytes | None]:
-    """None for a damaged one."""
+    """The row's values, with None for a damaged one."""
     for column, stored in enumerate(row):
         data = verified(stored or b"") or b""
         yield data[_PLACE.size :] if data.startswith(_PLACE.pack(number, column)) else None
@@ -87,7 +87,7 @@ def writing(path: Path) -> Iterator[Writer]:
 
 
 def _header(path: Path, db: sqlite3.Connection) -> Header | None:
-    """None in format 1."""
+    """The backup's header, or None for format 1, which has none."""
     [(application,)], [(version,)] = db.execute("PRAGMA application_id"), db.execute("PRAGMA user_version")
     if application != APPLICATION_ID:
         raise Invalid(f"{path} is not a clippool backup")
@@ -112,7 +112,8 @@ def read(path: Path) -> Iterator[CheckedJob | None]:
         if not (header := _header(path, db)):
             yield from _read_format_1(db)
             return
-        values = ", ".join(f"CAST({column} AS BLOB)" for column in PackedJob._fields)  # rot can change a type
+        # Corruption can change a type.
+        values = ", ".join(f"CAST({column} AS BLOB)" for column in PackedJob._fields)
         query = f"SELECT {values} FROM jobs WHERE number = ?"
         for number in range(1, header.jobs + 1):
             try:

@@ -41,7 +41,7 @@ def _time_of(value: bytes | None) -> int:
 
 
 async def _restore_verdict(ledger: Store, worker: bytes, saved: dict[bytes, bytes]) -> None:
-    """The latest record of this worker stands, whether the backup or the cluster has it."""
+    """Keep the later of the backup's and the cluster's records for this worker."""
     keys = [VERDICTS + worker, CLEARED + worker]
     latest = max(keys, key=lambda key: _time_of(saved.get(key)))
     found = await ledger.read(keys)

@@ -89,7 +89,7 @@ class Config:
         )
 
     def certified_names(self) -> set[str]:
-        """Of every node that the cluster has had."""
+        """The names of every node that the cluster has ever had."""
         return {path.stem.removeprefix("node-") for path in self.ca.parent.glob("node-*.pem")}
 
     def describe(self, node: Node) -> dict[str, str]:
@@ -186,7 +186,7 @@ def check_node(node: Node, others: Sequence[Node], tls: bool) -> None:
 
 
 def default_reducers(nodes_on_machine: int) -> int:
-    """One for each core, since etcd has next to nothing to do."""
+    """One reducer for each core, since etcd needs almost no CPU."""
     return max(1, min(MAX_DEFAULT_REDUCERS, len(os.sched_getaffinity(0)) // nodes_on_machine))
 
 

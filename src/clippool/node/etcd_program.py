@@ -32,7 +32,7 @@ class Etcd(NamedTuple):
 
 
 def usable() -> list[Etcd]:
-    """The one on PATH, and then those in our cache, the newest first."""
+    """The etcd programs that can run: the one on PATH, then those in our cache, newest first."""
     on_path = _examine(shutil.which("etcd"))
     cached = filter(None, map(_examine, etcd_install.installed()))
     found = [*filter(None, [on_path]), *sorted(cached, key=lambda etcd: etcd.version, reverse=True)]
@@ -88,7 +88,7 @@ def ledger_version(folder: Path) -> Version | None:
 
 
 def choose(programs: list[Etcd], ledger: Version | None, last_run: Version | None) -> Etcd | str:
-    """The first that fits the ledger, or why none does."""
+    """The first etcd that can open the ledger, or the reason why none can."""
     for etcd in programs:
         if not etcd_versions.why_unfit(etcd.version, ledger, last_run):
             return etcd
@@ -97,7 +97,7 @@ def choose(programs: list[Etcd], ledger: Version | None, last_run: Version | Non
 
 
 def environment() -> dict[str, str]:
-    """etcd would take flags from `ETCD_*`, and send its peers' traffic through a proxy."""
+    """The environment without `ETCD_*`, which etcd would take as flags, and without proxies."""
     one_thread = {"GOMAXPROCS": "1"}  # it has little to do, and more threads only wake each other
     return one_thread | {
         k: v for k, v in os.environ.items() if not (k.startswith("ETCD_") or k.lower().endswith("_proxy"))
@@ -109,7 +109,7 @@ def command(
 ) -> list[str]:
     """`members` and `state` ("new" or "existing") matter only while `folder` holds no log."""
     tls, tuning = config.tls(node.name), config.settings.tuning
-    # A peer is known by our authority's signature: its source address may be any of its own, or a NAT's.
+    # Peers are identified by certificate, not by source address, which a NAT may change.
     any_source = ("experimental-" if etcd.version < (3, 6) else "") + "peer-skip-client-san-verification"
     flags: dict[str, object] = {
         "name": node.name,

@@ -4,8 +4,8 @@ Version = tuple[int, ...]
 
 OLDEST = (3, 4, 14)
 NEWEST_MINOR = (3, 7)  # whose log `wal` is known to read
-_SAFE_STEP_TO_3_6 = (3, 5, 26)  # it mends the list of members that 3.6 goes by
-FRESH = _SAFE_STEP_TO_3_6  # stands for the last run of a member that has no data yet
+_SAFE_STEP_TO_3_6 = (3, 5, 26)  # it repairs the member list that 3.6 relies on
+FRESH = _SAFE_STEP_TO_3_6  # a member with no data counts as last run by this version
 
 
 def text(version: Version) -> str:
@@ -23,7 +23,7 @@ def why_refused(version: Version) -> str | None:
 
 
 def is_for_production(version: Version) -> bool:
-    """By etcd's own minimum. The faults of the earlier 3.4 releases are in calls that we do not make."""
+    """Whether it meets etcd's own minimum. Earlier 3.4 releases' faults are in calls that we do not make."""
     return version >= (3, 4, 22)
 
 

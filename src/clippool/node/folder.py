@@ -47,7 +47,7 @@ class DataFolder:
         try:
             saved = read_json(self.path / "known.json", Known)
         except Invalid:
-            self.remember()  # the other nodes will say again what a lost file said
+            self.remember()  # start afresh; the other nodes will supply what the file held
             return
         if saved.cluster_id != config.settings.id:
             raise Conflict(f"{self.path} holds the data of another cluster: move it away")
@@ -84,7 +84,7 @@ class DataFolder:
                 self._written = reason
 
     def _write_waiting(self, reason: str | None) -> None:
-        """The file is renamed and never deleted, so it can appear on a full disk, if only empty."""
+        """The file is renamed and never deleted, so that it can appear, if only empty, on a full disk."""
         path, spare = self.path / WAITING_FILE, self.path / f"{WAITING_FILE}.partial"
         self._written = ""
         if reason is None:

@@ -32,11 +32,11 @@ class Roster(msgspec.Struct, frozen=True):
     voters: list[Node]
 
 
-class Report(msgspec.Struct, frozen=True, kw_only=True):
+class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     """What a supervisor says of its member."""
 
     roster: Roster
-    claimed: bool = False  # its etcd runs, or may be about to
+    claimed: bool = False  # its etcd is running, or may be about to start
     led: bool = False  # its etcd follows a leader, leads, or is too slow to say; the log is then not read
     position: tuple[int, int] = (0, 0)  # the term and index of its last entry
     damaged: bool = False
@@ -57,14 +57,15 @@ class Wait(NamedTuple):
     reason: str
 
 
-def newest_roster(reports: Mapping[str, Report]) -> Roster:
+def newest_roster(reports: Mapping[str, MemberReport]) -> Roster:
     return max((report.roster for report in reports.values()), key=lambda roster: roster.index)
 
 
 def decide(
-    me: str, reports: Mapping[str, Report], forced_without: Collection[str] | None = None
+    me: str, reports: Mapping[str, MemberReport], forced_without: Collection[str] | None = None
 ) -> Start | Wait:
-    """`reports` includes our own. `forced_without` is an operator's word to go on without those nodes."""
+    """Whether this member may start. `reports` includes its own. `forced_without` is the nodes that an
+    operator has said to go on without."""
     if any(report.led for name, report in reports.items() if name != me):
         return Start.JOIN
     roster = newest_roster(reports)
@@ -80,7 +81,7 @@ def decide(
     return _resume(me, present, len(voters) // 2 + 1, forced=forced_without is not None)
 
 
-def _found(me: str, founders: Mapping[str, Report], roster: Roster) -> Start | Wait:
+def _found(me: str, founders: Mapping[str, MemberReport], roster: Roster) -> Start | Wait:
     """A new etcd first calls its peers, lowest address first, and waits a second for one that is starting."""
     first = min(roster.voters, key=lambda node: node.address(node.ledger_peer_port)).name
     if me == first or founders[first].sound:
@@ -88,7 +89,7 @@ def _found(me: str, founders: Mapping[str, Report], roster: Roster) -> Start | W
     return Wait(f"founding the ledger: {first} goes first")
 
 
-def _resume(me: str, present: Mapping[str, Report], quorum: int, forced: bool) -> Start | Wait:
+def _resume(me: str, present: Mapping[str, MemberReport], quorum: int, forced: bool) -> Start | Wait:
     mine = present[me]
     lost = {name for name, report in present.items() if not report.sound}
     if mine.position < max(report.position for report in present.values()):
@@ -100,7 +101,7 @@ def _resume(me: str, present: Mapping[str, Report], quorum: int, forced: bool) -
         return Start.RESUME
     running = [report for name, report in present.items() if report.claimed and name != me]
     behind = sum(report.position < furthest for report in running)
-    # An empty member needs a running one to copy from, and goes only if a quorum cannot form without it.
+    # An empty member needs a running one to copy from, and starts only if a quorum needs it.
     needed = mine.sound or (len(present) - len(lost) < quorum and len(running) > behind)
     if needed and behind + 1 < quorum:
         return Start.RESUME

@@ -22,7 +22,7 @@ from clippool.node.config import Config
 from clippool.node.etcd_program import Etcd
 from clippool.node.etcd_versions import Version
 from clippool.node.folder import DataFolder
-from clippool.node.guard import Report, Roster, Start, Wait
+from clippool.node.guard import MemberReport, Roster, Start, Wait
 from clippool.node.link import Link
 
 log = logging.getLogger(__name__)
@@ -64,13 +64,13 @@ class LedgerProcess:
         log.warning("an operator lets the ledger start with what is left", extra={"gone": gone})
         self._forced_without = (gone, time.monotonic() + FORCED_START_LASTS_S)
 
-    async def report(self) -> Report:
+    async def report(self) -> MemberReport:
         if self._serving:
             status = await self._serving.status()
             if status is None or status.leader:
-                return Report(roster=self._folder.known.roster, claimed=True, led=True)
+                return MemberReport(roster=self._folder.known.roster, claimed=True, led=True)
         own = await self._read_log()
-        return Report(
+        return MemberReport(
             roster=self._folder.known.roster,
             claimed=self._claimed,
             position=own.position,
@@ -99,7 +99,8 @@ class LedgerProcess:
                 return outcome
             self._claimed = False
             self._folder.set_waiting(outcome.reason if outcome else None)
-            await asyncio.sleep(poll_s * random.uniform(0.5, 1.5))  # two that raced must not keep step
+            # Jitter, so that two that raced do not race again.
+            await asyncio.sleep(poll_s * random.uniform(0.5, 1.5))
             poll_s = min(MAX_POLL_S, poll_s * 1.1)
 
     async def _plan_start(self) -> Launch | Wait | None:
@@ -142,7 +143,8 @@ class LedgerProcess:
     async def _choose_etcd(self, others: Version | None) -> Wait | None:
         """`others` is the oldest minor version among the members that run without this one."""
         own = await asyncio.to_thread(etcd_program.ledger_version, self._folder.ledger)
-        if own and others and own > others:  # the ledger is never ahead of a member, so that digit has rotted
+        # The ledger is never ahead of a member, so the stored version is corrupt.
+        if own and others and own > others:
             self._folder.set_ledger_aside("they give a version that the ledger has not reached")
             own = None
         last_run = self._folder.known.etcd if own else etcd_versions.FRESH
@@ -177,28 +179,28 @@ class LedgerProcess:
             if unfit := await self._choose_etcd(min(running_at)):
                 return unfit
             index = leader.status.raftAppliedIndex
-            seats = await ledger.seats()
-            self._folder.adopt(Roster(index, [seat.node for seat in seats if not seat.learner]))
-            seat, own = admin.member_of(self._node, seats), await self._read_log()
-            if seat and not seat.learner:
+            infos = await ledger.list_members()
+            self._folder.adopt(Roster(index, [info.node for info in infos if not info.learner]))
+            info, own = admin.member_of(self._node, infos), await self._read_log()
+            if info and not info.learner:
                 # A leader remembers how far this member's log went, and would commit entries that it lacks.
                 await ledger.change_leader()
                 is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
-                if is_bad or own.member_id != seat.id:
+                if is_bad or own.member_id != info.id:
                     self._folder.set_ledger_aside(
                         "they are damaged or outdated, and the others hold everything"
                     )
             else:
                 nodes = await self._read_nodes(ledger)
-                if seat:
-                    await ledger.remove(seat.id)
+                if info:
+                    await ledger.remove(info.id)
                 self._folder.set_ledger_aside("they belong to a member that was removed")
                 if not any(node.name == self._node.name and node.ledger for node in nodes):
                     return None
                 await ledger.add_learner(self._node)
-                seats = await ledger.seats()
-        mine = admin.member_of(self._node, seats)
-        return Launch([self._node if seat is mine else seat.node for seat in seats])
+                infos = await ledger.list_members()
+        mine = admin.member_of(self._node, infos)
+        return Launch([self._node if info is mine else info.node for info in infos])
 
     async def _read_nodes(self, ledger: admin.LedgerAdmin) -> list[Node]:
         membership, revision = await ledger.membership(self._folder.known.nodes)
@@ -207,7 +209,7 @@ class LedgerProcess:
         return membership.nodes
 
     async def _run_etcd(self, launch: Launch) -> bool:
-        """True if we can vouch for the log: etcd was killed under our eyes, and its disk stayed as it was."""
+        """Run etcd. True if its log can be trusted: we saw it killed, and its disk has not changed since."""
         self._folder.set_waiting("this node's ledger member is catching up")
         if self._config.settings.tls and not etcd_versions.is_for_production(self._etcd.version):
             log.warning("%s is below etcd's minimum for production: run `clippool etcd`", self._etcd.path)
@@ -257,7 +259,7 @@ class LedgerProcess:
             await asyncio.sleep(WATCH_EVERY_S if caught_up else FIRST_POLL_S)
 
     async def _scrub(self, child: asyncio.subprocess.Process) -> None:
-        """Ends a member that differs from the rest. It then joins with a copy of theirs."""
+        """Stop this member if its data differs from the others'. It then rejoins with a copy of theirs."""
         node, wait_s = msgspec.structs.replace(self._node, ledger=True), WATCH_EVERY_S
         while not self._has_rotted:
             await asyncio.sleep(wait_s)
@@ -276,8 +278,8 @@ class LedgerProcess:
             async with admin.connect(self._folder.known.roster.voters, self._tls) as ledger:
                 await ledger.promote(own_id)
             return
-        seats = await admin.members_known_to(member)
-        self._folder.adopt(Roster(status.raftAppliedIndex, [seat.node for seat in seats if not seat.learner]))
+        infos = await admin.members_known_to(member)
+        self._folder.adopt(Roster(status.raftAppliedIndex, [info.node for info in infos if not info.learner]))
         # etcd refuses writes from when it passes its quota until told otherwise, even if the quota is raised.
         if status.errors and status.dbSize < 0.9 * self._config.settings.tuning.ledger_quota_bytes:
             disarm = rpc.AlarmRequest(action=rpc.AlarmRequest.DEACTIVATE, memberID=own_id, alarm=rpc.NOSPACE)

@@ -14,7 +14,7 @@ import msgspec
 
 from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
-from clippool.node.guard import Report
+from clippool.node.guard import MemberReport
 from clippool.server import supervised
 from clippool.wire.frames import LENGTH, with_length
 from clippool.wire.sockets import tls_context
@@ -30,11 +30,11 @@ T = TypeVar("T")
 
 
 class Ask(msgspec.Struct, tag="ask"):
-    """Answered with a `Report`."""
+    """Answered with a `MemberReport`."""
 
 
 class ForceStart(msgspec.Struct, tag="waive"):
-    """Start the ledger with what is left, without these nodes. Answered with a `Report`."""
+    """Start the ledger with what is left, without these nodes. Answered with a `MemberReport`."""
 
     gone: list[str]
 
@@ -87,13 +87,13 @@ class Link:
 
     async def reports(
         self, nodes: Iterable[Node], request: Ask | ForceStart | None = None
-    ) -> dict[str, Report]:
+    ) -> dict[str, MemberReport]:
         """By name, from those that answer."""
-        answers: dict[str, Report] = {}
+        answers: dict[str, MemberReport] = {}
 
         async def ask(node: Node) -> None:
             with contextlib.suppress(Unavailable):
-                answers[node.name] = await self.call(node, request or Ask(), Report, REPORT_TIMEOUT_S)
+                answers[node.name] = await self.call(node, request or Ask(), MemberReport, REPORT_TIMEOUT_S)
 
         await asyncio.gather(*map(ask, nodes))
         return answers

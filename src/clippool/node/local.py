@@ -67,7 +67,7 @@ class LocalCluster:
         try:
             for node in self.config.nodes:
                 if node.host == LOOPBACK and not self.is_running(node.name):
-                    check_ports(node)  # or another cluster's answers would pass for ours
+                    check_ports(node)  # or the health check could be answered by another cluster
             self.start(*self.names)
             self.wait_healthy()
         except BaseException:

@@ -21,8 +21,8 @@ from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap, node_of
 
 POLL_EVERY_S = 0.2
-NEWS_TAKES_S = 2.5  # for every reducer to read a change of membership, and to say what follows from it
-LEDGER_PATIENCE_S = 20  # operators act while nodes fail, and a long backup should outlast an election
+PROPAGATION_S = 2.5  # for every reducer to read a change of membership, and to report its new state
+LEDGER_TIMEOUT_S = 20  # operators act while nodes fail, and a long backup should outlast an election
 MAX_LEDGER_MEMBERS = 7
 
 Check = Callable[[], Awaitable[str | None]]
@@ -94,7 +94,7 @@ class Operator:
                     return "a reducer to start"
                 left = _partitions_on(partition_map, name)
                 return (
-                    f"{left} partitions to move off {name}{_holdup(await client.cluster(), name)}"
+                    f"{left} partitions to move off {name}{_waiting_for(await client.cluster(), name)}"
                     if left
                     else None
                 )
@@ -114,33 +114,33 @@ class Operator:
             spares = await self.link.reports(node for node in nodes if not node.ledger and not node.draining)
             if len(members) < MIN_NODES or (find(nodes, name).ledger and len(members) % 2 == 0):
                 members += [successor] if successor else sorted(spares)[:1]
-            await self.seat(members)
+            await self.set_members(members)
         await self._change_nodes(lambda nodes: [node for node in nodes if node.name != name])
 
-    async def seat(self, names: Collection[str]) -> None:
+    async def set_members(self, names: Collection[str]) -> None:
         """Makes these nodes the ledger's members. Each newcomer's supervisor adds its own member."""
         nodes = await self.nodes()
         wanted = [find(nodes, name) for name in dict.fromkeys(names)]
         if not MIN_NODES <= len(wanted) <= MAX_LEDGER_MEMBERS:
             raise Invalid(f"the ledger needs {MIN_NODES} to {MAX_LEDGER_MEMBERS} members, not {len(wanted)}")
-        seats = await self.ledger.seats()
+        infos = await self.ledger.list_members()
         leaving = [
-            node for node in nodes if node.name not in names and (node.ledger or admin.member_of(node, seats))
+            node for node in nodes if node.name not in names and (node.ledger or admin.member_of(node, infos))
         ]
         running = await self.link.reports(nodes)
         if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
             raise Unavailable(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
         # etcd takes no new member while it has a dead one. Live ones stay until their successors vote.
-        await self._unseat([node for node in leaving if node.name not in running])
+        await self._drop_members([node for node in leaving if node.name not in running])
         await self._change_nodes(lambda nodes: _with(nodes, names, ledger=True))
 
-        async def seated() -> str | None:
-            voters = [seat for seat in await self.ledger.seats() if not seat.learner]
+        async def all_vote() -> str | None:
+            voters = [info for info in await self.ledger.list_members() if not info.learner]
             late = [node.name for node in wanted if not admin.member_of(node, voters)]
             return f"{', '.join(late)} to join the ledger" if late else None
 
-        await self._until(seated)
-        await self._unseat([node for node in leaving if node.name in running])
+        await self._until(all_vote)
+        await self._drop_members([node for node in leaving if node.name in running])
 
     async def wait_for_replicas(self) -> None:
         """Until each partition has as many as the ledger's size calls for, with all of its jobs."""
@@ -166,7 +166,7 @@ class Operator:
         await change_map(self.ledger, lambda latest: latest.give_up(gone).accept_loss())
 
     async def recover(self, gone: list[str]) -> None:
-        """Starts the ledger if it waits, and gives up the seats and the disks of the `gone`."""
+        """Start the ledger if it is waiting, and give up the ledger members and the disks of `gone`."""
         reports = await self.link.reports(self.config.nodes)
         if not reports:
             raise Unavailable("no node answers: start the ones that are left first")
@@ -179,12 +179,12 @@ class Operator:
             leaving = [find(nodes, name) for name in gone]
             if running := await self.link.reports(leaving):
                 raise Invalid(f"--without must name only nodes that are gone, and {min(running)} answers")
-            await self._remove_seats(leaving)
+            await self._remove_from_etcd(leaving)
         if gone:
             await self._until(partial(self._give_up, gone))
 
-    async def _start_ledger(self, reports: dict[str, guard.Report], gone: list[str]) -> None:
-        """From the furthest log that is left."""
+    async def _start_ledger(self, reports: dict[str, guard.MemberReport], gone: list[str]) -> None:
+        """Force the ledger to start from the furthest log that is left."""
         voters = guard.newest_roster(reports).voters
         silent = [node for node in voters if node.name not in reports]
         if {node.name for node in silent} != set(gone):
@@ -197,26 +197,26 @@ class Operator:
         await self.link.reports([node for node in voters if node not in silent], ForceStart(gone))
         self.ledger.set_nodes(voters)
         # Their logs may hold entries that the ledger now goes on without, so they must come back empty.
-        await self._remove_seats(silent)
+        await self._remove_from_etcd(silent)
 
     async def _give_up(self, gone: list[str]) -> None:
-        """Until then, a replica that restarts waits for these nodes."""
+        """Mark these nodes as given up. Until then, a replica that restarts waits for them."""
         reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
         await change_map(self.ledger, lambda latest: latest.give_up(reducers))
 
-    async def _unseat(self, leaving: list[Node]) -> None:
+    async def _drop_members(self, leaving: list[Node]) -> None:
         if leaving:
             await self._change_nodes(
                 lambda nodes: _with(nodes, [node.name for node in leaving], ledger=False)
             )
-            await asyncio.sleep(NEWS_TAKES_S)
-            await self._remove_seats(leaving)
+            await asyncio.sleep(PROPAGATION_S)
+            await self._remove_from_etcd(leaving)
 
-    async def _remove_seats(self, leaving: list[Node]) -> None:
+    async def _remove_from_etcd(self, leaving: list[Node]) -> None:
         async def removed() -> None:
-            seats = await self.ledger.seats()
-            for seat in filter(None, (admin.member_of(node, seats) for node in leaving)):
-                await self.ledger.remove(seat.id)
+            infos = await self.ledger.list_members()
+            for info in filter(None, (admin.member_of(node, infos) for node in leaving)):
+                await self.ledger.remove(info.id)
 
         await self._until(removed)
         await self.nodes()
@@ -249,7 +249,7 @@ class Operator:
 @contextlib.asynccontextmanager
 async def operate(config: Config, say: Callable[[str], None], timeout_s: float) -> AsyncIterator[Operator]:
     async with admin.connect(config.nodes, config.tls()) as ledger:
-        ledger.give_up_after_s = LEDGER_PATIENCE_S
+        ledger.give_up_after_s = LEDGER_TIMEOUT_S
         yield Operator(config, ledger, say, timeout_s)
 
 
@@ -266,7 +266,7 @@ def _with(nodes: list[Node], names: Collection[str], **changes: bool) -> list[No
 
 
 def _partitions_on(partition_map: PartitionMap, node: str) -> int:
-    """Those that need its disk, or are still meant for it."""
+    """How many partitions need this node's disk, or still have it as a target."""
     return sum(
         len(partitions)
         for placement, partitions in partition_map.grouped
@@ -275,8 +275,8 @@ def _partitions_on(partition_map: PartitionMap, node: str) -> int:
     )
 
 
-def _holdup(view: ClusterView, leaving: str) -> str:
-    """One that asks for the operator says the most."""
+def _waiting_for(view: ClusterView, leaving: str) -> str:
+    """What the cluster is waiting for. A reason that needs the operator comes first."""
     others = [reducer for reducer in view.reducers if reducer.node != leaving]
     states = [f"{one.name} waits for {one.waiting_for}" for one in others if one.live and one.waiting_for]
     states += [f"{one.name} is down" for one in others if not one.live]

@@ -25,7 +25,7 @@ def reserve_block_of(port: int) -> socket.socket | None:
 
 
 def reserve_free_block() -> tuple[int, socket.socket]:
-    """With its first port."""
+    """Reserve a free block, and also return its first port."""
     for first in random.SystemRandom().sample(BLOCKS, len(BLOCKS)):
         if reservation := reserve_block_of(first):
             try:

@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 
 STOP_TIMEOUT_S = 5
 ANSWER_TIMEOUT_S = 20
-RETRY_S = 0.05
+RESTART_POLL_S = 0.05
 # On huge pages, a large job's reports copy far faster. With one arena, threads reuse freed memory.
 ALLOCATOR = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1"}
 
@@ -50,10 +50,10 @@ class ReducerProcess:
         name = f"reducer {self._index}"
         try:
             async with asyncio.timeout(ANSWER_TIMEOUT_S), self._turn:
-                if self._exchange:  # its caller may have given up, but its answer still comes first
+                if self._exchange:  # read the previous answer first, even if its caller has given up
                     await asyncio.wait([self._exchange])
                 while not (answer := await self._try(request)):
-                    await asyncio.sleep(RETRY_S)
+                    await asyncio.sleep(RESTART_POLL_S)
         except TimeoutError:
             raise Unavailable(f"{name} did not answer within {ANSWER_TIMEOUT_S} s") from None
         return answer

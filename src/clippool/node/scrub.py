@@ -1,4 +1,4 @@
-"""Finds a ledger member whose database has rotted, by comparing it with the others'."""
+"""Finds a ledger member whose database is corrupt, by comparing it with the others'."""
 
 from clippool.ledger import admin
 from clippool.ledger.membership import UNCHECKED, pack_membership, unpack_membership
@@ -9,7 +9,7 @@ MAX_KEYS = 5_000  # far more than a ledger has, but for an older release's jobs 
 
 
 async def differs_from_the_rest(node: Node, voters: list[Node], tls: Tls) -> bool:
-    """Raises `Unavailable` unless two other members agree. A change meanwhile proves nothing."""
+    """Raises `Unavailable` unless two other members agree, and the ledger did not change meanwhile."""
     others = [voter for voter in voters if voter.name != node.name]
     if len(others) < 2:
         return False

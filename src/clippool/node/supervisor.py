@@ -35,7 +35,7 @@ def run(config: Config, name: str) -> None:
 
 
 def check_ports(node: Node) -> None:
-    """Reducers share the client port, so they would not notice another cluster's on it."""
+    """Check that the ports are free. Reducers use SO_REUSEPORT, so they would not notice a clash."""
     family = socket.AF_INET6 if ":" in node.listen_host else socket.AF_INET
     for port in range(node.port, node.reducer_port(node.reducers)):
         try:
@@ -86,5 +86,5 @@ async def _follow(config: Config, node: Node, folder: DataFolder) -> None:
 
 
 def _nodes_to_try(config: Config, folder: DataFolder) -> list[Node]:
-    """Either the config or the data folder may be the older."""
+    """The nodes of both the config and the data folder, since either may be out of date."""
     return list({node.name: node for node in (*config.nodes, *folder.known.nodes) if node.ledger}.values())

@@ -10,7 +10,7 @@ from clippool.ledger.tokens import Tokens, change_tokens, revocation_key
 from clippool.model.cluster import Role
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.tokens import MAX_TOKENS, NamedToken, check_name, digest
-from clippool.node.operations import NEWS_TAKES_S
+from clippool.node.operations import PROPAGATION_S
 
 
 async def listed(ledger: Store) -> Tokens:
@@ -35,7 +35,7 @@ async def add(ledger: Store, name: str, roles: list[str]) -> str:
         return tokens | {name: made}
 
     await change_tokens(ledger, with_it)
-    await asyncio.sleep(NEWS_TAKES_S)
+    await asyncio.sleep(PROPAGATION_S)
     return token
 
 
@@ -44,4 +44,4 @@ async def revoke(ledger: Store, name: str) -> None:
         raise NotFound(f"no token is named {name!r}")
     await ledger.commit(Txn({revocation_key(token): 0}, {revocation_key(token): b""}))
     await change_tokens(ledger, lambda tokens: {other: one for other, one in tokens.items() if other != name})
-    await asyncio.sleep(NEWS_TAKES_S)
+    await asyncio.sleep(PROPAGATION_S)

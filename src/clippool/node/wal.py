@@ -31,7 +31,8 @@ class Log(NamedTuple):
     member_id: int = 0
     damaged: bool = False  # entries that may have been acknowledged are unreadable
     bad_tail: tuple[Path, int] | None = None  # the segment and offset from which nothing is readable
-    unknown_type: int = 0  # of a whole record that this module cannot place. It is no torn tail to cut
+    # The type of a sound record that this module does not know; it must not be cut as torn.
+    unknown_type: int = 0
 
 
 def read(folder: Path) -> Log:
@@ -55,7 +56,7 @@ def read(folder: Path) -> Log:
 
 
 def version(folder: Path) -> object | None:
-    """Differs after any change to the log. None if it changed too lately for file times to show another."""
+    """A value that changes with the log. None if the last change is too recent for file times to tell."""
     try:
         times = {path: path.stat().st_ctime for path in folder.glob("member/wal/*.wal")}
     except OSError:
@@ -64,7 +65,7 @@ def version(folder: Path) -> object | None:
 
 
 def cut_bad_tail(log: Log) -> None:
-    """etcd mends some torn tails, and refuses to start on others."""
+    """Cut off a torn tail, since etcd repairs only some of them, and refuses to start on others."""
     if log.bad_tail:
         path, offset = log.bad_tail
         for later in path.parent.glob("*.wal"):
@@ -123,7 +124,7 @@ def _records(file: BinaryIO) -> Iterator[tuple[int, bytes, int]]:
 
 
 def _written_after(file: BinaryIO, offset: int) -> bytes:
-    """A segment is set aside whole, so most of what follows its last record is zeros or a hole."""
+    """A segment is preallocated, so most of what follows its last record is zeros or a hole."""
     descriptor, at, end = file.fileno(), offset, offset
     os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)  # reading ahead would turn the hole into data
     try:

@@ -20,7 +20,7 @@ from clippool.simulate.processes import receive, sleep_until, wait_for_start
 from clippool.simulate.schedule import Block, blocks_of
 from clippool.simulate.senders import FirstStreamSender, JsonSender, Receipts, SdkSender, Sender
 from clippool.simulate.strain import BusyMeter, histogram, percentiles_in
-from clippool.simulate.workload import PATIENCE_S, Ints, Workload, worker_name
+from clippool.simulate.workload import RESULT_TIMEOUT_S, Ints, Workload, worker_name
 
 MAX_PREPARED_BYTES = 96 * 2**20  # a longer run makes the rest as it goes, in a thread
 BLOCKS_AHEAD = 2  # no more, so that the reports of refused jobs need not be made at all
@@ -81,7 +81,7 @@ async def run_workers(parent: Connection, load: Workload, workers: Ints, accepta
 
     async def send_all() -> None:
         await generator.send_all(start_at)
-        await generator.drain(PATIENCE_S)
+        await generator.drain(RESULT_TIMEOUT_S)
         parent.send("sent")
 
     async with asyncio.TaskGroup() as group:

@@ -35,14 +35,14 @@ METRICS = [f"m{number:02}" for number in range(MAX_METRICS)]  # of one half-repo
 READERS, PEEKERS, CLIENTS_THAT_NEVER_READ, STALLED_STREAMS = 6, 2, 25, 200
 WORKERS, BATCH_BYTES = 50, 2**19
 PAUSE_S = 1
-PATIENCE_S = 300
+TIMEOUT_S = 300
 
 
 async def run_neighbours(parent: Connection, load: Workload, folder: Path | None) -> Counter[str]:
     """Keeps at it until the parent says anything. Returns what they got done. Restores need `folder`."""
     logging.getLogger("clippool.reporter").disabled = True
     access = Access.of(None, None, None)
-    async with AsyncClient(timeout=PATIENCE_S) as client, aiohttp.ClientSession() as http:
+    async with AsyncClient(timeout=TIMEOUT_S) as client, aiohttp.ClientSession() as http:
         crowd = _Neighbours(load, client, http, access)
         await crowd.prepare(folder)
         await wait_for_start(parent)
@@ -123,7 +123,7 @@ class _Neighbours:
 
     async def run_job(self, _: Address | None) -> None:
         await self._report(job := await self._submit(), MAX_SHARDS)
-        await self._client.job(job).result(PATIENCE_S)
+        await self._client.job(job).result(TIMEOUT_S)
         self.open.remove(job)
         self._closed = job
         self.done["million-shard jobs final"] += 1
@@ -182,7 +182,7 @@ class _Neighbours:
         await self._hold(address, upgrade_request(address.host, self._token) + almost_whole)
 
     async def _hold(self, address: Address, opening: bytes) -> None:
-        """Says its piece, and then neither reads nor writes until the node hangs up."""
+        """A stalled client: it sends its bytes, then neither reads nor writes until the node hangs up."""
         _, writer = await asyncio.open_connection(address.host, address.port, ssl=address.tls)
         with contextlib.closing(writer):
             self.done["stalled connections"] += 1

@@ -38,7 +38,7 @@ from clippool.simulate.processes import Child, allow_many_connections
 from clippool.simulate.strain import percentiles_in, why_starved
 from clippool.simulate.team import Outcome, Played, run_team
 from clippool.simulate.unfinished import Fate, find_fates
-from clippool.simulate.workload import PATIENCE_S, SLOWDOWN, Ints, Workload
+from clippool.simulate.workload import RESULT_TIMEOUT_S, SLOWDOWN, Ints, Workload
 
 DEFAULT_PROCESSES = 6
 JOBS_PER_WORKERS_PROCESS_S, BATCHES_PER_WORKERS_PROCESS_S = 75, 5000  # each is about half of a core
@@ -298,7 +298,7 @@ def _until_sent(load: Workload, generators: list[Child], start_at: float) -> lis
         while busy and (ready := multiprocessing.connection.wait(busy, max(until - time.monotonic(), 0))):
             busy.difference_update(ready)
 
-    wait(start_at + load.span_s + 2 * load.map_s + (0 if load.map_s else PATIENCE_S))
+    wait(start_at + load.span_s + 2 * load.map_s + (0 if load.map_s else RESULT_TIMEOUT_S))
     with Client() as client:
         if not busy or not client.cluster().open_jobs:  # or every part would ask after every job
             return []

@@ -20,7 +20,7 @@ from clippool.wire.frames import LENGTH, with_length
 MAX_BATCH_BYTES = 10_000 * PACKED.size
 FIRST_REPORTS_TAG = 1  # of a frame of `PACKED` rows, which only release 0.3.0 takes
 TIMEOUT_S = 2.0
-RETRY_S = 0.05
+RESEND_S = 0.05
 NAMING_BYTES = 16  # the job, shard and attempt, with which both layouts begin
 
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
@@ -194,7 +194,7 @@ class _SocketSender(Sender, asyncio.Protocol):
 
     async def _reconnect(self) -> None:
         while not self._transport:
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(RESEND_S)
             with contextlib.suppress(Unavailable):
                 await self.connect()
 

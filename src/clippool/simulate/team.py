@@ -21,7 +21,7 @@ from clippool.simulate.planner import Planner
 from clippool.simulate.processes import TIMER_GRAIN_S, wait_for_start
 from clippool.simulate.schedule import BLOCK_S, MapPhase
 from clippool.simulate.strain import BusyMeter, histogram
-from clippool.simulate.workload import PATIENCE_S, Ints, Workload
+from clippool.simulate.workload import RESULT_TIMEOUT_S, Ints, Workload
 
 CONNECTIONS = 12  # so that waiting clients are spread over the reducers
 MAX_EARLY_SUBMITS = 64
@@ -182,7 +182,7 @@ class _Team:
     async def _mind(self, job: int, phase: MapPhase, limit: asyncio.Timeout) -> None:
         """Once the clock has started: bounds the wait, and calls `close` on time."""
         start_at = await asyncio.shield(self.start_at)
-        left_s = start_at + phase.end_s + PATIENCE_S - time.monotonic()
+        left_s = start_at + phase.end_s + RESULT_TIMEOUT_S - time.monotonic()
         limit.reschedule(asyncio.get_running_loop().time() + left_s)
         if self._load.close != "inferred" and self._load.map_s:
             await self._keep_to(start_at + phase.healthy_end_s)

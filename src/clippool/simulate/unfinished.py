@@ -1,4 +1,4 @@
-"""What became of each job whose team got no final result. Each counts as infinite, whatever its fate.
+"""What became of each job whose team got no final result. Each counts as infinite latency.
 
 Workers on other machines cannot know of a refusal, so they keep to the schedule and meet `unknown_job`. An
 overloaded service can then accept a job that will never get enough reports, and break no promise.
@@ -19,7 +19,7 @@ from clippool.simulate.gates import saved_but_missing
 from clippool.simulate.generator import Handed
 from clippool.simulate.schedule import due_s, sends_of
 from clippool.simulate.team import Outcome
-from clippool.simulate.workload import PATIENCE_S, Workload
+from clippool.simulate.workload import RESULT_TIMEOUT_S, Workload
 
 MAX_READS_AT_ONCE = 64
 
@@ -62,5 +62,5 @@ def fate_of(load: Workload, outcome: Outcome, job: Job, handed: Handed) -> Fate:
         return "lost"
     if job.result:
         return "final too late" if job.status == "final" else "closed short"
-    counted[sends["shard"][(due > outcome.accepted_s) & (due <= outcome.map_end_s + PATIENCE_S)]] = True
+    counted[sends["shard"][(due > outcome.accepted_s) & (due <= outcome.map_end_s + RESULT_TIMEOUT_S)]] = True
     return "stuck" if counted.sum() >= job.spec.min_shards else "accepted too late"

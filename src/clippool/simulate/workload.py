@@ -22,7 +22,7 @@ LARGE_JOB_SCALE = 50
 LANES_PER_BUSY_WORKER = 30
 SUBMIT_AHEAD_S = 3.0
 CALM_SHARE = 0.8  # of capacity, before and after a surge
-PATIENCE_S = 60.0  # a job with no result this long after its map phase counts as lost
+RESULT_TIMEOUT_S = 60.0  # a job with no result this long after its map phase counts as lost
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -70,7 +70,7 @@ class Workload:
         """The rest is left to the service's defaults. A team that declares a minimum has its end inferred."""
         return {
             "shards": int(self.sizes(np.array([job]))[0]),
-            "deadline_s": self.submit_ahead_s + 2 * SLOWDOWN * self.map_s + 10 * PATIENCE_S,
+            "deadline_s": self.submit_ahead_s + 2 * SLOWDOWN * self.map_s + 10 * RESULT_TIMEOUT_S,
             "rollouts_per_shard": ROLLOUTS_PER_SHARD,
             "value_range": value_range_of(kind_of(job)),
             **({"min_coverage": MIN_COVERAGE} if self.close == "inferred" else {}),

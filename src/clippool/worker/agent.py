@@ -11,7 +11,7 @@ from clippool.model.errors import Unavailable
 from clippool.wire.work import MAX_POLL_S, Assignment, Fragment, Take, WorkerInfo
 from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.slots import Outcome, Slot
-from clippool.worker.uplink import CALL_TIMEOUT_S, RESEND_S, Attempt, Caller, Uplink
+from clippool.worker.uplink import CALL_TIMEOUT_S, RESEND_S, ApiClient, Attempt, Uplink
 
 log = logging.getLogger(__name__)
 
@@ -23,7 +23,7 @@ class Worker:
 
     def __init__(
         self,
-        client: Caller,
+        client: ApiClient,
         name: str,
         tasks: Sequence[str],
         zone: str,

@@ -40,7 +40,7 @@ _orders = msgspec.json.Decoder(list[Order]).decode
 _mailboxes = msgspec.json.Decoder(list[Mailbox]).decode
 
 
-class Caller(Protocol):
+class ApiClient(Protocol):
     """What a worker needs of `AsyncClient`."""
 
     async def call(
@@ -78,7 +78,7 @@ class _Final:
 class Uplink:
     def __init__(
         self,
-        client: Caller,
+        client: ApiClient,
         info: WorkerInfo,
         peers: ParityPeers,
         spawn: Callable[[Coroutine[None, None, None]], None],

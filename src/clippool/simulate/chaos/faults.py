@@ -101,7 +101,7 @@ def _zero_pages(stage: Stage, folder: Path) -> None:
 
 
 def _flip(target: damage.Target, *, stopped: bool = True, every_file: bool = True) -> Cause:
-    """Damage to one file alone matters too: in all at once, the evident kind can cover for the silent."""
+    """Also damage single files, since obvious damage to one file can mask silent damage to another."""
 
     @contextmanager
     def cause(stage: Stage, names: list[str]) -> Iterator[None]:

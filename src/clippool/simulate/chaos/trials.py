@@ -207,7 +207,7 @@ def two_nodes_are_gone(site: Site) -> None:
 
 @trial
 def two_of_five_nodes_are_away(site: Site) -> None:
-    """Only the jobs that have no quorum wait, one `Reporter` serves the rest, and a listing owns up."""
+    """Only the jobs with no quorum wait, one `Reporter` serves the rest, and a listing says it is partial."""
     jobs = [f"open-{number}" for number in range(60)]
     site.grow()
     site.grow()

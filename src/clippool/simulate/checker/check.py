@@ -1,4 +1,4 @@
-"""Holds the records of one run against every rule, and sums the run up."""
+"""Checks the records of one run against every rule, and sums the run up."""
 
 import gc
 import multiprocessing
@@ -26,7 +26,7 @@ def _records_in(folder: Path) -> list[Path]:
     return paths
 
 
-def story_of(folder: Path, job: str) -> Iterator[str]:
+def timeline_of(folder: Path, job: str) -> Iterator[str]:
     """Every call that concerned the job, and the faults meanwhile, in the order in which they started."""
     lines, faults = [], []
     for call in read_calls(_records_in(folder)):

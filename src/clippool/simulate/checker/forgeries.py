@@ -6,18 +6,18 @@ from dataclasses import replace
 from typing import Any
 
 from clippool.simulate.checker import rules
-from clippool.simulate.checker.history import NO_ANSWER, Call, History, Json, Story, ranges_of, shards_of
+from clippool.simulate.checker.history import NO_ANSWER, Call, History, JobHistory, Json, ranges_of, shards_of
 
 LATER_S = 10**6
 CANDIDATES = 60
 
-Forge = Callable[[list[Call], Story], list[Call]]
+Forge = Callable[[list[Call], JobHistory], list[Call]]
 
 
-def _edit(ops: str, change: Callable[[Any, Story], object], *, running: bool = False) -> Forge:
+def _edit(ops: str, change: Callable[[Any, JobHistory], object], *, running: bool = False) -> Forge:
     """Changes every 2xx body of that kind alike, so that only the rule in question can tell."""
 
-    def edited(calls: list[Call], job: Story) -> Iterator[Call]:
+    def edited(calls: list[Call], job: JobHistory) -> Iterator[Call]:
         for call in calls:
             if call.op in ops.split() and call.status in (200, 201) and call.job == job.id:
                 body = json.loads(call.text)
@@ -49,7 +49,7 @@ def _counted(**fields: Any) -> Forge:
     return _edit("counted", lambda body, _: [report.update(fields) for report in body["reports"]])
 
 
-def _also(make: Callable[[Story], Call]) -> Forge:
+def _also(make: Callable[[JobHistory], Call]) -> Forge:
     return lambda calls, job: [*calls, make(job)]
 
 
@@ -61,14 +61,14 @@ def _again(**fields: Any) -> Forge:
     return _also(lambda job: _later(job.closed, **fields))
 
 
-def _answered(story: Story, code: str = "", saved: int = 1, /, **fields: Any) -> Call:
-    first = next(sent for sent in story.sent if sent.fate == "saved")
+def _answered(job: JobHistory, code: str = "", saved: int = 1, /, **fields: Any) -> Call:
+    first = next(sent for sent in job.sent if sent.fate == "saved")
     receipt = {"saved": 0 if code else saved, "refused": [{"index": 0, "code": code}] if code else []}
     sent = {"worker": first.worker, "reports": [first.report | fields]}
     return _later(first.call, sent=sent, status=200, text=json.dumps(receipt))
 
 
-def _noted(op: str, make: Callable[[Story], Json]) -> Forge:
+def _noted(op: str, make: Callable[[JobHistory], Json]) -> Forge:
     return _also(lambda job: _later(job.closed, op=op, job=None, status=NO_ANSWER, sent=make(job)))
 
 
@@ -87,35 +87,35 @@ def _sweep(jobs: list[str]) -> Json:
     return {"nodes": ["a", "b", "c"], "jobs": jobs, "listed": [], "partial": False}
 
 
-def _final(job: Story) -> Any:
+def _final(job: JobHistory) -> Any:
     return job.status == "final" and not job.spec["task"] and job.spec["shards"] >= 10 and job.sent
 
 
-def _partial(job: Story) -> Any:
+def _partial(job: JobHistory) -> Any:
     return _final(job) and job.result["missing"] and not job.redone
 
 
-def _incomplete(job: Story) -> Any:
+def _incomplete(job: JobHistory) -> Any:
     return job.status == "incomplete"
 
 
-def _redone(job: Story) -> Any:
+def _redone(job: JobHistory) -> Any:
     return job.of("redo", 200)
 
 
-def _heir(job: Story) -> Any:
+def _heir(job: JobHistory) -> Any:
     return job.spec["from_job"]
 
 
-def _short(job: Story) -> Any:
+def _short(job: JobHistory) -> Any:
     return any(report.get("unscored") for report in job.counted_reports)
 
 
-def _stopped(job: Story) -> Any:
+def _stopped(job: JobHistory) -> Any:
     return job.is_stopped and job.unused and job.result["skipped"]
 
 
-def _baseline_of(job: Story) -> Any:
+def _baseline_of(job: JobHistory) -> Any:
     return job.spec.get("stop", {}).get("baseline")
 
 
@@ -123,12 +123,12 @@ def _stop(**fields: Any) -> Forge:
     return _edit("put get cancel", lambda body, _: body["result"]["stop"].update(fields))
 
 
-def _void_shard(job: Story) -> int:
+def _void_shard(job: JobHistory) -> int:
     return shards_of(job.redone[0]["shards"])[0]
 
 
 # The rule that must notice, the jobs that fit, and the forgery.
-FORGERIES: list[tuple[str, Callable[[Story], Any], Forge]] = [
+FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("shards_add_up", _partial, _result(missing=[])),
     ("one_report_a_shard", _final, _edit("counted", lambda b, _: b["reports"].append(b["reports"][0]))),
     ("counted_was_sent", _final, _counted(estimate=0.123)),
@@ -223,14 +223,14 @@ FORGERIES: list[tuple[str, Callable[[Story], Any], Forge]] = [
 ]
 
 
-def _calls_of(job: Story) -> list[Call]:
+def _calls_of(job: JobHistory) -> list[Call]:
     return job.calls + list({id(sent.call): sent.call for sent in job.sent}.values())
 
 
-def _is_caught(history: History, name: str, fits: Callable[[Story], Any], forge: Forge) -> bool:
+def _is_caught(history: History, name: str, fits: Callable[[JobHistory], Any], forge: Forge) -> bool:
     """True if the rule holds for some job's real calls, and not for the forged ones."""
 
-    def breaks(calls: list[Call], job: Story) -> bool:
+    def breaks(calls: list[Call], job: JobHistory) -> bool:
         part = History(calls)
         # A batch brings other jobs' reports, without their calls.
         part.jobs = {id: one for id, one in part.jobs.items() if one.views or id not in history.jobs}

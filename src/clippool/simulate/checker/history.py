@@ -63,7 +63,7 @@ class Sent(NamedTuple):
 
 
 @dataclass
-class Story:
+class JobHistory:
     """One job's part of a history."""
 
     id: str
@@ -143,7 +143,7 @@ class Story:
 class History:
     def __init__(self, calls: list[Call]) -> None:
         self.calls = calls
-        self.jobs: dict[str, Story] = {}
+        self.jobs: dict[str, JobHistory] = {}
         for call in calls:
             if call.wrong:
                 continue
@@ -152,15 +152,15 @@ class History:
                 codes = {one["index"]: one["code"] for one in receipt["refused"]} if receipt else {}
                 for index, report in enumerate(call.sent["reports"]):
                     fate = codes.get(index, "saved") if receipt else None
-                    self._story(report["job"]).sent.append(Sent(report, call.sent["worker"], call, fate))
+                    self._job(report["job"]).sent.append(Sent(report, call.sent["worker"], call, fate))
             elif call.op == "list" and call.status == 200:
                 for row in call.json["jobs"]:
-                    self._story(row["id"]).listings.append((call, row))
+                    self._job(row["id"]).listings.append((call, row))
             elif call.job:
-                self._story(call.job).calls.append(call)
+                self._job(call.job).calls.append(call)
 
-    def _story(self, job: str) -> Story:
-        return self.jobs.get(job) or self.jobs.setdefault(job, Story(job))
+    def _job(self, job: str) -> JobHistory:
+        return self.jobs.get(job) or self.jobs.setdefault(job, JobHistory(job))
 
     def noted(self, op: str) -> list[Call]:
         return [call for call in self.calls if call.op == op]

@@ -15,17 +15,17 @@ from typing import Any
 
 from clippool.client.address import Access
 from clippool.model.errors import Invalid
-from clippool.simulate.checker import crowd, reruns, spools, stops, stories
+from clippool.simulate.checker import crowd, reruns, scenarios, spools, stops
 from clippool.simulate.checker.fleet import PROCESSES, TASK_WORKERS, Fleet
 from clippool.simulate.checker.history import NO_ANSWER, Call
-from clippool.simulate.checker.recorder import RETRY_S, Recorder
+from clippool.simulate.checker.recorder import REPEAT_CALL_S, Recorder
 from clippool.simulate.checker.samples import draw
 from clippool.simulate.checker.steady import Steady
 from clippool.simulate.checker.team import Team
 from clippool.simulate.processes import Child, receive
 from clippool.simulate.workload import Workload
 
-Plot = Callable[[Team], Coroutine[Any, Any, None]]
+Scenario = Callable[[Team], Coroutine[Any, Any, None]]
 
 SETTLE_S = 90  # for every job to close, once the faults are over
 LANES = 6
@@ -34,18 +34,18 @@ READ_EVERY_S, READ_TIMEOUT_S, READS_PER_CONNECTION = 0.04, 1, 40
 SWEEP_LANES, SWEEP_TRIES = 32, 20
 MAX_SWEEP_FAILURES = 64  # the run has failed by then, and the rules will say that the rest was not served
 
-# Each story's weight, and the word in the API's schema that shows whether a release can play it.
-MIX: dict[Plot, tuple[float, str]] = {
-    stories.full: (5, ""),
-    stories.reported_before_submitted: (1, ""),
-    stories.closed_in_a_race: (6, ""),
-    stories.cancelled_in_a_race: (3, ""),
-    stories.deadline_in_a_race: (3, ""),
-    stories.starved_then_resumed: (1, ""),
-    stories.rival_specs: (1, ""),
-    stories.twins: (2, ""),
-    stories.by_reporter: (3, ""),
-    stories.without_the_role: (0.3, ""),
+# Each scenario's weight, and the word in the API's schema that shows whether a release can play it.
+MIX: dict[Scenario, tuple[float, str]] = {
+    scenarios.full: (5, ""),
+    scenarios.reported_before_submitted: (1, ""),
+    scenarios.closed_in_a_race: (6, ""),
+    scenarios.cancelled_in_a_race: (3, ""),
+    scenarios.deadline_in_a_race: (3, ""),
+    scenarios.starved_then_resumed: (1, ""),
+    scenarios.rival_specs: (1, ""),
+    scenarios.twins: (2, ""),
+    scenarios.by_reporter: (3, ""),
+    scenarios.without_the_role: (0.3, ""),
     reruns.closed_expecting: (2, "expect"),
     reruns.closed_by_default: (0.5, "expect"),
     reruns.short_of_rollouts: (1, "unscored"),
@@ -64,7 +64,7 @@ class Plan:
     folder: Path
     steady: Workload
     tokens: Mapping[str, str]
-    teams: int = 2  # processes that play stories, beside the one of the steady stream
+    teams: int = 2  # processes that play scenarios, beside the one of the steady stream
     light: bool = False  # no crowds, floods or spools
     release: str | None = None  # of the workers
 
@@ -106,7 +106,7 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
         schema = (await rec.call("schema")).text
         lacking = {word for _, word in MIX.values() if f'{word}"' not in schema}
         rec.note("start", time.monotonic(), lacking=sorted(lacking))
-        helpers = _start_stories(team, plan, index, lacking) if index else _start_steady(team, plan)
+        helpers = _start_scenarios(team, plan, index, lacking) if index else _start_steady(team, plan)
         helpers += [_read_at(team, url, by_sdk) for url in urls for by_sdk in (False, not index)]
         tasks = [asyncio.create_task(team.guarded(helper)) for helper in helpers]
         parent.send("ready")
@@ -114,7 +114,7 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
         team.ending.set()
         give_up_at = time.monotonic() + SETTLE_S
         while team.tasks and time.monotonic() < give_up_at:
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(REPEAT_CALL_S)
         for task in (tasks := [*tasks, *team.tasks]):
             task.cancel()
         await asyncio.wait(tasks, timeout=10)
@@ -128,7 +128,7 @@ def _start_steady(team: Team, plan: Plan) -> list[Coroutine[Any, Any, None]]:
     steady = Steady(team, fleet, plan.steady)
     team.spawn(steady.run(team.rec.sdk(), team.rec.sdk()))
     for _ in range(1 if plan.light else 3):
-        team.spawn(_lane(team, {stories.by_workers: 1}))
+        team.spawn(_lane(team, {scenarios.by_workers: 1}))
     return [
         steady.hand_out_reports(),
         *map(fleet.run_reporters, range(PROCESSES)),
@@ -136,27 +136,29 @@ def _start_steady(team: Team, plan: Plan) -> list[Coroutine[Any, Any, None]]:
     ]
 
 
-def _start_stories(team: Team, plan: Plan, index: int, lacking: set[str]) -> list[Coroutine[Any, Any, None]]:
+def _start_scenarios(
+    team: Team, plan: Plan, index: int, lacking: set[str]
+) -> list[Coroutine[Any, Any, None]]:
     async def spooled(team: Team) -> None:
         start, job = time.monotonic(), f"{team.prefix}-spooled-{os.urandom(4).hex()}"
         team.rec.note("spool", start, job, **await asyncio.to_thread(spools.run, job, plan.folder / job))
 
-    mix = {story: weight for story, (weight, word) in MIX.items() if word not in lacking}
-    for story in mix:  # so that even a short run has each
-        team.spawn(story(team))
-    lanes: list[tuple[dict[Plot, float], float]] = [(mix, 0.1)] * LANES
-    lanes += [({stories.long_lived: 1.0}, 0.1)] * (LANES // 2)
+    mix = {scenario: weight for scenario, (weight, word) in MIX.items() if word not in lacking}
+    for scenario in mix:  # so that even a short run has each
+        team.spawn(scenario(team))
+    lanes: list[tuple[dict[Scenario, float], float]] = [(mix, 0.1)] * LANES
+    lanes += [({scenarios.long_lived: 1.0}, 0.1)] * (LANES // 2)
     lanes += [({crowd.walk: 1}, WALK_EVERY_S)]
     if not plan.light:
         lanes += [({crowd.crowd: 1}, 0.1), ({crowd.busy_crowd: 1}, 0.1)]
     if not plan.light and index == 1:
-        lanes += [({stories.flood: 1}, FLOOD_EVERY_S), ({spooled: 1}, SPOOL_EVERY_S)]
+        lanes += [({scenarios.flood: 1}, FLOOD_EVERY_S), ({spooled: 1}, SPOOL_EVERY_S)]
     for lane in lanes:
         team.spawn(_lane(team, *lane))
     return []
 
 
-async def _lane(team: Team, mix: Mapping[Plot, float], pause_s: float = 0.1) -> None:
+async def _lane(team: Team, mix: Mapping[Scenario, float], pause_s: float = 0.1) -> None:
     while await team.rest(pause_s):
         await team.guarded(draw(mix)(team))
 
@@ -185,7 +187,7 @@ async def sweep(rec: Recorder, jobs: list[str]) -> None:
         for _ in range(SWEEP_TRIES):
             if (call := await rec.once(node, op, job, query=query)).status not in (NO_ANSWER, 503):
                 return call
-            await asyncio.sleep(RETRY_S)
+            await asyncio.sleep(REPEAT_CALL_S)
         failures.append(call)
         return call
 

@@ -19,7 +19,7 @@ from clippool.simulate.checker.history import NO_ANSWER, Call
 
 CALL_TIMEOUT_S = 4
 SHUN_S = 1
-RETRY_S = 0.25
+REPEAT_CALL_S = 0.25
 
 # The method, the path and the role of each call.
 ROUTES = {
@@ -136,4 +136,4 @@ class Recorder(Record):
             call = await self.once("sdk" if options.get("sdk") else self.pick(), op, job, sent, **options)
             if call.status not in (NO_ANSWER, 429) and call.status < 500:
                 return call
-            await asyncio.sleep(1 if call.status == 429 else RETRY_S)
+            await asyncio.sleep(1 if call.status == 429 else REPEAT_CALL_S)

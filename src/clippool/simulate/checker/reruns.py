@@ -1,4 +1,4 @@
-"""Stories of a team that mends a job: it waits for shards, redoes them, or takes them into another job."""
+"""Scenarios of a team that mends a job: it waits for shards, redoes them, or takes them into another job."""
 
 import asyncio
 import random
@@ -95,7 +95,7 @@ async def short_of_rollouts(team: Team) -> None:
 
 
 async def taken_over(team: Team) -> None:
-    """The heir gets counted and late reports, less those it names. Its submit races its own repeat."""
+    """A `from_job` gets counted and late reports, less those it names. Its submit races its own repeat."""
     spec = new_spec(shards=60, min_coverage=0.1, seed=random.randrange(2**32))
     job = await team.submit(spec)
     await team.send(_reports(job, range(5)), worker="broken")

@@ -14,7 +14,7 @@ from clippool.simulate.processes import SPAWN
 
 SHARDS, WORKERS, LIVES = 120_000, 4, 5
 SHARE = SHARDS // (WORKERS * LIVES)
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 
 def _estimate(shard: int) -> float:
@@ -28,7 +28,7 @@ def _work(url: str, spool: Path, job: str, life: int, returned: Any) -> None:
         returned[life] += 1
         if shard % 20 == 0:
             time.sleep(0.001)
-    time.sleep(PATIENCE_S)
+    time.sleep(TIMEOUT_S)
 
 
 def _live_and_die(job: str, spool: Path) -> list[int]:
@@ -56,7 +56,7 @@ def _live_and_die(job: str, spool: Path) -> list[int]:
 
 def _submit(client: clippool.Client, job: str) -> None:
     """A client that has never reached a node gives up in a second, and all of them may be down just now."""
-    give_up_at = time.monotonic() + PATIENCE_S
+    give_up_at = time.monotonic() + TIMEOUT_S
     while True:
         left_s = max(give_up_at - time.monotonic(), 0)
         try:
@@ -71,12 +71,12 @@ def _submit(client: clippool.Client, job: str) -> None:
 
 def run(job: str, spool: Path) -> dict[str, int]:
     """Counts each way of going wrong. The cluster in the environment may be under faults meanwhile."""
-    with clippool.Client(timeout=PATIENCE_S) as client:
+    with clippool.Client(timeout=TIMEOUT_S) as client:
         _submit(client, job)
         returned = _live_and_die(job, spool)
-        client.reporter("heir", spool=spool).close(timeout=PATIENCE_S)
+        client.reporter("heir", spool=spool).close(timeout=TIMEOUT_S)
         client.job(job).close()
-        client.job(job).wait(timeout=PATIENCE_S)
+        client.job(job).wait(timeout=TIMEOUT_S)
         reports = json.loads(client.call("GET", f"/v1/jobs/{job}/reports").body)["reports"]
     owed = {life * SHARE + step for life, count in enumerate(returned) for step in range(count)}
     in_flight = {life * SHARE + count for life, count in enumerate(returned)}

@@ -1,4 +1,4 @@
-"""Stories of jobs with a goal. Reports race the stop, and some jobs are carried on."""
+"""Scenarios of jobs with a goal. Reports race the stop, and some jobs are carried on."""
 
 import asyncio
 import random

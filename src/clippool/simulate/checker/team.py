@@ -1,4 +1,4 @@
-"""The steps that the load's stories share."""
+"""The steps that the load's scenarios share."""
 
 import asyncio
 import collections
@@ -35,7 +35,7 @@ class Team:
         return self.tried[-1]
 
     async def guarded(self, work: Coroutine[Any, Any, Any]) -> None:
-        """A story that fails has met an answer that it did not expect, so that goes in the record."""
+        """A scenario that fails has met an answer that it did not expect, so that goes in the record."""
         try:
             await work
         except Exception:
@@ -57,7 +57,7 @@ class Team:
         return False
 
     def ask_everyone(self, job: str) -> None:
-        """Right after a change is when a stale node would show."""
+        """Read the job from every node, since a stale one would show right after a change."""
         self.hot.append(job)
         for node in self.rec.urls:
             self.spawn(self.rec.once(node, "get", job))

@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from clippool.simulate.checker.history import History, Story, shards_of
+from clippool.simulate.checker.history import History, JobHistory, shards_of
 from clippool.simulate.checker.rules.counting import standing
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs, some
 
@@ -19,7 +19,7 @@ ROUNDING = 1e-12
 EXPECT_S = 2
 
 
-def _scored_share(job: Story) -> float:
+def _scored_share(job: JobHistory) -> float:
     """The load's reports that lost rollouts had planned `n + unscored` of them."""
     lost: Any = sum(
         one["unscored"] / (one["n"] + one["unscored"]) for one in job.counted_reports if one.get("unscored")
@@ -28,7 +28,7 @@ def _scored_share(job: Story) -> float:
 
 
 @for_closed_jobs
-def status_fits_coverage(job: Story, _: History) -> Findings:
+def status_fits_coverage(job: JobHistory, _: History) -> Findings:
     status, result = job.status, job.result
     wanted = result["stop"]["shards"] / job.spec["shards"] if job.is_stopped else 1
     spare = _scored_share(job) / wanted - job.spec["min_coverage"]
@@ -49,7 +49,7 @@ def status_fits_coverage(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def rollout_coverage_is_right(job: Story, history: History) -> Findings:
+def rollout_coverage_is_right(job: JobHistory, history: History) -> Findings:
     if "unscored" in history.lacking:
         return
     if abs((told := job.result["rollout_coverage"]) - _scored_share(job)) > ROUNDING:
@@ -64,7 +64,7 @@ def rollout_coverage_is_right(job: Story, history: History) -> Findings:
 
 
 @for_closed_jobs
-def closed_for_a_reason(job: Story, _: History) -> Findings:
+def closed_for_a_reason(job: JobHistory, _: History) -> Findings:
     status, why, seen, params = job.status, job.result["closed_by"], job.closed.t1, job.spec["params"]
     out_of_retries = job.spec["task"] and (params["broken"] or params["flaky"])
     holds = {
@@ -80,7 +80,7 @@ def closed_for_a_reason(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def expected_shards_are_awaited(job: Story, _: History) -> Findings:
+def expected_shards_are_awaited(job: JobHistory, _: History) -> Findings:
     def is_met(expect: Any) -> bool:
         return len(job.counted) >= expect if isinstance(expect, int) else job.counted >= {*shards_of(expect)}
 
@@ -91,7 +91,7 @@ def expected_shards_are_awaited(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def explanations_agree(job: Story, _: History) -> Findings:
+def explanations_agree(job: JobHistory, _: History) -> Findings:
     for call in job.of("explain", 200) if job.closed_views else []:
         if call.t0 > job.closed.t1 and (call.json["state"] == "counted") != (
             call.json["shard"] in job.counted

@@ -7,7 +7,7 @@ from math import inf
 from typing import Any
 
 from clippool.model.report import summarize
-from clippool.simulate.checker.history import History, Json, Sent, Story, generation_of, shards_of
+from clippool.simulate.checker.history import History, JobHistory, Json, Sent, generation_of, shards_of
 from clippool.simulate.checker.programs import shard_task
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_history, for_jobs, some
 from clippool.simulate.checker.samples import is_valid
@@ -25,34 +25,34 @@ def _identity(report: Json, worker: str) -> tuple[Any, ...]:
     return report["shard"], report["attempt"], worker, values(report)
 
 
-def standing(job: Story) -> list[Sent]:
+def standing(job: JobHistory) -> list[Sent]:
     """The reports that may count: valid, and never made void."""
     return [sent for sent in job.sent if is_valid(sent.report, job.spec) and not job.is_void(sent.report)]
 
 
-def saved_while_open(job: Story) -> list[Sent]:
+def saved_while_open(job: JobHistory) -> list[Sent]:
     """A report that meets a seal waits for the result. These were answered before there was one."""
     last_open = max((call.t0 for call in job.running), default=-inf)
     return [sent for sent in standing(job) if sent.fate == "saved" and sent.call.t1 < last_open]
 
 
-def is_taken(job: Story, shard: int, worker: str) -> bool:
+def is_taken(job: JobHistory, shard: int, worker: str) -> bool:
     left_out = any(low <= shard <= high for low, high in job.spec.get("without_shards") or [])
     return not left_out and worker not in (job.spec.get("without_workers") or [])
 
 
-def source_of(job: Story, history: History) -> Story | None:
+def source_of(job: JobHistory, history: History) -> JobHistory | None:
     return history.jobs[job.spec["from_job"]] if job.spec["from_job"] else None
 
 
-def inherited(job: Story, history: History) -> list[Json]:
+def inherited(job: JobHistory, history: History) -> list[Json]:
     """The counted reports of `from_job` that this job must take over."""
     source = source_of(job, history)
     reports = source.counted_reports if source else []
     return [report for report in reports if is_taken(job, report["shard"], report["worker"])]
 
 
-def maybe_late(job: Story, history: History) -> list[Sent]:
+def maybe_late(job: JobHistory, history: History) -> list[Sent]:
     """The other reports of `from_job` that this job may take over."""
     if not (source := source_of(job, history)):
         return []
@@ -61,7 +61,7 @@ def maybe_late(job: Story, history: History) -> list[Sent]:
 
 
 @for_closed_jobs
-def shards_add_up(job: Story, _: History) -> Findings:
+def shards_add_up(job: JobHistory, _: History) -> Findings:
     shards, result, edge = job.spec["shards"], job.result, 0.0
     for low, high in sorted(one for part in PARTS for one in result.get(part, [])):
         edge = high + 1 if low == edge and high >= low else inf
@@ -72,7 +72,7 @@ def shards_add_up(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def one_report_a_shard(job: Story, _: History) -> Findings:
+def one_report_a_shard(job: JobHistory, _: History) -> Findings:
     if not job.of("counted", 200):
         yield "no node ever served its counted reports"
     elif sorted(report["shard"] for report in job.counted_reports) != shards_of(job.result["counted"]):
@@ -80,7 +80,7 @@ def one_report_a_shard(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def counted_was_sent(job: Story, history: History) -> Findings:
+def counted_was_sent(job: JobHistory, history: History) -> Findings:
     if job.spec["task"]:
         params, seed, planned = job.spec["params"], job.spec["seed"], job.spec["rollouts_per_shard"]
         for report in job.counted_reports:
@@ -107,7 +107,7 @@ def counted_was_sent(job: Story, history: History) -> Findings:
 
 
 @for_closed_jobs
-def saved_is_counted(job: Story, _: History) -> Findings:
+def saved_is_counted(job: JobHistory, _: History) -> Findings:
     """Or, past a stop, it is kept as unused."""
     kept = job.counted | job.unused
     for sent in job.sent:
@@ -120,7 +120,7 @@ def saved_is_counted(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def progress_holds_saved(job: Story, _: History) -> Findings:
+def progress_holds_saved(job: JobHistory, _: History) -> Findings:
     saved = sorted((sent.call.t1, sent.shard) for sent in standing(job) if sent.fate == "saved")
     times, shards = [when for when, _ in saved], [shard for _, shard in saved]
     for call in job.running:
@@ -130,19 +130,19 @@ def progress_holds_saved(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def lowest_attempt_counts(job: Story, _: History) -> Findings:
+def lowest_attempt_counts(job: JobHistory, _: History) -> Findings:
     counted = {(one["shard"], generation_of(one)): one["attempt"] for one in job.counted_reports}
     for sent in saved_while_open(job):
         if (attempt := counted.get((sent.shard, generation_of(sent.report)), 0)) > sent.report["attempt"]:
             yield f"attempt {attempt} counts, but {sent.report} was saved ({sent.call})"
 
 
-def conflicting(job: Story) -> set[int]:
+def conflicting(job: JobHistory) -> set[int]:
     return set(shards_of(job.result["flags"].get("conflicting", [])))
 
 
 @for_closed_jobs
-def conflicts_are_flagged(job: Story, history: History) -> Findings:
+def conflicts_are_flagged(job: JobHistory, history: History) -> Findings:
     """With an estimate or without one."""
 
     def differing(reports: Iterable[Json]) -> set[int]:
@@ -160,7 +160,7 @@ def conflicts_are_flagged(job: Story, history: History) -> Findings:
 
 
 @for_jobs
-def refusals_are_right(job: Story, _: History) -> Findings:
+def refusals_are_right(job: JobHistory, _: History) -> Findings:
     for sent in job.sent:
         if job.spec["task"]:
             allowed = "not_assigned"

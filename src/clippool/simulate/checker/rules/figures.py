@@ -10,7 +10,7 @@ from clippool.model.codec import from_json
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.pooling import ESTIMATOR_VERSION
-from clippool.simulate.checker.history import History, Json, Story, shards_of
+from clippool.simulate.checker.history import History, JobHistory, Json, shards_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, some
 from clippool.simulate.gates import why_not_pooled
 
@@ -18,21 +18,21 @@ ROUNDING = 1e-12
 ABSURD_PRECISION = 1e12
 
 
-def _has_figures(job: Story) -> bool:
+def _has_figures(job: JobHistory) -> bool:
     return job.result["estimate"] is not None and bool(job.counted_reports)
 
 
-def _can_pool(job: Story) -> bool:
+def _can_pool(job: JobHistory) -> bool:
     """Only the release that made a result has its formulas."""
     return _has_figures(job) and job.result["estimator_version"] == ESTIMATOR_VERSION
 
 
-def _typed(job: Story) -> tuple[Job, list[CountedReport]]:
+def _typed(job: JobHistory) -> tuple[Job, list[CountedReport]]:
     return from_json(job.closed.text.encode(), Job), msgspec.convert(job.counted_reports, list[CountedReport])
 
 
 @for_closed_jobs
-def figures_follow_from_reports(job: Story, history: History) -> Findings:
+def figures_follow_from_reports(job: JobHistory, history: History) -> Findings:
     """To the bit, as `clippool.pool` gives them. The simple ones are also worked out here."""
     if not _has_figures(job):
         return
@@ -54,7 +54,7 @@ def figures_follow_from_reports(job: Story, history: History) -> Findings:
 
 
 @for_closed_jobs
-def interval_allows_for_missing(job: Story, _: History) -> Findings:
+def interval_allows_for_missing(job: JobHistory, _: History) -> Findings:
     """However the missing shards scored, the mean of all the shards may lie in it."""
     result, ends = job.result, job.spec["value_range"]
     if not result["interval"] or not ends:
@@ -76,7 +76,7 @@ def interval_allows_for_missing(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def clipped_is_flagged(job: Story, _: History) -> Findings:
+def clipped_is_flagged(job: JobHistory, _: History) -> Findings:
     if not _has_figures(job):
         return
     reports, flags = job.counted_reports, job.result["flags"]
@@ -90,7 +90,7 @@ def clipped_is_flagged(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def bound_holds(job: Story, _: History) -> Findings:
+def bound_holds(job: JobHistory, _: History) -> Findings:
     """The lowest, the highest and the surest report are each removed, and replaced by four lies."""
     if not _can_pool(job) or len(job.counted_reports) < 2:
         return
@@ -113,7 +113,7 @@ def bound_holds(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def twins_stay_within_bound(job: Story, history: History) -> Findings:
+def twins_stay_within_bound(job: JobHistory, history: History) -> Findings:
     twin = history.jobs.get((job.spec["labels"] or {}).get("twin_of", ""))
     if not twin or not twin.closed_views or None in (job.result["estimate"], twin.result["estimate"]):
         return

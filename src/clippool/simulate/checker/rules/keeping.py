@@ -2,7 +2,7 @@
 
 import collections
 
-from clippool.simulate.checker.history import History, Json, Story
+from clippool.simulate.checker.history import History, JobHistory, Json
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_history, for_jobs
 
 DEFAULTS = {"min_coverage": 0.98, "weighting": "auto"} | dict.fromkeys(
@@ -12,7 +12,7 @@ MIN_NODES = 3
 
 
 @for_closed_jobs
-def same_bytes(job: Story, _: History) -> Findings:
+def same_bytes(job: JobHistory, _: History) -> Findings:
     for first, *others in job.closed_views, job.of("counted", 200) or [job.closed]:
         for call in others:
             if call.text != first.text:
@@ -26,7 +26,7 @@ def same_bytes(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def never_running_again(job: Story, _: History) -> Findings:
+def never_running_again(job: JobHistory, _: History) -> Findings:
     seen = [*job.closed_views, *job.of("counted", 200), *job.of("redo", 409)]
     seen += [call for call, row in job.listings if row["status"] != "running"]
     seen += [sent.call for sent in job.sent if sent.fate == "closed"]
@@ -38,7 +38,7 @@ def never_running_again(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def never_lost(job: Story, _: History) -> Findings:
+def never_lost(job: JobHistory, _: History) -> Findings:
     first = job.views[0]
     for call in job.calls:
         if call.t0 > first.t1 and call.status in (404, 201, 429):
@@ -46,7 +46,7 @@ def never_lost(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def one_spec(job: Story, history: History) -> Findings:
+def one_spec(job: JobHistory, history: History) -> Findings:
     def fits(spec: Json) -> bool:
         close = "auto" if "min_coverage" in spec or "expect" in history.lacking else "manual"
         wanted = DEFAULTS | {"close": close} | spec
@@ -64,7 +64,7 @@ def one_spec(job: Story, history: History) -> Findings:
 
 
 @for_jobs
-def closes_in_the_end(job: Story, _: History) -> Findings:
+def closes_in_the_end(job: JobHistory, _: History) -> Findings:
     if not job.closed_views:
         last, closes = job.views[-1], [str(call) for call in job.of("close", 202)]
         yield f"still running: {last}, with {last.json['progress']}; closes: {closes}"
@@ -74,7 +74,7 @@ def closes_in_the_end(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def refusal_leaves_no_trace(job: Story, _: History) -> Findings:
+def refusal_leaves_no_trace(job: JobHistory, _: History) -> Findings:
     if all(call.status == 429 for call in job.of("put")):
         yield f"no submission was accepted, but {job.views[0]}"
 

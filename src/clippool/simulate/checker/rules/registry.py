@@ -3,10 +3,10 @@
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from clippool.simulate.checker.history import History, Story
+from clippool.simulate.checker.history import History, JobHistory
 
 Findings = Iterator[str]
-JobRule = Callable[[Story, History], Findings]
+JobRule = Callable[[JobHistory, History], Findings]
 HistoryRule = Callable[[History], Findings]
 
 FOR_JOBS: list[JobRule] = []

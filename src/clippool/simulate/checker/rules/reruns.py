@@ -3,14 +3,14 @@
 import collections
 from math import inf
 
-from clippool.simulate.checker.history import History, Story, generation_of, shards_of
+from clippool.simulate.checker.history import History, JobHistory, generation_of, shards_of
 from clippool.simulate.checker.rules.counting import conflicting, inherited, maybe_late, source_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs, some
 from clippool.simulate.checker.samples import is_valid
 
 
 @for_closed_jobs
-def redo_is_recorded(job: Story, _: History) -> Findings:
+def redo_is_recorded(job: JobHistory, _: History) -> Findings:
     """A request takes effect once, in a generation of its own, and the result lists just those that did."""
     listed = {redo["generation"]: redo["shards"] for redo in job.redone}
     answers = collections.defaultdict(set)
@@ -31,7 +31,7 @@ def redo_is_recorded(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def redo_takes_the_right_shards(job: Story, _: History) -> Findings:
+def redo_takes_the_right_shards(job: JobHistory, _: History) -> Findings:
     """Those named, and those of the workers named. Where workers' reports vie for a shard, it may go too."""
     authors = collections.defaultdict(set)
     for sent in job.sent if job.of("redo", 200) else []:
@@ -48,7 +48,7 @@ def redo_takes_the_right_shards(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def void_stays_void(job: Story, _: History) -> Findings:
+def void_stays_void(job: JobHistory, _: History) -> Findings:
     for report in job.counted_reports if job.redone else []:
         if job.is_void(report):
             yield f"{report} counts, in spite of {job.redone}"
@@ -68,7 +68,7 @@ def void_stays_void(job: Story, _: History) -> Findings:
 
 
 @for_jobs
-def heir_has_the_counted_reports(job: Story, history: History) -> Findings:
+def heir_has_the_counted_reports(job: JobHistory, history: History) -> Findings:
     """From its first answer on, with their flags. `counted_was_sent` sees to those that it must not have."""
     if not (source := source_of(job, history)):
         return
@@ -87,7 +87,7 @@ def heir_has_the_counted_reports(job: Story, history: History) -> Findings:
 
 
 @for_closed_jobs
-def heir_has_the_late_reports(job: Story, history: History) -> Findings:
+def heir_has_the_late_reports(job: JobHistory, history: History) -> Findings:
     submitted = job.first_start("put")
     kept = {s.shard for s in maybe_late(job, history) if s.fate == "closed" and s.call.t1 < submitted}
     if "redo" not in history.lacking and (lacking := kept - job.counted):

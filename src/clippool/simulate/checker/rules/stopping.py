@@ -1,9 +1,9 @@
-"""A job stops only at a planned look that meets its goal, and looking again is never unsaid."""
+"""A job stops only at a planned look that meets its goal, and its result shows that it had several looks."""
 
 import msgspec
 
 from clippool.model.spec import Spec
-from clippool.simulate.checker.history import History, Story, shards_of
+from clippool.simulate.checker.history import History, JobHistory, shards_of
 from clippool.simulate.checker.rules.counting import source_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, some
 from clippool.stopping import looks_of, order_of
@@ -11,7 +11,7 @@ from clippool.stopping.baseline import unpacked
 
 
 @for_closed_jobs
-def stop_is_at_a_planned_look(job: Story, _: History) -> Findings:
+def stop_is_at_a_planned_look(job: JobHistory, _: History) -> Findings:
     stop, spec = job.result.get("stop"), msgspec.convert(job.spec, Spec)
     if bool(stop) != bool(spec.stop and job.status == "final"):
         yield f"{job.status} with the goal {spec.stop} and the stop {stop}"
@@ -24,7 +24,7 @@ def stop_is_at_a_planned_look(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def stop_met_its_goal(job: Story, _: History) -> Findings:
+def stop_met_its_goal(job: JobHistory, _: History) -> Findings:
     if not (stop := job.result.get("stop")):
         return
     goal, (low, high) = job.spec["stop"], stop["interval"] or job.result["interval"]
@@ -39,7 +39,7 @@ def stop_met_its_goal(job: Story, _: History) -> Findings:
 
 
 @for_closed_jobs
-def baseline_is_the_named_job(job: Story, history: History) -> Findings:
+def baseline_is_the_named_job(job: JobHistory, history: History) -> Findings:
     """The spec carries its scores, and the verdict is recomputed from those."""
     if name := job.spec.get("stop", {}).get("baseline"):
         side, reports = unpacked(msgspec.convert(job.spec, Spec)), history.jobs[name].counted_reports
@@ -48,7 +48,7 @@ def baseline_is_the_named_job(job: Story, history: History) -> Findings:
 
 
 @for_closed_jobs
-def carrying_on_is_said(job: Story, history: History) -> Findings:
+def carrying_on_is_said(job: JobHistory, history: History) -> Findings:
     source, told = source_of(job, history), job.result.get("earlier_results")
     if source and source.is_stopped and "stop" not in job.spec and not told:
         yield f"it carries on {source.id}, which stopped, and its result does not say so"
