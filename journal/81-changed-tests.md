@@ -346,3 +346,44 @@ These had their own second reading.
 | No coverage from `estimate` ± 1.96 `stderr`; shuffled reports keep their ids; a NaN precision is valid; `test_kernels.py`; Inspect's n | Outdated. |
 | The block test's tolerance; the pinned digest; `compare`'s coverage floor | Weaker, and restored. |
 | `obvious.py` runs only with random assignment and one metric; the benchmark of planted mistakes is gone | Still weaker. |
+
+## The tests that changed between 0.4.0 and `cc6684a`
+
+A model that wrote none of them read each changed or deleted test, checker rule and harness beside its form at `e607ba3`. It ran 0.4.0's
+`test_readings.py` on the new estimator: 10 of 151 cases fail, and each is below. No checker rule or gate changed.
+
+### Weaker, and restored
+
+| Test | What was lost | Now |
+|---|---|---|
+| `test_the_obvious_pooler_agrees` | It went with version 2, and nothing checked the new estimator's array code against a plain reading. | `tests/pooling/test_obvious.py` holds each report's weight and the mean, on 600 jobs. It agreed at once, and caught 6 of 6 planted slips. It is narrower than the old one: it does not read the proof step, the layout or the precision weights. |
+| `test_a_worker_is_judged_across_groups` | Of 30 broken workers, 26 had to be named, and then only 20. Only the case with 2 groups needed that. | 26 again for 5 and 20 groups. **With 2 groups the estimator names 22,** which is now its floor. That is a loss of power, not a wrong test. The estimate's check is unchanged. |
+| `test_the_proof_holds_when_a_later_metric...` | Its last assertion, that the odd worker is named, was dropped. So the case no longer had a cut worker. | Back, with 15 reports a worker in place of 10. **With 10, version 3 names nobody and has no doubt,** since the rank test starts at 14. |
+| `test_groups_remove_the_doubt` | A group that one worker ran must now widen the interval, as intended, but nothing limited by how much. | Under 15 times. The widest is 13.9. |
+| `test_every_step_of_the_proof...` | A case whose bound recorded no limits passed without a check. That is 11 of 320, all with no bound or with `own_scores`. | It asserts that. |
+
+### Looser, and left so
+
+| Change | What is no longer held |
+|---|---|
+| `test_of_two_workers_that_disagree...` | In a group far from the rest, the liar of two workers is no longer named or cut (2 of 6 cases). The interval must hold the truth instead. [220](220-four-rules-in-the-estimator.md) lists it as a cost. |
+| `test_a_degraded_worker_that_outvotes...` | The honest workers' mean is met to 1e-3, not 1e-6. It is off by 2e-4. |
+| `steps.py` | It checks each report's weight against its limits, but no longer each threshold or the estimate's span, which version 3 does not carry. The search still tests the bound itself. |
+| Late reports in `test_archive.py` | A repeat of one now takes space until it expires. Reads, repair and digests are held as before. |
+| `nodes_roll_back`, deleted; `and-back` leaves the last node out | The old forms took every node back, which no release now allows. `test_rolling.py` rolls back under load. Nothing rolls back a node that has set a file aside, or after a node was given up. |
+| The slices in the test of peeks | Two slices at once, not one. The test is new in this release, and the limit still does not grow with the job. |
+
+### Outdated, or as strict
+
+| Change | Why it stands |
+|---|---|
+| Checkpoints are not magnified (`0c837d9`) | The harness was wrong: it charged a record of real size as if it stood for a larger one, so as on a disk of 50 kB a second. With the change undone, 185 of 185 such seeds under 600 pass. Of the later ones that ran in 280 s, only seed 1200 fails, as "stuck" at the limit of 45 s. Its moves never stop, and given longer it passes every check, ending at 55 s. So it hid slowness, and no broken promise. |
+| The rest of `tests/seeded` | Stricter: 300 seeds for 100, work that costs time, each metric's coverage, and an oracle that hears of a decision earlier. |
+| `test_admission.py` | Its mechanism is gone. A surge may now queue for 1 s, not 3, on 18 set-ups, not one. An idle reducer takes 200 jobs at once, not 2,000, which is the new design and is in the changelog. |
+| The surge's target, and a starved load | Stricter: 1 s for 3, and a busy load fails as a late one does. |
+| `verify` on another estimator's result | It checks the counts where it refused. Forged counts still fail. |
+| The three tests of 0.3's SDK | That SDK is refused, which `test_the_old_sdk_is_told_to_upgrade` pins with the real one. |
+| `test_upgrade.py`, `test_log.py`, `test_relay.py`, `damage.py` | Stricter: real old releases always run, both log formats are tested, both kinds of relay meet faults, and a reused log is torn at its true end. |
+| Files that are refused; `equal_groups`; a report without the first metric; `--exist-ok`; `conflicting`; `judge`; a wild report that is `undecided`; a sole source's doubt; no bound with `own_scores` | Each is a documented change, and the new assertions are as exact as the old. |
+| `test_operations.py` stops the reducer before it deletes its folder | Set-up only: the reducer could notice, and end before the kill. |
+| The Spin model | It gained two planted bugs. No instance or property changed. |

@@ -60,6 +60,7 @@ def test_every_step_of_the_proof_holds_on_neighbours(seed):
     for _ in range(40):
         case = hostile_case(rng) if seed % 2 else brittle_case(rng)
         proof, changes = Proof(case), Changes(case, rng)
+        assert proof.limits or case.settings["own_scores"] or case.pool().clip_bound is None
         for _ in range(25):
             change = changes.any()
             assert not proof.broken_steps(*change), (case, change)
@@ -240,11 +241,12 @@ def test_no_bit_depends_on_the_processors_vector_instructions(tmp_path):
 
 def test_the_proof_holds_when_a_later_metric_gets_its_first_score():
     rng = np.random.default_rng(0)
-    costs = rng.lognormal(0, 1, 300) * np.where(np.arange(300) % 30 == 0, 1e-3, 1)
+    costs = rng.lognormal(0, 1, 450) * np.where(np.arange(450) % 30 == 0, 1e-3, 1)
     reports = [(x, 0.5, 20, f"w{shard % 30}") for shard, x in enumerate(costs.tolist())]
     case = Case(reports, {"metrics": {"first": {}, "second": {"judge": True}}})
     assert case.pool().metrics["second"].estimate is None
     assert not Proof(case).broken_steps(5, (1.0, 2.0, 20, "w5"))
+    assert case.pool().suspect_workers == ["w0"]
 
 
 @pytest.mark.parametrize(("level", "own"), [(6, 30), (100, 30), (100, 3)])

@@ -52,7 +52,8 @@ def test_groups_remove_the_doubt(name):
     row = row_of(name, "groups")
     assert abs(row["bias"]) < 0.3 + 2.5 / math.sqrt(TRIALS)
     has_sole_source = name.endswith((", 8 workers", "ranges, 16 workers"))
-    assert row["interval"] >= 0.8 and row["accused"] <= 0.1 and (row["width"] > 1.25) == has_sole_source
+    assert row["interval"] >= 0.8 and row["accused"] <= 0.1
+    assert 1.25 < row["width"] < 15 if has_sole_source else row["width"] < 1.25
 
 
 def test_cut_workers_widen_the_interval_unless_the_deal_was_fair():
@@ -83,8 +84,8 @@ def test_no_pattern_excuses_an_absurd_claim():
     assert result.other_reading is None
 
 
-@pytest.mark.parametrize("groups", [2, 5, 20])
-def test_a_worker_is_judged_across_groups(groups):
+@pytest.mark.parametrize(("groups", "named"), [(2, 22), (5, 26), (20, 26)])
+def test_a_worker_is_judged_across_groups(groups, named):
     rates, workers = (
         np.linspace(0.5, 0.9, groups)[SHARDS % groups],
         np.random.default_rng(0).integers(600, size=2000),
@@ -93,7 +94,7 @@ def test_a_worker_is_judged_across_groups(groups):
     x[broken], p[broken] = 0, np.inf
     result = pool(x, p, 20, workers=workers, groups=SHARDS % groups, assignment="random")
     assert abs(result.estimate - rates.mean()) < 3 * result.stderr
-    assert len(result.suspect_workers) >= 20 and all(int(name) < 30 for name in result.suspect_workers)
+    assert len(result.suspect_workers) >= named and all(int(name) < 30 for name in result.suspect_workers)
 
 
 @pytest.mark.parametrize("slots", [1, 8])

@@ -1,0 +1,136 @@
+"""The estimator against a slow, obvious reading of its steps 1, 3, 4 and 6, one report at a time.
+
+Its jobs were dealt at random. It takes the layout and the absurd reports as the estimator found them.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import replace
+from statistics import median
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from clippool.pooling import counted
+from clippool.pooling.survey import layouts
+from tests.pooling.hostile import brittle_case, hostile_case
+
+
+def top(values, rank):
+    return sorted(values, reverse=True)[rank - 1] if rank <= len(values) else 0
+
+
+def fade(value, start, end):
+    return min(max((end * start - value) / ((end - 1) * start), 0), 1)
+
+
+class Obvious:
+    def __init__(self, case, cap, quota, workers_vote, absurd):
+        self.settings, self.cap, self.workers_vote, self.absurd = case.settings, cap, workers_vote, absurd
+        self.x, precisions, ns, names = zip(*case.reports, strict=True)
+        self.k = len(self.x)
+        self.groups = list(case.settings.get("groups", {"": range(self.k)}).values())
+        self.workers = defaultdict(list)
+        for shard in (shard for group in self.groups for shard in group):
+            self.workers[names[shard] or shard].append(shard)
+        by_shard = case.settings.get("weighting") == "shards"
+        self.size = [min(n, 1 if by_shard else case.settings.get("rollouts_per_shard") or cap) for n in ns]
+        roots = [math.sqrt(min(size, cap)) for size in self.size]
+
+        self.usual = [
+            shard for own in self.workers.values() for turn, shard in enumerate(own) if turn < quota
+        ]
+        self.centre = median(self.x[shard] for shard in self.usual)
+        self.d = [root * abs(x - self.centre) for root, x in zip(roots, self.x, strict=True)]
+        self.error = [root / math.sqrt(precision) for root, precision in zip(roots, precisions, strict=True)]
+        self.rounding = 1e-13 * math.sqrt(cap) * abs(self.centre) + 1e-150
+        self.typical = max(
+            top([self.d[shard] for shard in self.usual], max(len(self.usual) // 4 + 1, 2)),
+            top([self.error[shard] for shard in self.usual], max((len(self.usual) + 1) // 2, 2)),
+            self.rounding,
+        )
+        self.believable = [0 if shard in absurd else d for shard, d in enumerate(self.d)]
+        several = [own for own in self.workers.values() if len(own) > 1]
+        self.votes = [
+            max(self.believable[shard] for shard in own)
+            for own in several
+            if self.nearest(own) <= self.typical
+        ]
+        self.liars = max(sum(self.nearest(own) > 1.55 * self.typical for own in several) - 6, 0)
+
+    def nearest(self, own):
+        return min(self.d[shard] for shard in own)
+
+    def vouched(self):
+        if self.workers_vote:
+            return top(self.votes, 3 + self.liars // 2)
+        third, common = top(self.believable, 3), 3 * top(self.believable, 3 + self.k // 100)
+        explained = [min(d, 4 * error) for d, error in zip(self.believable, self.error, strict=True)]
+        return third if third <= common else max(common, top(explained, 3))
+
+    def fence(self):
+        fence, ends = max(7 * self.typical, 2.5 * self.vouched()), self.settings.get("value_range")
+        untied = sum(d > self.rounding for d in self.d)
+        if untied >= (self.k + 1) // 2:
+            return fence
+        if ends or 0 <= self.centre <= 1:
+            return max(fence, math.sqrt(self.cap) * (ends[1] - ends[0] if ends else 1))
+        return max(fence, 4 * max(abs(self.centre), 1) / math.sqrt(self.cap)) if untied < 7 else fence
+
+    def level(self, reports):
+        level = max(top(self.votes, 3 + self.k // (25 if reports > 2 else 200)), 1.55 * self.typical)
+        if reports > 1:
+            return level
+        return max(1.2 * self.vouched(), 2.5 * self.typical, level) if self.liars else 1e70
+
+    def rank_deviations(self, own):
+        ranks = sum(np.sign(self.x[shard] - self.x[other]) for shard in own for other in self.usual)
+        return abs(ranks) / len(own) / len(self.usual) * math.sqrt(3 / (1 / len(own) + 1 / len(self.usual)))
+
+    def kept(self):
+        deviations = {name: self.rank_deviations(own) for name, own in self.workers.items()}
+        limit = max(4.2, 4 * top(list(deviations.values()), len(deviations) // 2 + 1))
+        kept, fence = [0] * self.k, self.fence()
+        for name, own in self.workers.items():
+            trust = fade(deviations[name], limit, 1.3) if len(own) >= 14 else 1
+            if self.workers_vote:
+                trust = min(trust, fade(self.nearest(own), self.level(len(own)), 1.3))
+            for shard in set(own) - self.absurd:
+                kept[shard] = trust * fade(self.d[shard], fence, 2)
+        return kept
+
+    def mean(self, kept):
+        means, shares = [], []
+        for group in self.groups:
+            if weight := sum(self.size[shard] * kept[shard] for shard in group):
+                means.append(sum(self.size[shard] * kept[shard] * self.x[shard] for shard in group) / weight)
+                planned = 1 if self.settings["equal_groups"] else sum(self.size[shard] for shard in group)
+                shares.append(planned * min(sum(kept[shard] for shard in group), 1))
+        return np.average(means, weights=shares)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_obvious_pooler_agrees(seed):
+    rng, real, fits, with_cuts = np.random.default_rng(seed), counted.fit, [], 0
+
+    def fitting(*arguments):
+        fits.append(real(*arguments))
+        return fits[-1]
+
+    for _ in range(150):
+        case = hostile_case(rng) if seed % 2 else brittle_case(rng)
+        settings = {name: value for name, value in case.settings.items() if name != "metrics"}
+        case = replace(case, settings=settings | {"assignment": "random", "own_scores": False})
+        with patch.object(counted, "fit", fitting):
+            result = case.pool()
+        fit, survey = fits[-1], fits[-1].judge.survey
+        shards = survey.reports.shard
+        layout = next(layouts(survey.reports, survey.settings, True))
+        obvious = Obvious(case, *layout, set(shards[fit.absurd].tolist()))
+        kept = obvious.kept()
+        assert fit.kept == pytest.approx(np.array(kept)[shards], abs=1e-9), case
+        if not result.precision_share:
+            assert result.estimate == pytest.approx(obvious.mean(kept), 1e-9, 1e-9), case
+        with_cuts += min(kept) < 1
+    assert with_cuts >= 30
