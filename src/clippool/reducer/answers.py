@@ -2,7 +2,6 @@
 
 import asyncio
 import heapq
-from collections.abc import Callable
 from contextlib import suppress
 
 from clippool.model.codec import to_json
@@ -26,7 +25,6 @@ class Answers:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
         self._admission, self._peers = admission, peers
         self._archive, self._now = ports.archive, ports.clock.now
-        self.on_result: Callable[[int, Closed], None] = lambda key, closed: None
         # Each has a newer and an older generation. The older is dropped, since callers that still wait ask
         # again.
         self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}
@@ -84,7 +82,6 @@ class Answers:
 
     def _on_decided(self, key: int, value: Decision) -> None:
         if isinstance(value, Closed):
-            self.on_result(key, value)
             names = {name for watchers in self._watchers for name in watchers.pop(key, ())}
             # Replicas learn the result anyway. Filter them out only now, since a watcher may have lost its
             # slot.

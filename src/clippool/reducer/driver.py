@@ -47,12 +47,21 @@ MIN_TIMER_S = 0.001
 
 
 class Driver:
-    def __init__(self, replica: Replica, peers: Peers, ports: Ports, tasks: Tasks) -> None:
+    """`on_result` gets each result that is decided here, or that another reducer sends, of any partition."""
+
+    def __init__(
+        self,
+        replica: Replica,
+        peers: Peers,
+        ports: Ports,
+        tasks: Tasks,
+        on_result: Callable[[int, Closed], None],
+    ) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
         self.pooler = Pooler(self._on_pooled, ports, tasks)
         self._snapshots = Snapshots(replica.state, tasks)
         self.on_decided: list[Callable[[int, Decision], None]] = []
-        self.on_result: Callable[[int, Closed], None] = lambda key, closed: None  # of any partition
+        self._on_result = on_result
         self._peers, self._log, self._now = peers, ports.log, ports.clock.now
         self._loop = asyncio.get_running_loop()
         self._frames: list[tuple[Append, Reply]] = []
@@ -119,7 +128,7 @@ class Driver:
 
     def _on_decide(self, _sender: str, decide: Decide, now: float) -> None:
         if isinstance(decide.value, Closed):
-            self.on_result(decide.key, decide.value)
+            self._on_result(decide.key, decide.value)
         self.replica.on_decide(decide, now)
 
     def _on_pooled(self, key: int, sealed: Sealed, closed: Closed) -> None:
@@ -164,6 +173,7 @@ class Driver:
             if isinstance(value, Closed):
                 proposer.forget(key)
                 self.gaps.forget(key)
+                self._on_result(key, value)
             for listener in self.on_decided:
                 listener(key, value)
         for name, message in messages:

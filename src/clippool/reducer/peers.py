@@ -44,7 +44,7 @@ class Peers:
     """Siblings are the reducers that share a partition with this one. They exchange heartbeats more often,
     so their failures are noticed sooner."""
 
-    def __init__(self, name: str, ports: Ports, tasks: Tasks) -> None:
+    def __init__(self, name: str, ports: Ports, tasks: Tasks, on_change: Callable[[str], None]) -> None:
         self.name = name
         self.nodes: Sequence[Node] = ()
         self.everyone: list[str] = []
@@ -52,7 +52,7 @@ class Peers:
         self.version = 0
         self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat()}
         self.on_newer_map: Callable[[str], None] = lambda sender: None
-        self.on_change: Callable[[str], None] = lambda reducer: None  # it came, went, or votes elsewhere
+        self._on_change = on_change  # gets a reducer that came, went, or votes in other partitions
         self._network, self._now, self._tasks = ports.network, ports.clock.now, tasks
         self._heard_at: dict[str, float] = {}
         self._live_at: dict[str, float] = {}
@@ -234,14 +234,14 @@ class Peers:
             self.tell(sender, self.heartbeats[self.name])
         if not last or (last.abstains, last.run_id) != (heartbeat.abstains, heartbeat.run_id):
             self._abstains[sender] = int.from_bytes(heartbeat.abstains, "little")
-            self.on_change(sender)
+            self._on_change(sender)
         self._set_live(sender, heartbeat.hears_you)
 
     def _set_live(self, reducer: str, is_live: bool) -> None:
         if is_live != (reducer in self._live):
             (self._live.add if is_live else self._live.remove)(reducer)
             self._live_at[reducer] = self._now()
-            self.on_change(reducer)
+            self._on_change(reducer)
 
     def _on_lost(self, reducer: str) -> None:
         self._heard.discard(reducer)

@@ -65,20 +65,29 @@ class Reducer:
         history, misfits = replay(state, map(decode_record, records), self.started_at)
         self._history = history
         self.tasks = tasks = Tasks(ports.clock.wall_ns)
-        self.peers = peers = Peers(name, ports, tasks)
+        self.peers = peers = Peers(name, ports, tasks, self._on_peer_change)
         self.maps = maps = Maps(nodes, peers, ports)
         self.replica = Replica(name, state)
-        self.driver = driver = Driver(self.replica, peers, ports, tasks)
+        self._quorum = Quorum(peers, maps, ports.clock)
+        self.driver = driver = Driver(self.replica, peers, ports, tasks, self._quorum.on_result)
         self.admission = Admission(state, tuning, ports.processor.cores)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest = Ingest(peers, ports.clock)
-        self._quorum = Quorum(peers, maps, ports.clock)
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, peers, ports)
         self._repair = Repair(ports.archive, self._ask_for_repair, self._is_on_its_way)
         self._rejoin = Rejoin(
-            driver, history, supervision_id, archiver, self._repair, maps, peers, ports, tasks
+            driver,
+            history,
+            supervision_id,
+            archiver,
+            self._repair,
+            maps,
+            peers,
+            ports,
+            tasks,
+            self._on_recovered,
         )
         self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
         self._meter, self._ticks, self.delay_s = Meter(ports), 0, 0.0
@@ -90,11 +99,8 @@ class Reducer:
         self._said_waiting: str | None = None
         self.preparing: str | None = None  # what `prepare` waits for
         self._judge_disk(is_log_whole, misfits)
-        driver.on_result = self._answers.on_result = self._quorum.on_result
         maps.on_map.append(self._on_map)
-        peers.on_change = self._on_peer_change
         peers.handle_extension("repair", self._answer_repair)
-        self._rejoin.on_recovered = self._on_recovered
 
     def _judge_disk(self, is_log_whole: bool, misfits: set[int]) -> None:
         """Distrust damaged data. A job that fails to replay may fail on every replica, so that blanks only

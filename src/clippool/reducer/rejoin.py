@@ -37,6 +37,7 @@ class Rejoin:
         peers: Peers,
         ports: Ports,
         tasks: Tasks,
+        on_recovered: Callable[[], None],
     ) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
         self._history, self._supervision_id, self._archiver, self._repair = (
@@ -48,7 +49,7 @@ class Rejoin:
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
         self._failed_donors: set[str] = set()  # those whose last copy failed
-        self.on_recovered: Callable[[], None] = lambda: None
+        self._on_recovered = on_recovered
         peers.answer(Recover, self._on_recover)
 
     async def claim(self) -> None:
@@ -220,7 +221,7 @@ class Rejoin:
                     job.resume(self._ports.clock.now())
             replica.recover(partitions, tenure)
             self._driver.flush_soon()
-            self.on_recovered()
+            self._on_recovered()
 
     def _reason(self, placement: Placement, verdict: Verdict, probed: Mapping[str, Donation]) -> str:
         if verdict == Verdict.ASK_OPERATOR:

@@ -86,7 +86,7 @@ function open() {
   redraw();
   scrollTo(0, top);
 
-  // Each has a loop of its own, so that a call that hangs never leaves the nodes' health standing.
+  // Each has a loop of its own, so that a call that hangs does not freeze the nodes' health.
   const errors = new Map();
   async function keepFresh(load) {
     while (!left) {

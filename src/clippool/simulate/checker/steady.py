@@ -19,7 +19,7 @@ from clippool.simulate.rollouts import uniform
 from clippool.simulate.schedule import rows_of, sends_of
 from clippool.simulate.workload import ROLLOUTS_PER_SHARD, Workload, rounds_of
 
-KINDS = (
+SCENARIOS = (
     "whole",  # every shard arrives
     "contested",  # two teams submit the id at once, with different specs
     "closed",  # a few shards never arrive, and the team calls close
@@ -38,7 +38,7 @@ LONG_JOB_S = 25.0
 TICK_S = 0.02
 DISPATCHED_SHARDS = 12
 REDUNDANCIES = ("hedge", "replicate:2", "parity:2+1", "none")
-WITHHELD_EVERY = 100  # one shard in this many never arrives, unless the kind needs them all
+WITHHELD_EVERY = 100  # one shard in this many never arrives, unless the scenario needs them all
 
 
 def shape_of(seed: int, **given: Any) -> Workload:
@@ -46,7 +46,7 @@ def shape_of(seed: int, **given: Any) -> Workload:
     return rounds_of("chaos", seed, **fields)[0]
 
 
-def _spec_of(load: Workload, number: int, kind: str) -> Json:
+def _spec_of(load: Workload, number: int, scenario: str) -> Json:
     ends_s, metric = SUBMIT_AHEAD_S + 3 * load.map_s, load.metric(number)
     changes: dict[str, Json] = {
         "closed early": {"min_coverage": 0.3},
@@ -68,7 +68,7 @@ def _spec_of(load: Workload, number: int, kind: str) -> Json:
         "close": "auto",
         "rollouts_per_shard": ROLLOUTS_PER_SHARD,
         "value_range": metric.value_range,
-    } | changes.get(kind, {})
+    } | changes.get(scenario, {})
 
 
 class Steady:
@@ -94,20 +94,22 @@ class Steady:
                     self._fleet.send(worker, reports)
 
     async def _play(self, number: int, client: AsyncClient, rival: AsyncClient) -> None:
-        team, kind = self._team, KINDS[number // 3 % len(KINDS)]  # the three kinds of metric take turns
-        job, spec, map_s = team.new_id(), _spec_of(self._load, number, kind), self._load.map_s
-        if kind != "dispatched":
-            self._plan_reports(job, number, whole=kind in ("whole", "contested"))
+        team, scenario = self._team, SCENARIOS[number // 3 % len(SCENARIOS)]  # once for each kind of metric
+        job, spec, map_s = team.new_id(), _spec_of(self._load, number, scenario), self._load.map_s
+        if scenario != "dispatched":
+            self._plan_reports(job, number, whole=scenario in ("whole", "contested"))
         submits = [team.rec.call("put", job, spec, sdk=client)]
-        if kind == "contested":
+        if scenario == "contested":
             submits.append(team.rec.call("put", job, spec | {"labels": {"team": "rival"}}, sdk=rival))
         await asyncio.gather(*submits)
         team.spawn(team.result(job, sdk=client))
         somewhere_s = random.uniform(0.3, 1) * map_s
         after_s = {"closed": map_s, "closed early": somewhere_s, "cancelled": somewhere_s, "long": LONG_JOB_S}
-        if kind in after_s:
-            await team.rest(self._start_at + self._load.start_s(number) + after_s[kind] - time.monotonic())
-            await team.rec.call("cancel" if kind == "cancelled" else "close", job, sdk=rival)
+        if scenario in after_s:
+            await team.rest(
+                self._start_at + self._load.start_s(number) + after_s[scenario] - time.monotonic()
+            )
+            await team.rec.call("cancel" if scenario == "cancelled" else "close", job, sdk=rival)
 
     def _plan_reports(self, job: str, number: int, *, whole: bool) -> None:
         """Each sender numbers its attempts and rounds its scores in its own way, so duplicates may differ."""
