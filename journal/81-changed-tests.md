@@ -382,7 +382,7 @@ A model that wrote none of them read each changed or deleted test, checker rule 
 | `test_admission.py` | Its mechanism is gone. A surge may now queue for 1 s, not 3, on 18 set-ups, not one. An idle reducer takes 200 jobs at once, not 2,000, which is the new design and is in the changelog. |
 | The surge's target, and a starved load | Stricter: 1 s for 3, and a busy load fails as a late one does. |
 | `verify` on another estimator's result | It checks the counts where it refused. Forged counts still fail. |
-| The three tests of 0.3's SDK | That SDK is refused, which `test_the_old_sdk_is_told_to_upgrade` pins with the real one. |
+| The two tests of 0.3's SDK | That SDK is refused, which `test_the_old_sdk_is_told_to_upgrade` pins with the real one. |
 | `test_upgrade.py`, `test_log.py`, `test_relay.py`, `damage.py` | Stricter: real old releases always run, both log formats are tested, both kinds of relay meet faults, and a reused log is torn at its true end. |
 | Files that are refused; `equal_groups`; a report without the first metric; `--exist-ok`; `conflicting`; `judge`; a wild report that is `undecided`; a sole source's doubt; no bound with `own_scores` | Each is a documented change, and the new assertions are as exact as the old. |
 | `test_operations.py` stops the reducer before it deletes its folder | Set-up only: the reducer could notice, and end before the kill. |
