@@ -16,7 +16,7 @@ def test_jobs_go_on_without_the_ledger():
         await asyncio.sleep(10)
         assert (await finish(world, "job")).job.status == "final"
         assert await report(world, "absent", 0) == ["unknown_job"]
-        assert not any(process.reducer.cut_off_from() for process in world.processes.values())
+        assert not any(process.reducer.status.cut_off_from() for process in world.processes.values())
 
     run(scenario)
 

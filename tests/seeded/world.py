@@ -213,7 +213,7 @@ class World:
             for name in machine.disks:
                 process = self.processes.get(name)
                 is_up = process and process.reducer and not process.loop.paused
-                reasons[name] = process.reducer.waiting_for() if is_up else "a restart"
+                reasons[name] = process.reducer.status.waiting_for() if is_up else "a restart"
         return {name: reason for name, reason in reasons.items() if reason}
 
     def process_at(self, name):

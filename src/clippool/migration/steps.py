@@ -75,7 +75,7 @@ class Migration:
             except OSError as error:
                 self._set_waiting(f"its disk: {error}")
                 await asyncio.sleep(SLOW_POLL_S)
-        self._disk = self._reducer.preparing = None
+        self._disk = self._reducer.status.preparing = None
         if not self._reducer.maps.current.run_of(self._name).incarnation:
             self._start_clocks()
         if old_files(self._folder) or state.stage != "freed":
@@ -90,7 +90,7 @@ class Migration:
                 job.resume(now)
 
     def _set_waiting(self, reason: str) -> None:
-        self._reducer.preparing = f"the upgrade, which waits for {reason}"
+        self._reducer.status.preparing = f"the upgrade, which waits for {reason}"
 
     def _ledger(self) -> AbstractAsyncContextManager[OldLedger]:
         return old_ledger(self._reducer.maps.membership.nodes, self._tls, node_of(self._name))

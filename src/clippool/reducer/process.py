@@ -1,18 +1,17 @@
-"""One reducer: its parts, its start, its periodic work, and its account of itself."""
+"""One reducer: its parts, its start and its periodic work."""
 
 import asyncio
 import logging
-from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 
-from clippool.model.cluster import ClusterView, Node, ReducerHealth, Tuning
+from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
 from clippool.protocol.admission import Admission
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
 from clippool.protocol.notes import Note
-from clippool.protocol.partitions import PARTITIONS, PartitionMap, node_of, partition_of
+from clippool.protocol.partitions import PARTITIONS, PartitionMap, partition_of
 from clippool.protocol.replay import replay
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
@@ -31,6 +30,7 @@ from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.rejoin import Rejoin
+from clippool.reducer.status import Status
 from clippool.reducer.tasks import Tasks
 from clippool.storage.repair import Repair
 
@@ -91,13 +91,12 @@ class Reducer:
         )
         self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
         self._meter, self._ticks, self.delay_s = Meter(ports), 0, 0.0
-        self._heartbeat, self._disk_is_low = Heartbeat(waiting_for="its own start"), False
+        self._heartbeat = Heartbeat(waiting_for="its own start")
         self._lost: set[str] = set()
         self._sweeps = 0
-        self._cut_off_from: str | None = "its own start"
         self._has_peer_changed = False
         self._said_waiting: str | None = None
-        self.preparing: str | None = None  # what `prepare` waits for
+        self.status = Status(self.replica, archiver, self._rejoin, self._mover, maps, peers, ports.log)
         self._judge_disk(is_log_whole, misfits)
         maps.on_map.append(self._on_map)
         peers.handle_extension("repair", self._answer_repair)
@@ -233,8 +232,8 @@ class Reducer:
         # A peer is back, and this reducer may have missed whole jobs.
         if self._lost - lost and self.replica.has_claimed:
             self._mover.want_repair()
-        self._cut_off_from = self._find_cut_off()
-        if lag_s > SLOW_TICK_S / 2 or lost - self._lost or (lost and self._cut_off_from):
+        is_cut_off = self.status.check_links()
+        if lag_s > SLOW_TICK_S / 2 or lost - self._lost or (lost and is_cut_off):
             self.state.disturbance.at = now
         self._lost = lost
         if self._has_peer_changed and self.maps.current.version:
@@ -268,16 +267,14 @@ class Reducer:
         self._answers.forget_old_callers()
         self._tell_quiet(again=True)
         await self.archiver.log_ages()
-        self._disk_is_low = self.ports.log.free_bytes() < self.tuning.min_free_disk_bytes
+        self.status.check_disk(self.tuning.min_free_disk_bytes)
         with suppress(OSError):
             await self.ports.archive.expire(self._mover.expired_before_ms())
-
-    # Its account of itself
 
     def _beat(self, lag_s: float, *, to_everyone: bool) -> None:
         replica, last = self.replica, self._heartbeat
         is_fresh = to_everyone or bool(last.waiting_for)
-        waiting_for = self.waiting_for() if is_fresh else None
+        waiting_for = self.status.waiting_for() if is_fresh else None
         if to_everyone and waiting_for != self._said_waiting:
             logger.info("%s", f"waiting for {waiting_for}" if waiting_for else "caught up")
             self._said_waiting = waiting_for
@@ -287,87 +284,7 @@ class Reducer:
             lag_s=self._meter.lag_s,
             delay_s=self._meter.lag_s + self.driver.delay_s,
             waiting_for=waiting_for,
-            short_of=self._short_of() if to_everyone else last.short_of,
+            short_of=self.status.short_of() if to_everyone else last.short_of,
             open_jobs=len(self.state.jobs),
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)
-
-    def _short_of(self) -> str | None:
-        if self._disk_is_low or self.ports.log.problem or self.archiver.problem:
-            return "disk space"
-        if self.ports.log.backlog_bytes > MAX_LOG_BACKLOG_BYTES / 2 or self.archiver.is_backed_up():
-            return "disk speed"
-        return None
-
-    def cut_off_from(self) -> str | None:
-        """Why this process cannot even forward requests. It is quick if nothing is wrong, since pings ask."""
-        return self._cut_off_from and self._find_cut_off()
-
-    def _find_cut_off(self) -> str | None:
-        partition_map = self.maps.current
-        if not partition_map.version:
-            return "a quorum of the ledger"
-        placements = [placement for placement, _ in self.replica.held()] or partition_map.placements
-        if not any(sum(map(self.peers.is_live, one.reducers)) >= one.quorum for one in placements):
-            return "the reducers of another node"
-        return None
-
-    def waiting_for(self) -> str | None:
-        """Why this process is not fully ready, or None."""
-        if reason := self.ports.log.problem or self.archiver.problem:
-            return reason
-        if self.maps.is_ledger_silent:
-            return "a quorum of the ledger"
-        if self.preparing:
-            return self.preparing
-        if not self.replica.has_claimed:
-            return (
-                "its own end: a later process has taken its name" if self.replica.run_id else "its own start"
-            )
-        if reason := self._rejoin.waiting_for() or self.cut_off_from():
-            return reason
-        if self.ports.log.oldest_segment < self.archiver.first_sound_segment:
-            return "its damaged log to be rewritten"
-        if self._mover.lacks_copies:
-            return "copies of the reports of closed jobs"
-        return self._waiting_to_leave(self.name)
-
-    def _waiting_to_leave(self, reducer: str) -> str | None:
-        node = node_of(reducer)
-        if any(
-            one.name == node and one.draining for one in self.maps.membership.nodes
-        ) and self.maps.current.holds(node):
-            return "the other nodes to take over its partitions"
-        return None
-
-    def view(self) -> ClusterView:
-        reducers, by_node = [], Counter[str]()
-        for name in self.peers.everyone:
-            heartbeat, live = self.peers.heartbeats.get(name, Heartbeat()), self.peers.is_live(name)
-            health = ReducerHealth(
-                name=name,
-                node=node_of(name),
-                live=live,
-                waiting_for=heartbeat.waiting_for if live else self._waiting_to_leave(name),
-                open_jobs=heartbeat.open_jobs if live else 0,
-                short_of=heartbeat.short_of if live else None,
-            )
-            reducers.append(health)
-            by_node[health.node] += health.open_jobs
-        return ClusterView(
-            nodes=self.maps.membership.nodes,
-            reducers=reducers,
-            open_jobs=self.open_jobs(),
-            open_jobs_by_node={node.name: by_node[node.name] for node in self.maps.membership.nodes},
-            ledger_bytes=0,
-        )
-
-    def open_jobs(self) -> int:
-        """The cluster's open jobs, estimated from the live reducers' counts and their share of the slots."""
-        slots = sum(
-            len(some) * sum(map(self.peers.is_live, one.reducers)) for one, some in self.maps.current.grouped
-        )
-        held = sum(
-            self.peers.heartbeats[name].open_jobs for name in self.peers.everyone if self.peers.is_live(name)
-        )
-        return round(held * PARTITIONS / slots) if slots else 0

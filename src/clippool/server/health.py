@@ -39,7 +39,7 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
         return None
 
     async def health(_: Request) -> Response:
-        if reason := waiting_for() or reducer.waiting_for():
+        if reason := waiting_for() or reducer.status.waiting_for():
             return Response(to_json(Health("waiting", reason)), 503, retry_after_s=1)
         return Response(to_json(Health("ok", None)))
 
@@ -49,6 +49,6 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
             ledger_bytes = await reducer.ports.store.size_bytes()
         with suppress(Unavailable, TimeoutError):  # so that a node which was just removed is not shown
             await asyncio.wait_for(reducer.maps.hear_ledger(), LEDGER_TIMEOUT_S)
-        return Response(to_json(msgspec.structs.replace(reducer.view(), ledger_bytes=ledger_bytes)))
+        return Response(to_json(msgspec.structs.replace(reducer.status.view(), ledger_bytes=ledger_bytes)))
 
     return [Route("GET", "/healthz", None, health), Route("GET", "/v1/cluster", "read", cluster)]

@@ -64,10 +64,10 @@ class _State(Collector):
         ):
             yield CounterMetricFamily(f"clippool_{name}", meaning, value)
         for name, level, meaning in (
-            ("reducer_ready", not reducer.waiting_for(), "1 if it is caught up and can serve"),
+            ("reducer_ready", not reducer.status.waiting_for(), "1 if it is caught up and can serve"),
             ("reducer_strained", bool(peers.heartbeats[reducer.name].short_of), "1 if it takes no new jobs"),
             ("reducers_silent", sum(not peers.is_live(r) for r in peers.everyone), "Reducers it cannot hear"),
-            ("open_jobs", reducer.open_jobs(), "Open jobs in the whole cluster"),
+            ("open_jobs", reducer.status.open_jobs(), "Open jobs in the whole cluster"),
             ("replica_jobs", len(reducer.state.jobs), "Open jobs of which it is a replica"),
             ("replica_shards", reducer.state.open_cells, "Planned shards of its open jobs"),
             ("admission_rate", admission.rate, "The work that it lets in each second, in reports"),

@@ -161,7 +161,7 @@ class Stream(Framed):
                     raise Overloaded(f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
                 self._calls.add(task := asyncio.create_task(self._serve(request)))
                 task.add_done_callback(self._calls.discard)
-            elif reason := self._reducer.cut_off_from():
+            elif reason := self._reducer.status.cut_off_from():
                 raise Unavailable(f"this node is waiting for {reason}")
             else:
                 self._answer(request.id, Response(b""))

@@ -87,7 +87,7 @@ def _relay(reducer: Reducer, loop: asyncio.AbstractEventLoop) -> None:
 
 async def _answer(reducer: Reducer, request: Request) -> object:
     if not reducer.replica.has_claimed:
-        return f"{reducer.name} waits for {reducer.waiting_for()}"
+        return f"{reducer.name} waits for {reducer.status.waiting_for()}"
     try:
         if isinstance(request, ListJobs):
             return await _listing(reducer, request.start)

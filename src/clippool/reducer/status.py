@@ -1,0 +1,124 @@
+"""A reducer's health, and the cluster's as it sees it: for heartbeats, `/healthz` and `/v1/cluster`."""
+
+from collections import Counter
+
+from clippool.model.cluster import ClusterView, ReducerHealth
+from clippool.protocol.messages import Heartbeat
+from clippool.protocol.partitions import PARTITIONS, node_of
+from clippool.protocol.replica import Replica
+from clippool.reducer.archiver import Archiver
+from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES
+from clippool.reducer.maps import Maps
+from clippool.reducer.mover import Mover
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Log
+from clippool.reducer.rejoin import Rejoin
+
+
+class Status:
+    def __init__(
+        self,
+        replica: Replica,
+        archiver: Archiver,
+        rejoin: Rejoin,
+        mover: Mover,
+        maps: Maps,
+        peers: Peers,
+        log: Log,
+    ) -> None:
+        self._replica, self._archiver, self._rejoin, self._mover = replica, archiver, rejoin, mover
+        self._maps, self._peers, self._log = maps, peers, log
+        self.preparing: str | None = None  # what the reducer's `prepare` waits for
+        self._cut_off_from: str | None = "its own start"
+        self._disk_is_low = False
+
+    def check_links(self) -> bool:
+        """Call at each tick. Returns whether this process is cut off."""
+        self._cut_off_from = self._find_cut_off()
+        return bool(self._cut_off_from)
+
+    def check_disk(self, min_free_bytes: int) -> None:
+        self._disk_is_low = self._log.free_bytes() < min_free_bytes
+
+    def short_of(self) -> str | None:
+        """Why it should take no new jobs, or None."""
+        if self._disk_is_low or self._log.problem or self._archiver.problem:
+            return "disk space"
+        if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES / 2 or self._archiver.is_backed_up():
+            return "disk speed"
+        return None
+
+    def cut_off_from(self) -> str | None:
+        """Why this process cannot even forward requests. It is quick if nothing is wrong, since pings ask."""
+        return self._cut_off_from and self._find_cut_off()
+
+    def _find_cut_off(self) -> str | None:
+        partition_map = self._maps.current
+        if not partition_map.version:
+            return "a quorum of the ledger"
+        placements = [placement for placement, _ in self._replica.held()] or partition_map.placements
+        if not any(sum(map(self._peers.is_live, one.reducers)) >= one.quorum for one in placements):
+            return "the reducers of another node"
+        return None
+
+    def waiting_for(self) -> str | None:
+        """Why this process is not fully ready, or None."""
+        if reason := self._log.problem or self._archiver.problem:
+            return reason
+        if self._maps.is_ledger_silent:
+            return "a quorum of the ledger"
+        if self.preparing:
+            return self.preparing
+        if not self._replica.has_claimed:
+            return (
+                "its own end: a later process has taken its name" if self._replica.run_id else "its own start"
+            )
+        if reason := self._rejoin.waiting_for() or self.cut_off_from():
+            return reason
+        if self._log.oldest_segment < self._archiver.first_sound_segment:
+            return "its damaged log to be rewritten"
+        if self._mover.lacks_copies:
+            return "copies of the reports of closed jobs"
+        return self._waiting_to_leave(self._replica.name)
+
+    def _waiting_to_leave(self, reducer: str) -> str | None:
+        node = node_of(reducer)
+        is_draining = any(one.name == node and one.draining for one in self._maps.membership.nodes)
+        if is_draining and self._maps.current.holds(node):
+            return "the other nodes to take over its partitions"
+        return None
+
+    def view(self) -> ClusterView:
+        reducers, by_node = [], Counter[str]()
+        for name in self._peers.everyone:
+            heartbeat, live = self._peers.heartbeats.get(name, Heartbeat()), self._peers.is_live(name)
+            health = ReducerHealth(
+                name=name,
+                node=node_of(name),
+                live=live,
+                waiting_for=heartbeat.waiting_for if live else self._waiting_to_leave(name),
+                open_jobs=heartbeat.open_jobs if live else 0,
+                short_of=heartbeat.short_of if live else None,
+            )
+            reducers.append(health)
+            by_node[health.node] += health.open_jobs
+        return ClusterView(
+            nodes=self._maps.membership.nodes,
+            reducers=reducers,
+            open_jobs=self.open_jobs(),
+            open_jobs_by_node={node.name: by_node[node.name] for node in self._maps.membership.nodes},
+            ledger_bytes=0,
+        )
+
+    def open_jobs(self) -> int:
+        """The cluster's open jobs, estimated from the live reducers' counts and their share of the slots."""
+        slots = sum(
+            len(some) * sum(map(self._peers.is_live, one.reducers))
+            for one, some in self._maps.current.grouped
+        )
+        held = sum(
+            self._peers.heartbeats[name].open_jobs
+            for name in self._peers.everyone
+            if self._peers.is_live(name)
+        )
+        return round(held * PARTITIONS / slots) if slots else 0
