@@ -1,11 +1,11 @@
 import pytest
 
 from clippool.protocol.partitions import PARTITIONS, Placement, Run, Slot
-from clippool.protocol.recovery import Disk, DiskHistory, Verdict, judge
+from clippool.protocol.recovery import Disk, DiskHistory, Readiness, judge
 from tests.protocol.cluster import NAMES, A, B, C, first_map
 
 BLANK, UNSURE, SURE = Disk
-WAIT, ASK_OPERATOR, VOTE = Verdict
+WAIT, ASK_OPERATOR, VOTE = Readiness
 NEW = "new/0"
 
 

@@ -14,7 +14,7 @@ from clippool.protocol import proposer as proposing
 from clippool.protocol.job import JobReplica
 from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
 from clippool.protocol.proposer import Proposer
-from clippool.protocol.recovery import Disk, DiskHistory, Verdict
+from clippool.protocol.recovery import Disk, DiskHistory, Readiness
 from clippool.protocol.register import NO_BALLOT, Proposal, Register
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
@@ -87,7 +87,7 @@ def trusts_an_old_disk(real, *args):
 
 @planted(rejoin, "judge", f"{LOSS}|{FORGOT}")
 def goes_on_with_two_disks_lost(real, *args):
-    return Verdict.VOTE if real(*args) else Verdict.WAIT
+    return Readiness.VOTE if real(*args) else Readiness.WAIT
 
 
 @planted(driver, "take_frames", LOSS)

@@ -63,28 +63,28 @@ def explain(
 ) -> None:
     """Say what became of one shard."""
     with clippool.Client() as client:
-        story = client.job(job_id).explain(shard)
+        explanation = client.job(job_id).explain(shard)
     if as_json:
-        render.print_json(story)
+        render.print_json(explanation)
         return
-    fields = [("why", story.text)]
-    if story.name is not None:
-        fields.append(("task", story.name))
-    if story.group is not None:
-        fields.append(("group", story.group))
-    if report := story.report:
+    fields = [("why", explanation.text)]
+    if explanation.name is not None:
+        fields.append(("task", explanation.name))
+    if explanation.group is not None:
+        fields.append(("group", explanation.group))
+    if report := explanation.report:
         fields.append(
             ("report", f"attempt {report.attempt}{f' from {report.worker}' if report.worker else ''}")
         )
         values: dict[str, Measure | CountedReport] = {**(report.metrics or {"values": report})}
         fields += [(render.printable(name), _values(one)) for name, one in values.items()]
-    if story.flags:
-        fields.append(("flags", ", ".join(story.flags)))
-    for failure in story.failures:
+    if explanation.flags:
+        fields.append(("flags", ", ".join(explanation.flags)))
+    for failure in explanation.failures:
         first, *rest = failure.error.splitlines() or [""]
         on = f" on {failure.worker}" if failure.worker else ""
         fields += [("failed", f"attempt {failure.attempt}{on}: {first}"), *(("", line) for line in rest)]
-    render.print_fields(f"{story.job} shard {story.shard}: {story.state}", fields)
+    render.print_fields(f"{explanation.job} shard {explanation.shard}: {explanation.state}", fields)
 
 
 def _values(one: Measure | CountedReport) -> str:

@@ -70,9 +70,8 @@ async def back_up(operator: Operator, path: Path) -> Summary:
 class _Backup:
     def __init__(self, operator: Operator, writer: Writer) -> None:
         self._operator, self._writer = operator, writer
-        self._seen: Keys = np.zeros(
-            0, np.uint64
-        )  # ascending: the jobs that are saved, or are in `_incomplete`
+        # Ascending: the jobs that are saved, or are in `_incomplete`.
+        self._seen: Keys = np.zeros(0, np.uint64)
         self._incomplete: set[int] = set()  # the copies so far were bad, or had no reports
         self._open: dict[int, str] = {}
 
@@ -138,9 +137,9 @@ class _Backup:
 
     async def _finish(self, homes: list[Home]) -> Summary:
         """Ask every reducer for the jobs that have no good copy yet."""
-        summary, wanting = Summary(), sorted(self._incomplete)
-        for at in range(0, len(wanting), PAGE_JOBS):
-            best = await self._best_copies(homes, wanting[at : at + PAGE_JOBS])
+        summary, incomplete = Summary(), sorted(self._incomplete)
+        for at in range(0, len(incomplete), PAGE_JOBS):
+            best = await self._best_copies(homes, incomplete[at : at + PAGE_JOBS])
             found = [saved for saved in best.values() if saved]
             self._writer.add([saved.packed for saved in found])
             summary.damaged += len(best) - len(found)

@@ -81,9 +81,8 @@ def ledger_version(folder: Path) -> Version | None:
         mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as pages,
     ):
         found = [(int(major), int(minor)) for major, minor in _LEDGER_VERSION.findall(pages)]
-        return max(
-            (one for one in found if one >= etcd_versions.OLDEST[:2]), default=None
-        )  # a new one has 3.0
+        # The files of a new ledger say 3.0.
+        return max((one for one in found if one >= etcd_versions.OLDEST[:2]), default=None)
     return None
 
 

@@ -18,7 +18,7 @@ from clippool.protocol.notes import Note, Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.register import Register
 from clippool.protocol.tables import NEVER, WHOLE, Table
-from clippool.protocol.values import Entry, Redo, Reports
+from clippool.protocol.values import Entry, RedoDecision, Reports
 
 Reason = Cause | Literal["redo"]
 
@@ -38,7 +38,7 @@ class JobReplica:
     def __init__(self, key: int, now: float) -> None:
         self.key, self.partition = key, partition_of(key)
         self.entry: Entry | None = None
-        self.redos: list[Redo] = []
+        self.redos: list[RedoDecision] = []
         self.step = 0
         self.register = Register()
         self.register_changed_at = now
@@ -61,7 +61,7 @@ class JobReplica:
         self._next_step()
         self.start_map(now)
 
-    def redo(self, redo: Redo, now: float) -> None:
+    def redo(self, redo: RedoDecision, now: float) -> None:
         self.redos.append(redo)
         self._next_step()
         if redo.request:

@@ -13,7 +13,7 @@ from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.recovery import Disk, DiskHistory
 from clippool.protocol.register import Ballot, Proposal, Register
-from clippool.protocol.values import Decision, Entry, Listed, Redo, Reports, Search
+from clippool.protocol.values import Decision, Entry, Listed, RedoDecision, Reports, Search
 
 
 class Message(msgspec.Struct, array_like=True, gc=False):
@@ -197,7 +197,7 @@ class JobState(Message, tag=14):
 
     step: int
     entry: Entry | None = None  # only if that was the detail asked for
-    redos: list[Redo] = []
+    redos: list[RedoDecision] = []
     count: int = 0
     age_s: float = 0
     seen: bytes = b""  # a bitmap of shards
@@ -247,7 +247,7 @@ class Copy(Message, tag=20):
 
     key: int
     entry: Entry | None
-    redos: list[Redo]
+    redos: list[RedoDecision]
     reports: Reports
     note: Note
     age_s: float

@@ -16,7 +16,7 @@ from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job import headline_column
 from clippool.protocol.names import distinct
 from clippool.protocol.notes import Note
-from clippool.protocol.values import CONFLICTING, Closed, Entry, Redo, Reports
+from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
@@ -26,7 +26,7 @@ class Sealed(NamedTuple):
     entry: Entry
     reports: Reports
     digest: bytes
-    redos: list[Redo]
+    redos: list[RedoDecision]
     note: Note
     cause: Cause
     is_covered: bool
@@ -36,7 +36,7 @@ def iso_time(at_ms: int) -> str:
     return (_EPOCH + timedelta(milliseconds=at_ms)).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
-def redone(redos: list[Redo]) -> list[Redone]:
+def redone(redos: list[RedoDecision]) -> list[Redone]:
     asked_for = [redo for redo in redos if redo.request]
     return [Redone(at + 1, ShardSet(map(list, r.shards)), r.workers) for at, r in enumerate(asked_for)]
 

@@ -23,7 +23,7 @@ class Disk(IntEnum):
     SURE = 2
 
 
-class Verdict(IntEnum):
+class Readiness(IntEnum):
     WAIT = 0  # for a reducer that has not answered
     ASK_OPERATOR = 1
     VOTE = 2
@@ -51,7 +51,7 @@ def missing_donors(
 
 def judge(
     partition_map: PartitionMap, placement: Placement, reducer: str, own: Disk, copied: Mapping[str, Disk]
-) -> Verdict:
+) -> Readiness:
     """`copied` is the disks of the `donors` whose copies this replica now has."""
     slot = placement.slots[placement.reducers.index(reducer)]
     # The leaver has all of the slot's history only if no earlier process can have voted in it since.
@@ -60,15 +60,15 @@ def judge(
     disks = [own, *(copied[name] for name in placement.reducers if name in copied)]
     whole = sum(disk > Disk.BLANK for disk in disks)
     if disks.count(Disk.SURE) >= placement.quorum or whole > placement.quorum:
-        return Verdict.VOTE
+        return Readiness.VOTE
     if missing_donors(partition_map, placement, reducer, copied):
-        return Verdict.WAIT
+        return Readiness.WAIT
     # The slot's last settled holder was never asked, so its disk and an old one could be a majority.
     skipped_a_holder = not slot.leaver_settled and copied.get(slot.leaver) == Disk.BLANK
     is_loss_accepted = partition_map.epoch(placement) < partition_map.accept_loss_before
     if (whole == placement.quorum and not skipped_a_holder) or is_loss_accepted:
-        return Verdict.VOTE
-    return Verdict.ASK_OPERATOR
+        return Readiness.VOTE
+    return Readiness.ASK_OPERATOR
 
 
 class DiskHistory(msgspec.Struct):

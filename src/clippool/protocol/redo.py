@@ -8,13 +8,15 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
 from clippool.protocol.job import JobReplica
 from clippool.protocol.notes import RedoRequest
-from clippool.protocol.values import CONFLICTING, Redo, Reports
+from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
 
 BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
 MAX_BATCH_SHARDS = 2_000_000  # the job's shards times the redos in one decision, which bounds its work
 
 
-def decide_redos(job: JobReplica, merged: Reports, promised: list[Reports], known_format: int) -> Redo:
+def decide_redos(
+    job: JobReplica, merged: Reports, promised: list[Reports], known_format: int
+) -> RedoDecision:
     """The waiting redo requests as one decision, with the same effect as deciding each in turn."""
     is_new = known_format >= BATCH_FORMAT
     most = max(MAX_BATCH_SHARDS // job.spec.shards, 1) if is_new else 1
@@ -29,7 +31,7 @@ def decide_redos(job: JobReplica, merged: Reports, promised: list[Reports], know
 
 def _decide(
     request: RedoRequest, merged: Reports, promised: list[Reports], already_void: NDArray[np.bool_]
-) -> Redo:
+) -> RedoDecision:
     void = np.zeros_like(already_void)
     if request.workers:
         _mark_workers(void, request.workers, merged, promised)
@@ -44,7 +46,7 @@ def _decide(
         for key in set(reports.array["worker"][newly_void[reports.array["shard"]]].tolist())
     }
     ranges = [(first, last) for first, last in ShardSet.of_sorted(void.nonzero()[0]).ranges]
-    return Redo(request.request, ranges, sorted(whose))
+    return RedoDecision(request.request, ranges, sorted(whose))
 
 
 def _mark_workers(

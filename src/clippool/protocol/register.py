@@ -6,7 +6,7 @@ needs no prepare: that replica's recovery was one for all of the partition's reg
 
 import msgspec
 
-from clippool.protocol.values import Decision, Redo, Reports
+from clippool.protocol.values import Decision, RedoDecision, Reports
 
 Ballot = tuple[int, int, int]
 NO_BALLOT: Ballot = (-1, 0, 0)
@@ -32,7 +32,7 @@ class Register(msgspec.Struct):
 
     def reports_named(self, digest: bytes) -> Reports | None:
         for proposal in self.accepted, self.submitted:
-            if proposal and not isinstance(proposal.value, Redo) and proposal.value.digest == digest:
+            if proposal and not isinstance(proposal.value, RedoDecision) and proposal.value.digest == digest:
                 return proposal.reports
         return None
 

@@ -14,7 +14,7 @@ from clippool.protocol.redo import decide_redos
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.timing import TAKEOVER_S
-from clippool.protocol.values import Closed, Redo, Reports
+from clippool.protocol.values import Closed, RedoDecision, Reports
 
 MAX_END_GAP_S = 0.2  # replicas agree on an inferred end if their times are this close
 
@@ -194,7 +194,7 @@ class Round:
         if not (cause := _cause(job, self._reason, end_in_s, now)):
             if self._reason == "inferred":
                 self.next_not_before = now + min(end_in_s, TAKEOVER_S)
-            self.propose(Proposal(Redo()), now)
+            self.propose(Proposal(RedoDecision()), now)
         elif job.table.has_quick_snapshot:
             self.phase = Phase.POOLING
             self._pool(cause)

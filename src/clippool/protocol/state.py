@@ -16,7 +16,7 @@ from clippool.protocol.names import Names
 from clippool.protocol.outlines import Outlines
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.tables import Table, Tables
-from clippool.protocol.values import NO_REPORTS, Closed, Entry, Redo, Reports
+from clippool.protocol.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports
 from clippool.protocol.work import LARGE_CELLS, OPENING_WORK, cells_of, work_of
 
 MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
@@ -99,7 +99,7 @@ class State:
     def proposal_in(self, job: JobReplica, accept: Accept) -> Proposal | None:
         """None if this replica does not have the reports that the value names."""
         value = accept.value
-        if accept.reports is not None or isinstance(value, Redo) or value.digest == NO_REPORTS:
+        if accept.reports is not None or isinstance(value, RedoDecision) or value.digest == NO_REPORTS:
             return Proposal(value, accept.reports or Reports())
         reports = self._reports_for(job, value.digest)
         return Proposal(value, reports) if reports else None
@@ -124,13 +124,13 @@ class State:
             return True
         if decide.step != (job.step if job else 0):
             return False
-        if isinstance(value, Redo) or value.digest == NO_REPORTS:
+        if isinstance(value, RedoDecision) or value.digest == NO_REPORTS:
             return True
         return bool(job and self._reports_for(job, value.digest))
 
     def decide(self, decide: Decide, now: float) -> None:
         job, value = self.job(decide.key, now), decide.value
-        if isinstance(value, Redo):
+        if isinstance(value, RedoDecision):
             job.redo(value, now)
         elif isinstance(value, Entry):
             self._open(job, value, now)

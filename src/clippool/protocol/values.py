@@ -61,13 +61,13 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
         return self.stored.spec
 
 
-class Redo(msgspec.Struct, frozen=True, tag=2):
+class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     """Starts the next generation. With no `request`, it only lifts a seal that proved needless."""
 
     request: str = ""
     shards: list[tuple[int, int]] = []  # inclusive ranges, whose reports so far are void
     workers: list[str] = []  # whose reports those were
-    then: "list[Redo]" = []  # decided with it. Each takes a step of its own, which has no register
+    then: "list[RedoDecision]" = []  # decided with it. Each takes a step of its own, which has no register
     without: list[str] = []  # the workers that the request named. The job is dealt to them no more
 
 
@@ -106,7 +106,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
         return result.counted if (result := self.job.result) else ShardSet()
 
 
-Decision = Entry | Redo | Closed
+Decision = Entry | RedoDecision | Closed
 
 
 class Search(msgspec.Struct, frozen=True):

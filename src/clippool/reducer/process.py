@@ -175,9 +175,8 @@ class Reducer:
         names = {
             name for placement in shared for slot in placement.slots for name in (slot.reducer, slot.leaver)
         }
-        names.update(
-            *(placement.target for placement in shared)
-        )  # a new replica times their heartbeats, so it must get them
+        # A new replica times their heartbeats, so it must get them.
+        names.update(*(placement.target for placement in shared))
         self.peers.set_siblings(names - {"", self.name})
         self._has_peer_changed = True
         self.driver.flush_soon()

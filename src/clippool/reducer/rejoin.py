@@ -9,7 +9,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.donating import Receiver, donate
 from clippool.protocol.messages import Decide, Donation, Recover
 from clippool.protocol.partitions import Placement, node_of
-from clippool.protocol.recovery import Disk, DiskHistory, Verdict, donors, judge, missing_donors
+from clippool.protocol.recovery import Disk, DiskHistory, Readiness, donors, judge, missing_donors
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
 from clippool.protocol.values import Unreadable
 from clippool.reducer.archiver import Archiver
@@ -122,8 +122,8 @@ class Rejoin:
 
     def _verdicts(
         self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]
-    ) -> list[Verdict]:
-        known: dict[tuple[Disk, ...], Verdict] = {}
+    ) -> list[Readiness]:
+        known: dict[tuple[Disk, ...], Readiness] = {}
         combinations = list(zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True))
         for own, *others in set(combinations):
             copied = dict(zip(given, others, strict=True))
@@ -135,7 +135,7 @@ class Rejoin:
         epoch, tenure = replica.map.epoch(placement), replica.tenure(placement)
         probed = await self._probe(donors(placement, replica.name), partitions)
         verdicts = self._verdicts(placement, partitions, probed)
-        if Verdict.VOTE not in verdicts:
+        if Readiness.VOTE not in verdicts:
             self._reasons[placement] = self._reason(placement, verdicts[0], probed)
             return
         self._reasons.pop(placement, None)
@@ -151,7 +151,7 @@ class Rejoin:
                 return
             first.disks = list(map(min, first.disks, again[name].disks))
         verdicts = self._verdicts(placement, partitions, probed)
-        ready = [p for p, verdict in zip(partitions, verdicts, strict=True) if verdict == Verdict.VOTE]
+        ready = [p for p, verdict in zip(partitions, verdicts, strict=True) if verdict == Readiness.VOTE]
         if ready:
             await self._finish(placement, ready, epoch, tenure)
 
@@ -223,8 +223,8 @@ class Rejoin:
             self._driver.flush_soon()
             self._on_recovered()
 
-    def _reason(self, placement: Placement, verdict: Verdict, probed: Mapping[str, Donation]) -> str:
-        if verdict == Verdict.ASK_OPERATOR:
+    def _reason(self, placement: Placement, verdict: Readiness, probed: Mapping[str, Donation]) -> str:
+        if verdict == Readiness.ASK_OPERATOR:
             return (
                 f"an operator: most of the disks of {', '.join(placement.reducers)} are lost, so saved "
                 "reports and results may be missing. Bring back any disk that you can, and then run "

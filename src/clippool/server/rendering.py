@@ -27,9 +27,8 @@ async def running_job(job: Job) -> Body:
     if not (progress := job.progress) or progress.counted.range_count <= RANGES_AT_ONCE:
         return to_json(job)
     bare = to_json(replace(job, progress=replace(progress, counted=ShardSet(), missing=ShardSet())))
-    head, _, tail = bare.rpartition(
-        b'"counted":[],"missing":[]'
-    )  # the last match, since the spec before it may hold the same text
+    # The last match, since the spec before it may hold the same text.
+    head, _, tail = bare.rpartition(b'"counted":[],"missing":[]')
 
     def parts() -> Iterator[bytes]:
         yield head + b'"counted":['

@@ -20,9 +20,8 @@ from clippool.wire.work import MAX_ITEMS, Assignment, Fragment, Mailbox, News, R
 HOLD_S = 0.1  # a piece is held for between one and two times this
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(
-    tuple[str, str, Fragment]
-).decode  # cookie, task; an empty piece means "saved"
+# A datagram is a cookie, a task and a fragment. An empty piece means "saved".
+_decode = msgspec.msgpack.Decoder(tuple[str, str, Fragment]).decode
 
 _Held = dict[tuple[str, str, int, int, str], list[Fragment]]  # by task, job, shard, attempt and worker
 

@@ -1,4 +1,4 @@
-"""A job stops only at a planned look that meets its goal, and its result shows that it had several looks."""
+"""A job stops only at a planned look that meets its goal, and a job that carries it on says so."""
 
 import msgspec
 
