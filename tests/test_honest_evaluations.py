@@ -76,7 +76,8 @@ def test_compare_sees_a_twentieth_of_the_tasks_fall(cluster, client, name, layou
     assert out.splitlines()[0].endswith(f"{name}b is lower")
     if layout == "declared":
         assert holds(found["by_group"]["tools"]["interval"], -0.75)
-        assert [line.split()[-1] for line in out.splitlines()[-2:]] == ["difference", "lower"]
+        findings = {words[0]: words[-1] for words in map(str.split, out.splitlines()) if words}
+        assert (findings["rest"], findings["tools"]) == ("difference", "lower")
 
 
 @pytest.mark.parametrize("solved", [1, 3, 12, 60])

@@ -21,7 +21,7 @@ TASK = (
     "    tokens = random.lognormvariate(7, 1) / (50 if is_broken else 1)",
     "    yield {'pass': random.random() < 0.5, 'tokens': tokens}",
 )
-METRICS = {"pass": {"value_range": [0, 1]}, "tokens": {}}
+METRICS = {"pass": {"value_range": [0, 1]}, "tokens": {"judge": True}}
 
 
 @pytest.fixture
