@@ -108,6 +108,23 @@ def test_appended_reruns_are_refused_until_they_are_explained(header, failed):
     assert pool(header, rows, "--repeats", "rollouts")[0]["estimate"] == (0.75 if failed == 0 else 1)
 
 
+@pytest.mark.parametrize("in_two_files", [False, True])
+def test_a_whole_second_pass_is_refused_if_its_scores_differ(tmp_path, in_two_files):
+    def files(*rates):
+        passes = [
+            [(task, int((task + run) % 10 < rate)) for task in range(40)] for run, rate in enumerate(rates)
+        ]
+        paths = []
+        for at, rows in enumerate(passes if in_two_files else [passes[0] + passes[1]]):
+            (path := tmp_path / f"{at}.csv").write_text(as_csv("task_id,score", rows))
+            paths.append(str(path))
+        return paths
+
+    assert "--repeats last" in refusal(*files(1, 9))
+    assert as_json("pool", *files(1, 9), "--repeats", "last")[0]["estimate"] == pytest.approx(0.9)
+    assert as_json("pool", *files(5, 6))[0]["rollouts"] == 80
+
+
 def test_rollouts_in_the_order_that_they_finished_need_no_option():
     rows = [(f"t{task}", (task + run) % 2) for run in range(4) for task in range(6) if (task, run) != (2, 1)]
     assert pool("task_id,score", rows[::2] + rows[1::2])[0]["rollouts"] == 23

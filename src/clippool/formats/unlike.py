@@ -25,6 +25,7 @@ _SUBJECT = re.compile(
 _RUN = re.compile(r"run|seed|trial|repeat|attempt|sample|rollout|epoch|time|date")
 _MAX_ARMS = 100
 _MIN_CROSSED_SHARDS = 3
+_CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
 
 _OPTIONS = (
     "Pass --repeats last if the later rows are reruns, --repeats rollouts if they are further rollouts, "
@@ -98,6 +99,8 @@ def check_further_rollouts(check: Checker, order: Ints, starts: Ints, scores: Fl
         return
     shard = np.repeat(np.arange(len(starts)), sizes)
     _check_no_arms(check.table, order, shard)
+    if sizes.min() == sizes.max():
+        _check_passes_agree(check.table, order.reshape(len(sizes), -1), scores[0])
     least, first = sizes.min(), order[starts][shard]
     place = np.arange(len(order)) - starts[shard]
     same = (scores[:, order] == scores[:, first]) | np.isnan(scores[:, order]) & np.isnan(scores[:, first])
@@ -113,6 +116,23 @@ def check_further_rollouts(check: Checker, order: Ints, starts: Ints, scores: Fl
             f"{check.table.place(int(order[extra[0]]))} is of the same task as "
             f"{check.table.place(int(first[extra[0]]))}, and {int((sizes > least).sum()):,} of the "
             f"{len(sizes):,} tasks have more rows than the rest. {_OPTIONS}"
+        )
+
+
+def _check_passes_agree(table: Table, rows: Ints, scores: Floats) -> None:
+    """Refuse a last pass over all tasks that differs from the earlier ones by more than rollouts would.
+
+    `rows` has a line for each task. Passes that agree give about the same mean however they are read.
+    """
+    last = int(rows[:, -1].min())
+    if last < rows[:, :-1].max():
+        return
+    changes = scores[rows[:, -1]] - scores[rows[:, :-1]].mean(axis=1)
+    changes = changes[~np.isnan(changes)]
+    if abs(changes.sum()) > _CLEAR_DEVIATIONS * np.sqrt(np.square(changes).sum()):
+        raise Invalid(
+            f"every task comes again from {table.place(last)} on, and scores differ there by "
+            f"{changes.mean():+.3g}, which is too much for further rollouts of one run. {_OPTIONS}"
         )
 
 
