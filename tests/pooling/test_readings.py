@@ -339,3 +339,25 @@ def test_a_later_metric_may_lack_scores():
 def test_a_wrong_declaration_is_named(changes, cause):
     with pytest.raises(Invalid, match=cause):
         pool(**{"estimates": [0.2, 0.4], "precisions": 90, "ns": 20} | changes)
+
+
+@pytest.mark.parametrize("rate", [0.015, 0.5])
+def test_absurd_claims_are_cut_where_no_honest_report_makes_a_claim(rate):
+    scores, precisions = (np.random.default_rng(0).random(2000) < rate) * 1.0, np.full(2000, np.inf)
+    lying = SHARDS % 100 == 7
+    scores[lying], precisions[lying] = 1.0, 1e9
+    result = pool(scores, precisions, 1, workers=SHARDS, value_range=(0, 1))
+    assert result.estimate == pytest.approx(scores[~lying].mean()) and len(result.suspect_workers) == 20
+
+
+def test_a_report_with_an_absurd_n_has_no_weight():
+    scores, lying = np.random.default_rng(0).normal(0, 1, 100), SHARDS[:100] < 10
+    result = pool(np.where(lying, 1, scores), 1, np.where(lying, 10**6, 20), workers=SHARDS[:100] // 10)
+    assert result.estimate == pytest.approx(scores[~lying].mean()) and result.suspect_workers == ["0"]
+
+
+@pytest.mark.parametrize("size", [1, 2, 10])
+def test_one_of_three_workers_cannot_hide_behind_groups_of_its_own(size):
+    shards, scores = SHARDS[:600], np.random.default_rng(0).normal(0.8, 0.1, 600)
+    result = pool(np.where(shards < 200, 1e9, scores), 100, 20, workers=shards // 200, groups=shards // size)
+    assert result.interval[0] < scores[200:].mean()

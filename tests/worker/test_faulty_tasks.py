@@ -79,6 +79,13 @@ def test_a_rollout_with_no_score_does_not_discard_its_shard(crew):
     assert [(report.n, report.unscored) for report in job.reports()][:2] == [(4, 1), (5, 0)]
 
 
+def test_a_shard_with_no_score_for_the_first_metric_keeps_its_others(crew):
+    write_task(crew, "yield from [{'cost': shard.index % 2, 'pass': None if shard.index < 2 else 1}] * 5")
+    crew.hire("a")
+    result = crew.submit(10, min_coverage=0.8, metrics={"pass": {}, "cost": {}}).result(TIMEOUT_S)
+    assert [(one.estimate, one.rollout_coverage) for one in result.metrics.values()] == [(1, 0.8), (0.5, 1)]
+
+
 def test_a_pause_of_six_workers_gives_up_no_replicated_shard(crew, tmp_path):
     crew.hire(*"abcdef")
     crew.wait_until_all_work()

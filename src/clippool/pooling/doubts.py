@@ -106,14 +106,15 @@ def _if_sole_sources_are_broken(interval: Interval) -> None:
     reports = interval.fit.judge.reports
     if not reports.groups.several or reports.senders < WITNESSES or reports.most_sent < WITNESSES:
         return
-    alone = interval.alone & reports.groups.each(reports.groups.counts >= WITNESSES)
-    if count(alone):
-        share = alone * interval.chance.parts * reports.groups.each(interval.chance.planned)
-        weights = reports.worker_sum(share)
-        apart = _stand_out(reports.worker_sum(share * reports.x), weights)
-        interval.consider("workers_counted", reports.each(apart), 0.0)
+    sizes = reports.groups.each(reports.groups.counts)
+    if not count(interval.alone):
+        return
+    share = interval.alone * interval.chance.parts * reports.groups.each(interval.chance.planned)
+    apart = _stand_out(reports.worker_sum(share * reports.x), reports.worker_sum(share))
+    interval.consider("workers_counted", reports.each(apart), 0.0)
+    if count(alone := interval.alone & (sizes >= WITNESSES)):  # any deal gives some pairs to one worker
         for end in interval.possible[0]:
-            worst = reports.worker_sum(share * np.abs(reports.x - end)).argmax()
+            worst = reports.worker_sum(alone * share * np.abs(reports.x - end)).argmax()
             interval.consider("workers_counted", alone & (reports.worker == worst), 0.0)
 
 

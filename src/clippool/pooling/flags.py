@@ -48,8 +48,8 @@ def accused(interval: Interval) -> Mask:
     if survey.settings.weighting != "shards":
         named = named | (reports.rollouts > ABSURD_N * survey.max_size)
     if 2 * reports.most_sent > reports.count and reports.senders > 2:  # one worker outvoted the rest
-        is_doubted = (fit.kept > fit.kept_by_group) | ("outvoted" in interval.doubts)
-        named = named | is_doubted & (reports.worker == reports.sent.argmax())
+        is_suspect = (fit.kept > fit.kept_by_group) | ("outvoted" in interval.doubts)
+        named = named | is_suspect & (reports.worker == reports.sent.argmax())
     if not count(convicted):
         return named
     at = convicted.nonzero()[0]

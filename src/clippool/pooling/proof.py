@@ -1,9 +1,9 @@
-"""Step 2: claims and values that are absurd beside the whole job. No later step gives them any weight."""
+"""Step 2: claims, sizes and values that are absurd beside the whole job. No later step gives them any weight."""
 
 import numpy as np
 
-from clippool.pooling.reports import HUGE, WITNESSES, Mask, count
-from clippool.pooling.survey import HERE, LENIENT, SIDES, STRICT, Survey, largest, ordered
+from clippool.pooling.reports import HUGE, WITNESSES, Mask, count, most
+from clippool.pooling.survey import ABSURD_N, HERE, LENIENT, SIDES, STRICT, Survey, largest, ordered
 
 ABSURD = 1e5  # times the usual precision per rollout, or the usual size of a score
 LUCK = np.array([1, 1, 1e5, 10, 1])  # by n: two or three rollouts can agree closely by chance
@@ -11,6 +11,14 @@ OWN_DEVIATIONS = 15.0
 EXPLAINED_ERRORS = 4.0  # one wild rollout moves a shard's mean by about the error that the shard then claims
 COMMON_SHARE = 0.15  # more than a fleet's liars send
 SUITE_SHARE = 0.02
+MIN_SIZES = 8  # fewer reports do not show what size is usual
+
+
+def _spread(survey: Survey, side: int) -> float:
+    """How far single rollouts scatter. Where most tie, only the range says."""
+    ends, typical = survey.reports.value_range, max(survey.typical[side], 1e-30)
+    is_tied = survey.is_tied((survey.reports.count + 1) // 2, side)
+    return max(typical, ends[1] - ends[0]) if ends and is_tied else typical
 
 
 def absurd_claims(survey: Survey) -> list[Mask | None]:
@@ -22,6 +30,11 @@ def absurd_claims(survey: Survey) -> list[Mask | None]:
         ABSURD * largest(claims, claimed // 2 + 1 - side * changes) if claimed - side * changes > 1 else HUGE
         for side in SIDES
     ]
+    is_single = (reports.n == 1) & ~survey.has_claim if survey.claimed < reports.count else False
+    if singles := count(is_single):
+        for side in SIDES:  # where most reports have no spread to show, the median claim may be a liar's
+            if 2 * (singles - side) > reports.count + side:
+                limits[side] = min(limits[side], ABSURD / _spread(survey, -side) ** 2)
     if largest(survey.claims, 1) <= limits[STRICT]:
         return [None] * 3
     at = (survey.claim > limits[STRICT]).nonzero()[0]
@@ -30,7 +43,7 @@ def absurd_claims(survey: Survey) -> list[Mask | None]:
     errors = np.abs([x, x - 1]) * np.sqrt(reports.precision[at])
     is_odd = np.logical_and(*((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n))))
     excess = is_odd * claim / LUCK.take(np.minimum(n, 4).astype(int))
-    claims_made = reports.worker_sum(survey.has_claim)
+    claims_made = reports.worker_sum(survey.has_claim | is_single)
 
     def among(limit: float, opposite: float) -> tuple[Mask, int, int, int]:
         """With how many might be, how many ordinary workers share them, and how many are lone reports."""
@@ -71,14 +84,29 @@ def absurd_values(survey: Survey, side: int) -> Mask | None:
     return (away > limit) & ~(is_explained & (away <= 100 * ABSURD * usual + side * survey.shift))
 
 
+def absurd_sizes(survey: Survey) -> Mask | None:
+    """Numbers of rollouts far past the cap. A declared cap leaves them nothing to gain."""
+    rollouts, settings, limit = survey.reports.rollouts, survey.settings, ABSURD_N * survey.cap
+    if settings.rollouts_per_shard or settings.weighting == "shards" or most(rollouts) <= limit:
+        return None
+    return rollouts > limit
+
+
 def absurd(survey: Survey) -> list[Mask | None]:
     """For each side."""
     if survey.settings.own_scores:
         return [None] * 3
-    both = zip(absurd_claims(survey), (absurd_values(survey, side) for side in SIDES), strict=True)
-    return [
-        values if claims is None else claims if values is None else claims | values for claims, values in both
-    ]
+    found = absurd_claims(survey)
+    if absurd_values(survey, STRICT) is not None:  # no other side finds more
+        found = [_either(found[side], absurd_values(survey, side)) for side in SIDES]
+    if (sizes := absurd_sizes(survey)) is not None:
+        is_shown = [survey.reports.count - side >= MIN_SIZES for side in SIDES]
+        found = [_either(found[side], sizes if is_shown[side] else None) for side in SIDES]
+    return found
+
+
+def _either(first: Mask | None, second: Mask | None) -> Mask | None:
+    return second if first is None else first if second is None else first | second
 
 
 def proved_false(survey: Survey, found: Mask) -> Mask:

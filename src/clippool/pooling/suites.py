@@ -13,7 +13,7 @@ from clippool.pooling.reports import HUGE, WITNESSES, Floats, Ints, Mask, count,
 from clippool.pooling.survey import HERE
 from clippool.pooling.trust import NEAR, Judge
 
-DOUBTED = 0.25  # the share of its weight that a worker stands to lose
+SUSPECT_LOSS = 0.25  # the share of its weight that a worker stands to lose
 ENOUGH_WITNESSES = 8  # so many do not line up by chance, even if a tenth of the workers are broken
 LEAST_SUITE = 0.01  # of the job, for one or two workers to be taken for part of a suite
 STRIDE_PURITY = 0.8
@@ -42,7 +42,7 @@ def in_groups(judge: Judge, lost: Floats) -> Mask:
 
 
 def in_patterns(judge: Judge, lost: Floats) -> Mask:
-    """Which workers' doubted shards fill a block of ids, or a stride, that several workers share.
+    """Which workers' suspect shards fill a block of ids, or a stride, that several workers share.
 
     Workers break without regard to the ids that they are dealt, so a suite is then the likelier reading.
     """
@@ -52,11 +52,11 @@ def in_patterns(judge: Judge, lost: Floats) -> Mask:
     def mean_of(values: Floats) -> Floats:
         return reports.worker_sum(values) / sent
 
-    doubted, excused = (mean_of(lost) > DOUBTED) & named, np.zeros(len(sent), bool)
-    if count(doubted) < WITNESSES and total(lost) < LEAST_SUITE * reports.count:
+    suspect, excused = (mean_of(lost) > SUSPECT_LOSS) & named, np.zeros(len(sent), bool)
+    if count(suspect) < WITNESSES and total(lost) < LEAST_SUITE * reports.count:
         return excused
     mean, may_witness = mean_of(survey.offset), named
-    if survey.changes > 1 and count(busy := doubted & (mean_of(survey.reference) < 1)):
+    if survey.changes > 1 and count(busy := suspect & (mean_of(survey.reference) < 1)):
         # Volume alone makes no worker a liar. One that fails fast gives itself away by one score for all.
         ends = (x == reports.each(reports.worker_max(x, -HUGE)) for x in (reports.x, -reports.x))
         is_constant = np.maximum(*map(mean_of, ends)) >= CONSTANT
@@ -64,7 +64,7 @@ def in_patterns(judge: Judge, lost: Floats) -> Mask:
         may_witness = named & ~(busy & is_constant)
 
     for side, lean in ((1, mean), (-1, -mean)):
-        accused, witnesses = doubted & (lean > 0), np.zeros(reports.count, np.int64)
+        accused, witnesses = suspect & (lean > 0), np.zeros(reports.count, np.int64)
         if not count(accused):
             continue
         # Each accused worker needs witnesses that are a quarter to a half as far out as it is.
