@@ -1,4 +1,4 @@
-"""Step 2: claims, sizes and values that are absurd beside the whole job. No later step gives them any weight."""
+"""Step 2: claims, sizes and values that are absurd beside the whole job. No later step gives them weight."""
 
 import numpy as np
 
