@@ -145,12 +145,13 @@ def stalled_openings(cluster, big):
 )
 def test_stalled_clients_hold_nothing_up(small, habit, count):
     with Client(small.urls, small.token) as client, contextlib.ExitStack() as stack:
-        client.submit("big", shards=10_000, deadline_s=600)  # its reports are 0.8 MB of JSON
-        finish(client, ["big"], 10_000)
+        big = f"big-{habit.replace(' ', '-')}"
+        client.submit(big, shards=10_000, deadline_s=600)  # its reports are 0.8 MB of JSON
+        finish(client, [big], 10_000)
         before = reducer_bytes(small)
         for url in map(urlsplit, small.urls * count):
             stalled = stack.enter_context(socket.create_connection((url.hostname, url.port)))
-            stalled.sendall(stalled_openings(small, "big")[habit])
+            stalled.sendall(stalled_openings(small, big)[habit])
         ids = [f"past-{habit.replace(' ', '-')}-{index}" for index in range(6)]
         for id in ids:
             client.submit(id, shards=SHARDS, deadline_s=600)

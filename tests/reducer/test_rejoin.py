@@ -9,6 +9,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.messages import Accept
 from clippool.protocol.partitions import PartitionMap, node_of
 from clippool.protocol.values import Closed
+from clippool.reducer.archiver import Archiver
 from clippool.storage.archive import Archive
 from tests.reducer.staging import finish, links_of, report, restart, run, submit, until
 
@@ -282,4 +283,30 @@ def test_a_donor_whose_archive_is_only_slow_gives_what_it_has_and_lives_on(monke
         assert world.processes["n0/0"].reducer is donor and not world.waiting()
 
     put = Archive.put
+    run(scenario)
+
+
+def test_a_restart_keeps_the_reports_of_a_job_whose_result_alone_was_copied_to_the_archive(monkeypatch):
+    async def scenario(world):
+        key = key_of("job")
+        await submit(world, "job", shards=1)
+        monkeypatch.setattr(Archiver, "_portions", lambda self: [])  # the reports stay in the logs
+        assert await report(world, "job", 0) == []
+        await until(lambda: all(key in one.reducer.state.unarchived for one in world.processes.values()))
+
+        async def copy_result(reducer):
+            await reducer.ports.archive.put([(key, reducer.state.closed(key), None)])
+
+        for name in list(world.processes):
+            await world.call(copy_result, name)
+        for node in world.machines:
+            restart(world, node)
+        monkeypatch.undo()
+        await until(lambda: not world.waiting())
+
+        async def counted(reducer):
+            return await reducer.jobs.counted(await reducer.jobs.find("job"))
+
+        assert (await world.call(counted, "n0/0")).array["shard"].tolist() == [0]
+
     run(scenario)

@@ -20,7 +20,7 @@ def test_the_word_of_sealed_replicas_lets_no_worker_go():
             assert reducer.state.jobs[key_of("job")].register.promise((0, 1, 0))
 
         assert await world.call(so_far, "n1/0") == [0]
-        for name in ("n2/0", "n3/0"):
+        for name in ("n0/0", "n2/0"):
             await world.call(seal, name)
 
         async def refused(reducer):

@@ -4,7 +4,7 @@ The oldest segments may be gone. A job that was in them is in the archive, or ha
 on.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from clippool.protocol.intake import merge_frame
 from clippool.protocol.job import JobReplica
@@ -25,12 +25,31 @@ from clippool.protocol.messages import (
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.state import State
-from clippool.protocol.values import Unreadable
+from clippool.protocol.values import NO_REPORTS, Closed, Unreadable
 
 
-def replay(state: State, records: Iterable[Record], now: float) -> tuple[DiskHistory, set[int]]:
-    """Returns the latest disk history, and the keys of the jobs that could not be rebuilt."""
-    history, misfits = DiskHistory(), set[int]()
+def replay(
+    state: State,
+    records: Iterable[Record],
+    now: float,
+    has_reports: Callable[[int], bool] = lambda key: False,
+) -> tuple[DiskHistory, set[int]]:
+    """Returns the latest disk history, and the keys of the jobs that could not be rebuilt.
+
+    `has_reports` says whether the archive has a job's counted reports. Repair copies a result without them,
+    so the log may hold this replica's only copy.
+    """
+    history, misfits, results = DiskHistory(), set[int](), dict[int, Closed]()
+
+    def is_archived(key: int) -> bool:
+        try:
+            closed = state.closed(key)
+        except Unreadable:  # the archive has a damaged copy, which repair will replace
+            return True
+        if closed and closed.digest != NO_REPORTS and not has_reports(key):
+            results[key] = closed
+        return bool(closed) and key not in results
+
     for record in records:
         match record:
             case Append():
@@ -50,19 +69,15 @@ def replay(state: State, records: Iterable[Record], now: float) -> tuple[DiskHis
             case Checkpoint():
                 history = record.history
             case _:
-                if not _is_closed(state, record.key) and not _apply(state, record, now):
+                if not is_archived(record.key) and not _apply(state, record, now):
                     misfits.add(record.key)
                 # A whole copy replaces any earlier records that are gone.
                 elif isinstance(record, Copy) and record.register:
                     misfits.discard(record.key)
-    return history, misfits
-
-
-def _is_closed(state: State, key: int) -> bool:
-    try:
-        return bool(state.closed(key))
-    except Unreadable:  # the archive has a damaged copy, which repair will replace
-        return True
+    for key, closed in results.items():
+        if key in state.jobs:
+            state.decide(Decide(key, 0, closed), now)
+    return history, misfits - results.keys()
 
 
 def _apply(state: State, record: AddNote | Prepare | Accept | Decide | Copy, now: float) -> bool:

@@ -62,7 +62,10 @@ class Reducer:
         state.segment = ports.log.oldest_segment
         records, is_log_whole = ports.log.replay()
         self.started_at = self._now()
-        history, misfits = replay(state, map(decode_record, records), self.started_at)
+        counted = ports.archive.index("counted")
+        history, misfits = replay(
+            state, map(decode_record, records), self.started_at, lambda key: counted.get(key) is not None
+        )
         self._history = history
         self.tasks = tasks = Tasks(ports.clock.wall_ns)
         self.peers = peers = Peers(name, ports, tasks, self._on_peer_change)
