@@ -121,3 +121,23 @@ def test_a_record_whose_forerunners_were_dropped_is_no_damage_if_the_job_was_wri
     cluster.run(lose=[Decide])
     kept, again = replica.out.records, job.copy(replica.state.names, 0, whole=True)
     assert [replay(State(lambda key: None), log, 0)[1] for log in (kept, [*kept, again])] == [{KEY}, set()]
+
+
+@pytest.mark.parametrize("is_read_in_between", [False, True])
+def test_of_two_reports_with_one_stamp_the_first_to_come_counts_whenever_the_table_is_read(
+    is_read_in_between,
+):
+    """Reads are not logged, so a replay would otherwise fail to rebuild a result accepted by its digest."""
+
+    def take(name, *, attempt, estimate):
+        row, worker = packed().pack(KEY, 0, attempt, 0, 0, 0, estimate, 1, 1), np.uint64(0).tobytes()
+        take_frames(cluster.replicas[name], [Append(cluster.map.version, 2, (), False, row, worker, [""])], 0)
+
+    cluster = Cluster.with_job()
+    take(A, attempt=1, estimate=0.1)
+    take(A, attempt=0, estimate=0.2)
+    take(B, attempt=0, estimate=0.3)
+    if is_read_in_between:
+        cluster.job(A).table.checksum()
+    cluster.replicas[A].on_copy(cluster.job(B).copy(cluster.replicas[B].state.names, 0), 0)
+    assert cluster.job(A).table.column("values")[0, 0, 0] == 0.2

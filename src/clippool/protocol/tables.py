@@ -2,7 +2,7 @@
 
 So a frame costs a few array operations, whatever its number of jobs. In a cell, the report with the lowest
 attempt counts, then the one with the earliest stamp. Merging is commutative and idempotent: replicas that
-have seen the same reports hold the same bytes.
+have seen the same reports hold the same bytes, unless two of a shard's reports have one attempt and stamp.
 """
 
 import bisect
@@ -309,6 +309,7 @@ class Table:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if not reports.rows:
             return
+        self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
         tables, shards = self.tables, reports.array["shard"]
         words = np.empty((len(shards), tables.cell_dtype.itemsize // 8), np.uint64)
         words[:, :-1] = np.frombuffer(reports.rows, np.uint64).reshape(len(shards), -1)
