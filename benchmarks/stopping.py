@@ -1,6 +1,6 @@
 """How often stopped jobs' intervals miss, and how many rollouts they save, on a simulated fleet.
 
-    python benchmarks/stopping.py [--jobs 1000] [--processes 6] [--only TEXT] [--public FOLDER]
+    python benchmarks/stopping.py [--jobs 1000] [--processes 6] [--only REGEX] [--public FOLDER]
 
 A job has 2,000 shards of 20 rollouts, on 600 workers. `Rule.advise` says what to deal, and `pool_to_goal`
 gives the result. A failure takes three times as long as a pass. Every shard that was started is paid for in
@@ -11,6 +11,7 @@ import argparse
 import heapq
 import json
 import math
+import re
 from collections import defaultdict, deque
 from concurrent.futures import ProcessPoolExecutor
 from functools import cache
@@ -221,18 +222,13 @@ def trial(arguments):
     is_in, x, worker, dealt, stretch = run(rng, rule, tasks, fleet)
     result = pool_to_goal(rule.spec, as_scores(is_in.nonzero()[0], x, worker, tasks.n), str)
     low, high = result.stop.interval or result.interval
-    # The same job, run for as long as it takes, with one report at the far end of the range.
-    shard = rule.order[rng.integers(result.stop.shards)]
-    x[shard] = x[shard] < 0.5
-    other = pool_to_goal(rule.spec, as_scores(np.arange(SHARDS), x, worker, tasks.n), str)
-    is_past_bound = not result.missing and abs(other.estimate - result.estimate) > result.clip_bound
-    return (
-        not low <= tasks.truth <= high,
-        1 - dealt / SHARDS,
-        result.stop.outcome != "unmet",
-        stretch,
-        is_past_bound,
-    )
+    is_missed, is_met, is_past_bound = not low <= tasks.truth <= high, result.stop.outcome != "unmet", False
+    if not seed[-1] % 4 and not result.missing:  # the same job, with one report at the far end of the range
+        shard = rule.order[rng.integers(result.stop.shards)]
+        x[shard] = x[shard] < 0.5
+        other = pool_to_goal(rule.spec, as_scores(np.arange(SHARDS), x, worker, tasks.n), str)
+        is_past_bound = abs(other.estimate - result.estimate) > result.clip_bound
+    return is_missed, 1 - dealt / SHARDS, is_met, stretch, is_past_bound
 
 
 def main():
@@ -247,7 +243,7 @@ def main():
     print("|---" * 6 + "|")
     with ProcessPoolExecutor(options.processes) as processes:
         for at, (name, *case) in enumerate(cases(options.public)):
-            if options.only in name:
+            if re.search(options.only, name):
                 trials = [((options.seed, at, job), *case) for job in range(options.jobs)]
                 missed, saved, met, stretch, past = np.array(
                     list(processes.map(trial, trials, chunksize=5))

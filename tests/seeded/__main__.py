@@ -16,10 +16,10 @@ from tests.seeded.planted import BUGS, plant
 from tests.seeded.schedule import run_schedule
 
 
-def attempt(bug, seed):
+def attempt(bug, goals, seed):
     try:
         with plant(bug):
-            return run_schedule(seed)
+            return run_schedule(seed, goals=goals)
     except Violation as violation:
         return str(violation)[:300]
 
@@ -31,15 +31,16 @@ def main():
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     parser.add_argument("--replay", type=int, metavar="SEED", help="print every event of one schedule")
     parser.add_argument("--plant", choices=BUGS, metavar="BUG", help=f"one of {', '.join(BUGS)}")
+    parser.add_argument("--goals", action="store_true", help="most jobs may stop early")
     args = parser.parse_args()
     if args.replay is not None:
         with plant(args.plant):
-            run_schedule(args.replay, print)
+            run_schedule(args.replay, print, args.goals)
         return 0
     seeds, totals, failures = range(args.first, args.first + args.count), Counter(), 0
     with ProcessPoolExecutor(args.processes) as pool:
         for seed, outcome in zip(
-            seeds, pool.map(partial(attempt, args.plant), seeds, chunksize=2), strict=True
+            seeds, pool.map(partial(attempt, args.plant, args.goals), seeds, chunksize=2), strict=True
         ):
             if isinstance(outcome, str):
                 failures += 1

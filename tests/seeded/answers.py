@@ -6,6 +6,7 @@ import numpy as np
 
 import clippool
 from clippool.protocol.values import CONFLICTING, Closed, Entry
+from clippool.stopping import Rule, Scores
 from tests.seeded.story import require
 
 
@@ -13,7 +14,7 @@ def check_receipt(reports, refused, asked_at, now, assigned=False):
     codes = {refusal.index: refusal.code for refusal in refused}
     for index, report in enumerate(reports):
         story, code = report.story, codes.get(index)
-        is_counted = story.closed and report.shard in story.closed.counted
+        is_counted = story.closed and report.shard in story.kept
         is_wanted = report.is_valid and (assigned or not story.spec.task)
         is_wanted = is_wanted and report.generation >= story.floor(report.shard, asked_at)
         if code is None:
@@ -74,7 +75,8 @@ def check_peek(story, peek, asked_at):
 
 def check_explanation(story, explanation, asked_at):
     shard, state = explanation.shard, explanation.state
-    require(state == "counted" or shard not in story.owed(asked_at), "lost saved report", story, explanation)
+    is_kept = state == "counted" or (state == "unused" and shard in story.kept)
+    require(is_kept or shard not in story.owed(asked_at), "lost saved report", story, explanation)
     if story.closed_at < asked_at:
         require((state == "counted") == (shard in story.closed.counted), "changed result", story, explanation)
         is_late = any(report.shard == shard and at < asked_at for report, at in story.late)
@@ -110,7 +112,7 @@ def check_listing(stories, search, summaries, is_partial, asked_at):
 
 def check_counted(story, reports):
     rows, result = reports.array, story.closed.job.result
-    require(rows["shard"].tolist() == list(result.counted), "double count", story, rows["shard"])
+    require(rows["shard"].tolist() == sorted(story.kept), "double count", story, rows["shard"])
     sent = {(*report[1:5], report.values, report.worker) for report in story.candidates()}
     counted = {}
     for row in rows:
@@ -122,12 +124,23 @@ def check_counted(story, reports):
         require(row["generation"] >= story.floor(shard), "void report counts", story, found)
     _check_choice(story, counted)
     _check_redone_workers(story, counted)
+    if story.spec.stop and len(rows) and story.closed.job.status != "cancelled":
+        _check_stop(story, reports)
+    rows = rows[np.isin(rows["shard"], list(result.counted))]
     if len(rows):
         n = rows["values"][:, _headline(story.spec), 2]
         scored = (n / (n + rows["unscored"])).sum() / story.spec.shards
         require(np.isclose(scored, result.rollout_coverage), "wrong status", story, "rollout coverage")
     if story.closed.job.status == "final":
-        _check_estimate(story, rows, [found[-1] for found in counted.values()])
+        _check_estimate(story, rows, [counted[shard][-1] for shard in result.counted])
+
+
+def _check_stop(story, reports):
+    """Whoever sealed it and whatever died meanwhile, it ends at the first look that its reports meet."""
+    spec, result = story.entry.spec, story.closed.job.result
+    met_at = Rule(spec).met_at(Scores.of_rows(spec, reports.array))
+    stopped_at = result.stop.shards if result.closed_by == "stopped" else None
+    require(stopped_at == met_at, "wrong stop", story, f"at {stopped_at}, and not {met_at}")
 
 
 def _headline(spec):
@@ -141,7 +154,9 @@ def _check_choice(story, counted):
         values[report.shard].add(report.values)
         require(counted[report.shard][1] <= report.attempt, "wrong report", story, f"beats {report}")
     for shard, seen in values.items():
-        is_flagged = shard in story.closed.job.result.flags["conflicting"]
+        is_flagged = (
+            shard in story.closed.job.result.flags["conflicting"] or shard in story.closed.job.result.unused
+        )
         require(is_flagged or len(seen) == 1, "wrong report", story, f"shard {shard} is not flagged")
 
 
@@ -162,10 +177,11 @@ def _check_estimate(story, rows, workers):
         options = {"metrics": {name: {"value_range": one} for name, one in spec.metric_ranges.items()}}
     else:
         columns, options = [column[:, 0] for column in columns], {"value_range": spec.value_range}
+    look = sorted({*result.counted, *result.missing})
     pooled = clippool.pool(
         *columns,
-        shards=rows["shard"],
-        total_shards=spec.shards,
+        shards=np.searchsorted(look, rows["shard"]),
+        total_shards=len(look),
         workers=workers,
         unscored=rows["unscored"],
         assignment=spec.assignment,

@@ -4,10 +4,13 @@ import math
 from collections import Counter
 from functools import partial
 
+import numpy as np
+
 from clippool.model.spec import key_of
 from clippool.protocol.closing import EXPECT_S
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.values import Closed, Entry
+from clippool.stopping import order_of
 from tests.seeded.loop import Violation
 from tests.seeded.story import Redone, Story, require
 
@@ -89,9 +92,7 @@ class Oracle:
                 for report in old.candidates()
                 if report.worker in (story.spec.without_workers or ())
             }
-            story.inherited = (
-                (set(old.closed.counted) | late) - left_out - set(story.spec.without_shards or ())
-            )
+            story.inherited = (old.kept | late) - left_out - set(story.spec.without_shards or ())
             self._world.counts["jobs with from_job"] += 1
             self._world.counts["late reports taken over"] += len(late & story.inherited)
 
@@ -125,13 +126,17 @@ class Oracle:
         self._world.counts[f"jobs {job.status}"] += 1
         self._world.counts[f"closed by {cause}"] += 1
         scored = [one.rollout_coverage for one in (result, *result.metrics.values())]
-        suffices = min(len(counted) / spec.shards, *scored) >= spec.min_coverage
+        wanted = set(range(spec.shards))
+        if cause == "stopped":
+            wanted = set(order_of(job.spec)[: result.stop.shards].tolist())
+        suffices = min(len(counted) / spec.shards, *scored) >= spec.min_coverage * (len(wanted) / spec.shards)
         is_justified = {
             "all_shards": suffices and len(counted) == spec.shards,
             "map_ended": suffices and ("close" in story.asked or spec.task),
             "inferred": suffices and (spec.close == "auto"),
             "cancelled": "cancel" in story.asked,
             "deadline": True,
+            "stopped": suffices and result.stop and np.ptp(result.interval) <= 2 * spec.stop.half_width,
         }
         require(is_justified[cause], "wrong status", story, f"closed by {cause}")
         is_early = cause == "deadline" and now < story.accepted_at + spec.deadline_s
@@ -151,12 +156,12 @@ class Oracle:
         status = "cancelled" if cause == "cancelled" else "final" if suffices else "incomplete"
         require(job.status == status, "wrong status", story, f"is {job.status} with {len(counted)} shards")
         require((result.estimate is None) == (status != "final"), "wrong status", story, "and estimate")
-        require(set(result.missing) == set(range(spec.shards)) - counted, "wrong status", story, "missing")
+        require(set(result.missing) == wanted - counted, "wrong status", story, "missing")
         listed = [(one.generation, set(one.shards)) for one in result.redone]
         require(
             listed == list(enumerate((one.shards for one in story.redone), 1)), "changed redo", story, listed
         )
-        lost = story.owed() - counted
+        lost = story.owed() - story.kept
         require(not lost, "lost saved report", story, f"shards {sorted(lost)}")
 
     def voters(self, story):

@@ -11,12 +11,13 @@ from clippool.protocol import values
 from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.values import Closed
+from clippool.stopping import order
 from tests.seeded.costs import Costs
 from tests.seeded.faults import Faults
 from tests.seeded.loop import Violation
 from tests.seeded.oracle import Oracle
 from tests.seeded.story import require
-from tests.seeded.teams import Teams
+from tests.seeded.teams import ANY_WIDTH, Teams
 from tests.seeded.world import World, describe
 
 MAX_STEPS = 5_000_000
@@ -27,9 +28,10 @@ MAX_INFERENCE_S = 400  # after one lone report, the rule waits for many times as
 POLL_S = 0.1
 
 TINY_SLICE_BYTES = 100  # so that small jobs go the way of large ones
+TINY_LOOK = 4  # and can stop early
 
 
-def run_schedule(seed, on_trace=None):
+def run_schedule(seed, on_trace=None, goals=False):
     """Raises `Violation` if a promise is broken. Returns counts of what happened."""
     world = World(seed, on_trace)
     world.costs = Costs.drawn(seed)
@@ -39,9 +41,10 @@ def run_schedule(seed, on_trace=None):
         with (
             warnings.catch_warnings(action="ignore", category=RuntimeWarning),  # tasks that never began
             patch.object(values, "SLICE_BYTES", values.SLICE_BYTES if seed % 3 else TINY_SLICE_BYTES),
+            patch.object(order, "FIRST_LOOK", TINY_LOOK),
             world.costs.charged(world),
         ):
-            world.scheduler.run(world.loop.create_task(Schedule(world).run()), MAX_STEPS)
+            world.scheduler.run(world.loop.create_task(Schedule(world, goals).run()), MAX_STEPS)
     finally:
         gc.enable()
         logging.disable(logging.NOTSET)
@@ -50,9 +53,9 @@ def run_schedule(seed, on_trace=None):
 
 
 class Schedule:
-    def __init__(self, world):
+    def __init__(self, world, goals):
         self._world, self._oracle = world, Oracle(world)
-        self._teams, self._faults = Teams(world, self._oracle), Faults(world, self._oracle)
+        self._teams, self._faults = Teams(world, self._oracle, goals), Faults(world, self._oracle)
 
     async def run(self):
         world, length_s = self._world, self._world.random.choice((2, 4, 8))
@@ -161,7 +164,13 @@ class Schedule:
             )
             has_ended = story.close_confirmed_in == len(story.redone) or infers or len(owed) == spec.shards
             is_late = story.accepted_at + spec.deadline_s < self._world.now
-            if not story.is_forfeit and (is_late or (has_ended and is_covered)):
+            has_met_goal = (
+                spec.stop
+                and spec.stop.half_width == ANY_WIDTH
+                and spec.shards > TINY_LOOK
+                and owed - short >= set(order.order_of(story.entry.spec)[:TINY_LOOK].tolist())
+            )
+            if not story.is_forfeit and (is_late or has_met_goal or (has_ended and is_covered)):
                 due.append(story)
         return due
 

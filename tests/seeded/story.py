@@ -81,6 +81,12 @@ class Story:
     def spec(self):
         return self.submission.spec
 
+    @property
+    def kept(self):
+        """The shards that were sealed: those counted, and those past a stop."""
+        result = self.closed.job.result
+        return set(result.counted) | set(result.unused)
+
     def floor(self, shard, before=math.inf):
         """The least generation that is not void."""
         redone = enumerate(self.redone, 1)

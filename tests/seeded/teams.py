@@ -17,6 +17,7 @@ from tests.seeded.story import Report, require
 
 NEVER_S = 1e6
 MAX_TRIES = 12
+ANY_WIDTH = 0.5  # the first look always meets it
 TASK_SHARES = 0, 0, 0, 0.5
 WORKERS = "w0", "w1", "w2"
 METRICS = {
@@ -26,7 +27,8 @@ METRICS = {
 
 
 class Teams:
-    def __init__(self, world, oracle):
+    def __init__(self, world, oracle, goals):
+        self._goals = goals
         self._world, self._oracle, self._random = world, oracle, world.random
         self._outboxes = {}
         self._tasks = []
@@ -82,6 +84,8 @@ class Teams:
                 "task": TASK,
                 "redundancy": random.choice(("none", "hedge", "replicate:2", "parity:2+1")),
             }
+        if self._goals and "parity" not in spec.get("redundancy", "") and random.random() < 0.8:
+            spec["stop"] = {"half_width": random.choice((ANY_WIDTH, 0.4, 0.3))}
         if old:
             spec["from_job"] = old.id
             spec |= random.choice(({}, {}, {"without_shards": [0]}, {"without_workers": [WORKERS[0]]}))

@@ -31,6 +31,13 @@ def test_every_promise_holds(first):
     )
 
 
+@pytest.mark.parametrize("first", range(0, 4 * SEEDS_PER_TEST, SEEDS_PER_TEST))
+def test_no_fault_changes_where_a_job_stops(first):
+    """Replay these with `--goals`."""
+    totals = sum((run_schedule(seed, goals=True) for seed in range(first, first + SEEDS_PER_TEST)), Counter())
+    assert totals["closed by stopped"]
+
+
 def test_a_seed_replays_the_same_in_any_process(pytestconfig):
     code = "from tests.seeded.schedule import run_schedule\nfor seed in range(4): run_schedule(seed, print)"
     first, second = (

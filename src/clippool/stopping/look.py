@@ -22,6 +22,7 @@ Ends = tuple[float, float]
 Floats = NDArray[np.float64]
 
 LYING_SHARE = 0.01  # of the workers
+BUSY = 1.5  # times the median worker's reports
 UNSEEN_SHARDS = 4.0  # n shards cannot rule out that about 4 in n tasks lie at the far end of the range
 
 
@@ -158,6 +159,7 @@ class Look:
         """How far up, and how far down, the workers that pull hardest that way have moved the mean.
 
         In a look most workers have a report or two, which no test can tell from an honest worker's.
+        A lie takes no time, so the busy workers may also be lying together.
         """
         kept = side.trusted & ~np.isnan(x)
         if self._spec.own_scores or not kept.any():
@@ -165,10 +167,16 @@ class Look:
         group, x, worker = self._group[kept], x[kept], side.worker[kept]
         counts = np.bincount(group)[group]
         terms = (x - np.bincount(group, x)[group] / counts) * self._shares[group] / counts
-        named = np.bincount(np.unique(worker[worker != 0], return_inverse=True)[1], terms[worker != 0])
-        pulls = np.sort(np.concatenate([named, terms[worker == 0]]))
-        liars = math.ceil(LYING_SHARE * len(pulls))
-        return float(pulls[-liars:].clip(0).sum()), float((-pulls[:liars]).clip(0).sum())
+        # Each report with no worker counts as a worker's only one.
+        author = np.unique(np.where(worker, worker, np.arange(len(x), dtype=np.uint64)), return_inverse=True)[
+            1
+        ]
+        pulls, sent = np.bincount(author, terms), np.bincount(author)
+        busy = float(pulls[sent > BUSY * np.median(sent)].sum())
+        liars, pulls = math.ceil(LYING_SHARE * len(pulls)), np.sort(pulls)
+        return max(float(pulls[-liars:].clip(0).sum()), busy), max(
+            float((-pulls[:liars]).clip(0).sum()), -busy
+        )
 
 
 def widened(
