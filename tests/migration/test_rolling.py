@@ -69,8 +69,8 @@ def restart(cluster, name, *, old, end):
     cluster.start(name)
 
 
-def takes_format_3(cluster):
-    spec = {"shards": 1, "deadline_s": 3600, "own_scores": True}
+def takes_format_3(cluster, **fields):
+    spec = {"shards": 1, "deadline_s": 3600} | (fields or {"own_scores": True})
     api = Api(cluster)
     return any(api("PUT", "/v1/jobs/new-field", spec).status in (200, 201) for _ in api.urls)
 
@@ -104,6 +104,7 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old_
             ("n2", False, cluster.stop),
         ]:
             assert not takes_format_3(cluster)
+            assert not takes_format_3(cluster, value_range=[0, 1], stop={"half_width": 0.1})
             restart(cluster, name, old=old, end=end)
             cluster.wait_healthy()
             old_load.advance()
