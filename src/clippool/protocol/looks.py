@@ -14,13 +14,14 @@ LATER_S = 2.0  # otherwise. A report that replaces another changes no count, and
 class Looks:
     def __init__(self, spec: Spec, table: Table) -> None:
         self.rule, self._table = Rule(spec), table
+        self._early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
         self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
 
     def due_at(self, now: float, is_sealed: bool) -> float:
         """In the past only if the table meets the goal as it is now. Else it is when to ask again."""
         table = self._table
         if table.edit != self._edit:
-            places = self.rule.place[table.seen()]
+            places = table.seen()[self._early].nonzero()[0]
             if not (readable := self.rule.readable(places)):
                 return math.inf
             count = int((places < readable[-1]).sum())
@@ -29,7 +30,8 @@ class Looks:
                 return read_at
             self._edit, self._at, self._count = table.edit, now, count
             rows = {name: table.column(name) for name in Scores._fields}
-            self._is_met = bool(self.rule.met_at(Scores.of_rows(self.rule.spec, rows)))
+            scores = Scores.of_rows(self.rule.spec, rows)
+            self._is_met = bool(self.rule.met_at(scores.where(self.rule.place[scores.shard] < readable[-1])))
         return -math.inf if self._is_met else now + LATER_S
 
     def _rest_s(self, reports: int) -> float:
