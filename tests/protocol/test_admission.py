@@ -8,8 +8,9 @@ import pytest
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Metric, Spec, StoredSpec
-from clippool.protocol.admission import FIRST_SPEED_PER_CORE, Admission, Usage
-from clippool.protocol.messages import Decide
+from clippool.protocol.admission import Admission
+from clippool.protocol.capacity import FIRST_SPEED_PER_CORE, Usage
+from clippool.protocol.messages import Decide, Pace
 from clippool.protocol.state import State
 from clippool.protocol.values import NO_REPORTS, Entry
 from clippool.protocol.work import work_of
@@ -26,11 +27,13 @@ class Reducer:
     """Half of a job's work comes during its map phase, and half at the end."""
 
     def __init__(self, capacity=USUAL_CAPACITY, maps_s=(10,), cores=1):
-        self.state, self.done = State(lambda key: None), 0
-        self.state.work_done = lambda: self.done
+        self.state, self.others = State(lambda key: None), []
         self.admission = Admission(self.state, Tuning(), cores)
         self.speed, self.maps_s, self.random = capacity * work_of(SPEC), maps_s, Random(1)
         self.coming, self.queued, self.due = deque([0.0] * 2000), 0.0, 0.0
+
+    def observe(self, usage):
+        self.admission.observe(usage, 1, [(1, self.others)])
 
     def submit(self, spec=SPEC, owner=None):
         """The job stays open."""
@@ -59,10 +62,10 @@ class Reducer:
             self.queued += self.coming.popleft()
             self.coming.append(0.0)
             done = min(self.queued, self.speed * TICK_S)
-            self.done, self.queued = self.done + done, self.queued - done
+            self.queued -= done
             used, delay_s = done / self.speed / TICK_S, self.queued / self.speed
             calls = (used**0.5 - 0.9 * used) * self.speed * TICK_S / 11  # small messages fill spare time
-            self.admission.observe(Usage(TICK_S, used**0.5, calls, delay_s + 0.01 / (1.1 - used)))
+            self.observe(Usage(TICK_S, done, used**0.5, calls, delay_s + 0.01 / (1.1 - used)))
             longest_s = max(longest_s, delay_s)
         return sum(answers) / seconds, answers.count(False) / seconds, longest_s
 
@@ -93,7 +96,7 @@ def test_an_idle_reducer_with_a_third_of_a_core_takes_200_jobs_at_once_but_not_a
 
 def test_a_stall_with_little_load_does_not_shut_the_next_wave_out():
     reducer = Reducer()
-    reducer.admission.observe(Usage(5, 1, 0, 5))
+    reducer.observe(Usage(5, 0, 1, 0, 5))
     reducer.run(0, 5)
     assert all(reducer.submit() for _ in range(200))
 
@@ -125,3 +128,20 @@ def test_a_job_pays_for_its_shards_metrics_and_groups():
         reducer.run(1000, 60, spec)
         rates.append(reducer.run(1000, 60, spec)[0])
     assert all(more > 1.5 * fewer > 0 for more, fewer in pairwise(rates))
+
+
+def test_the_busiest_replica_sets_the_pace_but_a_sick_one_only_halves_it():
+    def accepted(*shares):
+        reducer = Reducer()
+        reducer.others = [Pace(share * reducer.speed, is_refusing=True) for share in shares]
+        reducer.run(USUAL_CAPACITY, 20)
+        return reducer.run(USUAL_CAPACITY, 20)[0] / USUAL_CAPACITY
+
+    assert accepted(0.5, 0.6) == pytest.approx(0.5, abs=0.02)
+    assert accepted(0.01, 0.6) == pytest.approx(0.3, abs=0.02)
+
+
+@pytest.mark.parametrize("machine", [0.3, 0.6, 1, 1.2])
+def test_a_new_reducer_refuses_nothing_below_its_capacity(machine):
+    capacity = machine * USUAL_CAPACITY
+    assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0

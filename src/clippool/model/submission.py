@@ -49,7 +49,11 @@ class Submission(NamedTuple):
         given.pop("earlier_results", None)
         if isinstance(given.get("stop"), dict):
             given["stop"].pop("baseline_scores", None)
-        _check_size(given)
+        if (
+            len(body) > limits.MAX_SPEC_BYTES // 8
+            or body.count(b"[") + body.count(b"{") > limits.MAX_PARAMS_DEPTH
+        ):
+            _check_size(given)  # no shorter text can grow past the limits
         _convert(given, SpecRequest)
         spec = _convert(given, Spec)
         _check(spec)

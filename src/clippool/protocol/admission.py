@@ -1,123 +1,111 @@
-"""Whether to take a new job. Its work arrives a map phase later, so admissions are paced by a token bucket.
+"""Whether to take a new job. Its work arrives a map phase later, so admissions are paced by token buckets.
 
-A token is the work of one report (`work_of`). Every replica of a job pays for it, whichever one admitted it.
-
-A reducer's `speed` is the work that it would do each second if it were always busy, and lost nothing to small
-messages. That is more than it can hold, and is the bucket's rate until the bucket runs dry. Then, for as long
-as jobs are refused, the rate is the share of its speed that it has learnt to be safe. That share stays a step
-ahead of the work being done while queues are short, and falls back to it when they are long.
+Jobs get in freely while they come no faster than the reducer's `peak_rate`. Every replica of a job counts it
+for that, so the luck of the hash evens out. Once they come faster, there is a surge, and each reducer lets in
+only its own partitions' share of what their replicas find safe.
 """
 
-import math
-from typing import NamedTuple
+from collections.abc import Iterable, Sequence
+from statistics import median
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec
-from clippool.protocol.messages import Busy
+from clippool.protocol.capacity import Capacity, Usage
+from clippool.protocol.messages import Busy, Pace
 from clippool.protocol.state import State
 from clippool.protocol.work import LARGE_CELLS, cells_of, work_of
 
-FIRST_SPEED_PER_CORE = 650_000  # until it is busy enough to measure its own
-WORK_PER_SYSTEM_CALL = 11  # busier reducers get larger messages, so this is time that more load wins back
-AVERAGE_S = 4.0
-FIRST_SAFE_SHARE, STEP = 0.6, 0.3  # a step is that share of the speed that is left over
-LONG_DELAY_S = 0.15  # with queues this long, it takes no step
-DRAIN_S = 5.0  # a queue of this length halves the rate
-DEPTH_S = 0.5  # jobs that get in together close together, so the bucket is shallow
+DEPTH_S = 0.5  # jobs that get in together close together, so the buckets are shallow
 IDLE_BURST = 250 * work_of(Spec(2000, 1))  # but an idle cluster takes so much more at once
 IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
+SURGE_ENDS_AFTER_S = 1.0  # with no refusal
 # A large job pays one instalment to get in, and the rest over time, so that it does not shut small ones out.
-INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 20
+INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
 RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
 RETRY_AFTER_S = 2
 
 
-class Usage(NamedTuple):
-    """Of one reducer, for `elapsed_s`."""
-
-    elapsed_s: float
-    busy_share: float  # of its processor or its disk, whichever is more
-    system_calls: int
-    delay_s: float  # what its queues add to a job's time
+def _agreed(paces: Sequence[Pace]) -> float:
+    """The busiest replica sets the pace, as its clients wait for it. A sick one only halves it."""
+    rates = [pace.rate for pace in paces]
+    return max(min(rates), median(rates) / 2)
 
 
 class Admission:
     def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
-        """`cores`: this reducer's part of its machine."""
-        self._state, self._tuning = state, tuning
-        self.speed = self.rate = self._first_speed = FIRST_SPEED_PER_CORE * min(cores, 1)
-        self.share = 1.0  # of the cluster's jobs, that this reducer holds
-        self.done = self.busy = self._overhead = self._delay_s = 0.0  # averages
-        self._work_done, self._safe_share = state.work_done(), FIRST_SAFE_SHARE
-        self._tokens, self._owed, self._paces_for_s = math.inf, 0.0, 0.0
+        self._state, self._tuning, self.capacity = state, tuning, Capacity(cores)
+        self._share = 1.0
+        self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
+        self._surge_left_s, self._others_refuse = 0.0, False
         self.jobs_admitted = self.jobs_refused = 0
 
     @property
+    def pace(self) -> Pace:
+        return Pace(self.capacity.safe_rate / self._share, self._surge_left_s > 0)
+
+    @property
     def _depth(self) -> float:
-        return DEPTH_S * self.speed + IDLE_BURST * self.share * max(
-            1 - self.done / self.speed / IDLE_SHARE, 0
-        )
+        speed, done = self.capacity.speed, self.capacity.done
+        return DEPTH_S * speed + IDLE_BURST * self._share * max(1 - done / speed / IDLE_SHARE, 0)
 
-    def observe(self, usage: Usage) -> None:
-        elapsed_s, work_done = usage.elapsed_s, self._state.work_done()
-        weight = 1 - math.exp(-elapsed_s / AVERAGE_S)
-        self.done += (max(work_done - self._work_done, 0) / elapsed_s - self.done) * weight
-        self.busy += (min(usage.busy_share, 1) - self.busy) * weight
-        self._overhead += (usage.system_calls * WORK_PER_SYSTEM_CALL / elapsed_s - self._overhead) * weight
-        self._delay_s += (usage.delay_s - self._delay_s) * min(4 * weight, 1)
-        self._work_done, self._paces_for_s = work_done, self._paces_for_s - elapsed_s
-        self._set_rate(weight)
-        earned = self.rate * elapsed_s
-        repaid = min(self._owed, max(earned / 2, self._tokens + earned - self._depth))
+    def observe(self, usage: Usage, held: float, led: Iterable[tuple[float, Sequence[Pace]]]) -> None:
+        """Of the cluster's jobs, it is a replica of the share `held`, and is asked first for those in `led`.
+
+        Each share in `led` comes with the paces of its other replicas.
+        """
+        self.capacity.observe(usage)
+        self._share, self._own_rate, self._others_refuse = held or 1, 0, False
+        self._surge_left_s -= usage.elapsed_s
+        for share, others in led:
+            self._own_rate += share * _agreed([self.pace, *others])
+            self._others_refuse |= any(pace.is_refusing for pace in others)
+        self._peak_tokens = min(self._peak_tokens + self.capacity.peak_rate * usage.elapsed_s, self._depth)
+        earned, most = self._own_rate * usage.elapsed_s, DEPTH_S * self._own_rate
+        repaid = min(self._owed, max(earned / 2, self._own_tokens + earned - most))
         self._owed -= repaid
-        self._tokens = min(self._tokens + earned - repaid, self._depth)
+        self._own_tokens = min(self._own_tokens + earned - repaid, most)
 
-    def _set_rate(self, weight: float) -> None:
-        guessed = max((1 - self.busy) ** 2, 0.02)  # never 0, or work that it does not count could stop it
-        self.speed = (self.done + self._overhead + guessed * self._first_speed) / (self.busy + guessed)
-        used, queued = min(self.done / self.speed, 1), min(self._delay_s / LONG_DELAY_S, 1)
-        ahead = used + STEP * (1 - used) * (1 - queued)
-        # Little work with short queues says that little was offered, and nothing of what is safe.
-        self._safe_share += (
-            (ahead - self._safe_share) * weight * (1 if ahead > self._safe_share else queued**2)
-        )
-        share = self._safe_share if self._paces_for_s > 0 else 1
-        self.rate = share * self.speed / (1 + self._delay_s / DRAIN_S)
+    @property
+    def _is_surge(self) -> bool:
+        return self._peak_tokens < 0 or self._surge_left_s > 0 or self._others_refuse
 
-    def charge(self, spec: Spec, *, is_own: bool = False) -> None:
-        """For a new job. Those that other replicas admit never take the room that small owners have here."""
-        work, depth = work_of(spec), self._depth
-        paid = min(work, INSTALMENT_S * self.speed)
-        self._owed += work - paid
-        tokens = min(self._tokens, depth)
-        self._tokens = tokens - paid if is_own else min(tokens, max(tokens - paid, -depth / 2))
+    def _instalment(self, spec: Spec) -> float:
+        return min(work_of(spec), INSTALMENT_S * self.capacity.speed)
+
+    def count(self, spec: Spec) -> None:
+        """For each new job of which it is a replica. `refusal` counts those that it admits."""
+        self._peak_tokens = max(self._peak_tokens - self._instalment(spec), -DEPTH_S * self.capacity.speed)
 
     def refusal(self, spec: Spec, owner: str | None, short_of: str | None) -> Busy | None:
         """None admits the job, and charges for it."""
         detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
-        if detail := detail or self._why_full(spec, owner):
+        # The less an owner has of the open work, the further it may go past each limit.
+        state = self._state
+        leeway = 1 - state.work_by_owner[owner] / state.open_work if state.open_work else 0
+        if detail := detail or self._why_full(spec, leeway) or self._why_too_fast(spec, leeway):
             self.jobs_refused += 1
             return Busy(detail, RETRY_AFTER_S)
         self.jobs_admitted += 1
-        self.charge(spec, is_own=True)
+        self._own_tokens -= self._instalment(spec)
+        if not self._is_surge:  # a surge makes up only for the last moment before it
+            self._own_tokens = max(self._own_tokens, -DEPTH_S * self._own_rate)
+        self._owed += work_of(spec) - self._instalment(spec)
+        self.count(spec)
         return None
 
-    def _why_full(self, spec: Spec, owner: str | None) -> str | None:
-        state, tuning, cells = self._state, self._tuning, cells_of(spec)
-        # The less an owner has of the open work, the further it may go past each limit.
-        others = 1 - state.work_by_owner[owner] / state.open_work if state.open_work else 0
-        room = 1 + RESERVE * others
-        if len(state.jobs) >= room * tuning.max_open_jobs * self.share:
+    def _why_full(self, spec: Spec, leeway: float) -> str | None:
+        state, tuning, cells, room = self._state, self._tuning, cells_of(spec), 1 + RESERVE * leeway
+        if len(state.jobs) >= room * tuning.max_open_jobs * self._share:
             return f"the cluster has its limit of {tuning.max_open_jobs} open jobs"
         memory, used = tuning.max_open_shards_per_reducer, state.open_cells
         if cells <= LARGE_CELLS:
             used -= max(state.large_cells - int((1 - RESERVE) * memory), 0)
-        if used + cells > room * memory:
-            return "too many shards are open for the reducers' memory"
-        depth = self._depth
-        if work_of(spec) > INSTALMENT_S * self.speed and self._owed > MAX_OWED_DEPTHS * depth:
+        return "too many shards are open for the reducers' memory" if used + cells > room * memory else None
+
+    def _why_too_fast(self, spec: Spec, leeway: float) -> str | None:
+        if self._owed > MAX_OWED_DEPTHS * self._depth and work_of(spec) > self._instalment(spec):
             return "large jobs are arriving faster than the reducers can finish them"
-        if self._tokens >= -others * depth:
+        if not self._is_surge or self._own_tokens >= -leeway * self._depth:
             return None
-        self._paces_for_s = 2 * RETRY_AFTER_S
+        self._surge_left_s = SURGE_ENDS_AFTER_S
         return "jobs are arriving faster than the reducers can finish them"

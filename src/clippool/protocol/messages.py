@@ -301,6 +301,11 @@ class Donation(Message, tag=25):
 # The cluster
 
 
+class Pace(msgspec.Struct, array_like=True, gc=False):
+    rate: float  # the work a second that the whole cluster may let in, if it goes by this reducer
+    is_refusing: bool  # jobs have lately come too fast for it
+
+
 class Heartbeat(Message, tag=26):
     hears_you: bool = True  # a link may work in one direction only
     run_id: int = 0  # 0 until the process has claimed its slots
@@ -310,6 +315,7 @@ class Heartbeat(Message, tag=26):
     waiting_for: str | None = None
     short_of: str | None = None
     open_jobs: int = 0
+    pace: Pace | None = None
 
 
 class GetMap(Message, tag=27):

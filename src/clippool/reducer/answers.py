@@ -88,7 +88,7 @@ class Answers:
             for watcher in sorted(names.difference(self._replica.map.placement_of(key).reducers)):
                 self._peers.tell(watcher, Decide(key, 0, value))
         if isinstance(value, Entry) and not any(key in submitters for submitters in self._submitters):
-            self._admission.charge(value.spec)
+            self._admission.count(value.spec)
         if isinstance(value, Entry | Closed):
             for submitters in self._submitters:
                 for reply in submitters.pop(key, ()):

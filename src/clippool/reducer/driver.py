@@ -89,7 +89,6 @@ class Driver:
 
         steps: dict[type, Callable[[str, Any, Reply, float], None]] = {
             AddNote: answer(replica.on_note),
-            ReadJob: answer(replica.on_read_job),
             Prepare: vote(replica.on_prepare),
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
@@ -105,6 +104,15 @@ class Driver:
         self._peers.handle(Accept, partial(self._step_with_value, vote(replica.on_accept)))
         self._peers.handle(Decide, partial(self._step_with_value, hear(self._on_decide)))
         self._peers.handle(Append, self._on_append)
+        self._peers.handle(ReadJob, partial(self._on_read_job, answer(replica.on_read_job)))
+
+    def _on_read_job(
+        self, step: Callable[[str, Any, Reply, float], None], sender: str, read: ReadJob, reply: Reply
+    ) -> None:
+        if read.key in self.replica.state.jobs:
+            self._step(step, sender, read, reply)
+        else:  # it is unknown or decided, which needs no sync. Each refused submit asks this
+            reply(self.replica.on_read_job(read, self._now()))
 
     def _step(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply

@@ -93,7 +93,7 @@ class Reducer:
             self._on_recovered,
         )
         self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
-        self._meter, self._ticks, self.delay_s = Meter(ports), 0, 0.0
+        self._meter, self._ticks = Meter(state, ports), 0
         self._heartbeat = Heartbeat(waiting_for="its own start")
         self._lost: set[str] = set()
         self._sweeps = 0
@@ -126,6 +126,7 @@ class Reducer:
 
     async def run(self) -> None:
         self.tasks.every(TICK_S, self._tick)
+        self.tasks.every(SLOW_TICK_S / 4, self._pace)
         self.tasks.spawn(self._start())
         try:
             await self.tasks.failed
@@ -222,10 +223,8 @@ class Reducer:
     # Periodic work
 
     async def _tick(self) -> None:
-        now, usage = self._now(), self._meter.tick(self.driver.delay_s + self.ingest.delay_s)
-        lag_s, self.delay_s, self._ticks = self._meter.stall_s, usage.delay_s, self._ticks + 1
-        self.admission.share = self.replica.held_partitions / PARTITIONS or 1
-        self.admission.observe(usage)
+        self._meter.tick(now := self._now())
+        lag_s, self._ticks = self._meter.stall_s, self._ticks + 1
         self.replica.set_disk_works(not self.ports.log.problem)
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
@@ -244,6 +243,16 @@ class Reducer:
         wait_s = 2 * TICK_S + 4 * self._worst_delay_s()
         self.driver.gaps.tell(self.driver.proposer.overdue(now - wait_s), now, 0, again=is_slow)
         self.driver.flush()
+
+    async def _pace(self) -> None:
+        led, peers = [], self.peers
+        for placement, partitions in self.replica.held():
+            able = [name for name in placement.reducers if peers.is_able(name, partitions[0])]
+            if able[:1] == [self.name]:
+                paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
+                led.append((len(partitions) / PARTITIONS, paces))
+        usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
+        self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led)
 
     def _worst_delay_s(self) -> float:
         return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
@@ -288,5 +297,6 @@ class Reducer:
             waiting_for=waiting_for,
             short_of=self.status.short_of() if to_everyone else last.short_of,
             open_jobs=len(self.state.jobs),
+            pace=self.admission.pace,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

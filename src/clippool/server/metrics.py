@@ -53,6 +53,7 @@ class _State(Collector):
 
     def collect(self) -> Iterator[Metric]:
         reducer = self._reducer
+        capacity = reducer.admission.capacity
         ingest, admission, peers, log = reducer.ingest, reducer.admission, reducer.peers, reducer.ports.log
         dropped, held_bytes = sum(b.dropped for b in self._buffers), sum(b.held_bytes for b in self._buffers)
         for name, value, meaning in (
@@ -70,14 +71,18 @@ class _State(Collector):
             ("open_jobs", reducer.status.open_jobs(), "Open jobs in the whole cluster"),
             ("replica_jobs", len(reducer.state.jobs), "Open jobs of which it is a replica"),
             ("replica_shards", reducer.state.open_cells, "Planned shards of its open jobs"),
-            ("admission_rate", admission.rate, "The work that it lets in each second, in reports"),
-            ("work_rate", admission.done, "The work that it has lately done each second, in reports"),
-            ("busy_share", admission.busy, "The share of its time that this took"),
+            (
+                "admission_rate",
+                capacity.safe_rate,
+                "The work that it takes each second in a surge, in reports",
+            ),
+            ("work_rate", capacity.done, "The work that it has lately done each second, in reports"),
+            ("busy_share", capacity.busy, "The share of its time that this took"),
             ("map_version", reducer.maps.current.version, "The version of the partition map that it has"),
             ("client_buffer_bytes", held_bytes, "Requests half sent, and answers not yet read"),
             ("save_backlog_bytes", ingest.backlog_bytes, "Reports that wait for a quorum"),
             ("log_backlog_bytes", log.backlog_bytes, "Records that wait for its disk"),
-            ("loop_lag_seconds", reducer.delay_s, "How long work has lately waited for it"),
+            ("loop_lag_seconds", capacity.delay_s, "How long work has lately waited for it"),
         ):
             yield GaugeMetricFamily(f"clippool_{name}", meaning, level)
         with suppress(OSError):

@@ -1,0 +1,58 @@
+"""How much work a reducer can take each second, from what it has lately done. Work is in reports (`work_of`).
+
+    speed = (work done + work lost to small messages) / share of the time that it was busy
+
+How busy it is says little by itself: under a light load, small messages fill most of its time, and more load
+only makes them larger. `speed` is steady at any load, and is somewhat more than the reducer can hold.
+
+`safe_rate` is the part of it that the reducer has learnt that it can hold. It stays a step ahead of the work
+done while queues are short, and falls back to that work when they are long.
+"""
+
+import math
+from typing import NamedTuple
+
+FIRST_SPEED_PER_CORE = 650_000  # until it is busy enough to measure its own
+WORK_PER_SYSTEM_CALL = 11  # what a small message costs
+AVERAGE_S, DELAY_AVERAGE_S = 4.0, 1.0
+STEP = 0.55  # of the speed that is left over
+LONG_DELAY_S = 0.12  # with queues this long, nothing is left over
+DRAIN_S = 4.0  # a queue of this length halves both rates
+
+
+class Usage(NamedTuple):
+    """Of one reducer, during `elapsed_s`."""
+
+    elapsed_s: float
+    work: float
+    busy_share: float  # of its processor or its disk, whichever is more
+    system_calls: int
+    delay_s: float  # what its queues add to a job's time
+
+
+class Capacity:
+    def __init__(self, cores: float) -> None:
+        """`cores`: this reducer's part of its machine."""
+        self._first_speed = FIRST_SPEED_PER_CORE * min(cores, 1)
+        self.speed = self.peak_rate = self.safe_rate = self._first_speed
+        self.done = self.busy = self._lost = self.delay_s = 0.0  # moving averages
+        self._safe_share = 0.0
+
+    def observe(self, usage: Usage) -> None:
+        weight = 1 - math.exp(-usage.elapsed_s / AVERAGE_S)
+        self.done += (usage.work / usage.elapsed_s - self.done) * weight
+        self.busy += (min(usage.busy_share, 1) - self.busy) * weight
+        self._lost += (usage.system_calls * WORK_PER_SYSTEM_CALL / usage.elapsed_s - self._lost) * weight
+        self.delay_s += (usage.delay_s - self.delay_s) * (1 - math.exp(-usage.elapsed_s / DELAY_AVERAGE_S))
+
+        queued = min(self.delay_s / LONG_DELAY_S, 1)  # behind a long queue, messages grow no larger
+        guessed = max((1 - self.busy) ** 2, 0.02)  # never 0, or work that is not counted could stop it
+        measured = self.done + self._lost * (1 - queued)
+        self.speed = (measured + guessed * self._first_speed) / (self.busy + guessed)
+
+        used = min(self.done / self.speed, 1)
+        change = used + STEP * (1 - used) * (1 - queued) - self._safe_share
+        # Little work with short queues says that little was offered, and nothing of what is safe.
+        self._safe_share += change * weight * (1 if change > 0 else queued**2)
+        self.peak_rate = self.speed / (1 + self.delay_s / DRAIN_S)
+        self.safe_rate = self.peak_rate * max(self._safe_share, 1 - self.busy)
