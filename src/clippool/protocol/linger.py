@@ -1,9 +1,9 @@
 """How long a reducer gathers reports before it sends the next batch.
 
-A frame costs far more than the reports in it. So a batch goes as soon as reports pause, but its frames are
-paid from a budget that refills with time. Reports that keep coming use that up, and then go in rounds, until
-a round finds none. Rounds start at the same times of day on every reducer, so that a relay or a replica gets
-their frames together. Clocks that differ cost only that.
+A frame costs far more than the reports in it. A batch goes as soon as reports pause, but a token bucket
+limits the rate of frames. Once a steady stream has emptied it, batches go in fixed rounds, until a round
+finds no reports. Rounds follow the wall clock, so a relay or a replica gets all reducers' frames together.
+Clock skew costs only that saving.
 """
 
 import math
@@ -17,7 +17,7 @@ COST_S, FRAMES_PER_COST = 0.0125, 4  # so a reducer may send 80 narrow batches a
 
 
 def round_s(reducers: int) -> float:
-    """Longer rounds cost less, and delay receipts: journal/271 has both for 20 to 40 ms."""
+    """The length of a round. Longer ones cost less CPU, and delay receipts more."""
     return 0.025 if reducers <= 24 else 0.04
 
 

@@ -13,7 +13,7 @@ MAX_SPARE_SHARE = 0.25
 
 
 def distinct(numbers: NDArray[Any]) -> NDArray[Any]:
-    """As `np.unique`, in a fraction of its time."""
+    """Like `np.unique`, but several times faster."""
     ordered = np.sort(numbers)
     return np.concatenate([ordered[:1], ordered[1:].compress(ordered[1:] != ordered[:-1])])
 
@@ -31,7 +31,7 @@ class Names:
             self.by_key.update(zip(map(key_of, names), names, strict=True))
 
     def of(self, workers: NDArray[np.uint64]) -> dict[int, str]:
-        """Those of these workers, and perhaps a few more: the jobs of one fleet share a dict."""
+        """The names of these workers, and perhaps a few more, so that one fleet's jobs can share a dict."""
         keys, (recent, names) = distinct(workers), self._recent
         most = len(keys) * (1 + MAX_SPARE_SHARE)
         if len(recent) <= most:

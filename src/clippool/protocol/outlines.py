@@ -1,6 +1,6 @@
-"""What it takes to judge a report that meets its job closed.
+"""The few facts about a closed job that are needed to vote on a late report.
 
-Slow workers report for minutes after a job closes, so a replica remembers many of these, in few bytes each.
+Slow workers report for minutes after a job closes, so a replica caches many of these.
 """
 
 from array import array
@@ -56,7 +56,7 @@ def _are_within(edges: bytes, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
 class Outline(msgspec.Struct, frozen=True, gc=False):
     id: str
     closed_ms: int
-    spec: Spec  # with only the fields that bear on a report
+    spec: Spec  # with only the fields that validate a report
     edges: bytes  # where runs of missing shards start and stop, as int32
     redone: tuple[Redone, ...]
     owner: str | None

@@ -1,4 +1,4 @@
-"""Closed jobs by key: the `Closed`, its counted reports, and reports that came late, in a `Store` each.
+"""Closed jobs by key: the `Closed`, its counted reports, and its late reports, in a `SegmentStore` each.
 
 Everything read is verified, and so is an absence. A copy that fails its check counts as lacking, for repair
 to fetch again. If the archive may have lost track of a job, it calls `on_damage`, and opens as not `intact`.
@@ -23,7 +23,7 @@ from clippool.storage.index import Index
 from clippool.storage.late import LateReports
 from clippool.storage.results import Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
-from clippool.storage.store import MAX_SEGMENT_RECORDS, Store
+from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
 
 READER_THREADS = 3
 LATE_SEGMENT_FACTOR = 4  # their records are small and many
@@ -61,12 +61,14 @@ class Archive:
         self._on_damage, self._reader, self._writer = on_damage, read, write
         # Called from any thread, once for each corrupt record found.
         self.on_corrupt: Callable[[], None] = lambda: None
-        self._results = Results(Store(folder_of("results"), segment_records), lambda: self.on_corrupt())
+        self._results = Results(
+            SegmentStore(folder_of("results"), segment_records), lambda: self.on_corrupt()
+        )
         self._counted = Counted(
-            Store(folder_of("counted"), segment_records), self._results, lambda: self.on_corrupt()
+            SegmentStore(folder_of("counted"), segment_records), self._results, lambda: self.on_corrupt()
         )
         self._late = LateReports(
-            Store(folder_of("late"), LATE_SEGMENT_FACTOR * segment_records), lambda: self.on_corrupt()
+            SegmentStore(folder_of("late"), LATE_SEGMENT_FACTOR * segment_records), lambda: self.on_corrupt()
         )
         self._parts = self._results, self._late, self._counted
         self._expired_before_ms = 0
@@ -185,7 +187,7 @@ class Archive:
         """Drop the reports of jobs closed before then, and give their disk space back."""
         self._expired_before_ms = before_ms
 
-        def expire_one(store: Store, remove: Callable[[int], object]) -> bool:
+        def expire_one(store: SegmentStore, remove: Callable[[int], object]) -> bool:
             for number, span in list(store.spans.items()):
                 if span.newest_ms < before_ms:
                     remove(number)

@@ -10,13 +10,13 @@ from clippool.protocol.values import NO_REPORTS, Unreadable
 from clippool.storage.encoding import unpack_closed
 from clippool.storage.results import Results
 from clippool.storage.segment import Record
-from clippool.storage.store import Store, places
+from clippool.storage.store import SegmentStore, places
 
 logger = logging.getLogger(__name__)
 
 
 class Counted:
-    def __init__(self, store: Store, results: Results, on_corrupt: Callable[[], None]) -> None:
+    def __init__(self, store: SegmentStore, results: Results, on_corrupt: Callable[[], None]) -> None:
         self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.unchecked: set[int] = set()  # segments of results whose jobs may lack their reports
 

@@ -50,7 +50,7 @@ class Index:
         return digests
 
     def load(self, batches: Iterable[tuple[Keys, Keys]]) -> None:
-        """Fill an empty index. Of two values for a key, the later one stays."""
+        """Fill an empty index. Of two values for a key, the later one wins."""
         waiting, count = [], 0
         for batch in batches:
             waiting.append(batch)
@@ -108,7 +108,7 @@ class Index:
         return None
 
     def get_many(self, keys: Keys) -> Keys:
-        """With 0 for a key that is not there."""
+        """The keys' values, with 0 for a key that is absent."""
         found, parts = [], self._parts
         with self._lock:
             for key in keys.tolist():
@@ -118,7 +118,7 @@ class Index:
         return np.array(found, np.uint64)
 
     def set_many(self, keys: Keys, values: Keys) -> None:
-        """Of two values for a key, the later one stays."""
+        """Of two values for a key, the later one wins."""
         replaced, earlier, parts = [], [], self._parts
         with self._lock:
             for key, value in zip(keys.tolist(), values.tolist(), strict=True):
@@ -138,7 +138,7 @@ class Index:
                 np.subtract.at(self._digests, partitions_of(gone), hashes)
 
     def discard(self, key: int, value: int) -> bool:
-        """Only if the key still has this value."""
+        """Remove the key, if it still has this value."""
         with self._lock:
             keys, values = self._part(key >> PARTITION_SHIFT)
             at = bisect_left(keys, key)

@@ -16,7 +16,7 @@ from clippool.protocol.late import Grouped, LateOfJob, LateRows, first_by_shard,
 from clippool.protocol.values import Reports
 from clippool.storage.index import Index, Keys, mixed
 from clippool.storage.segment import Record
-from clippool.storage.store import Store
+from clippool.storage.store import SegmentStore
 
 MAX_UNSORTED_BYTES = 16 * 2**20  # while a job's records are read, which may hold any number of repeats
 
@@ -37,7 +37,7 @@ def _hashes(rows: Rows) -> Keys:
 
 
 class LateReports:
-    def __init__(self, store: Store, on_corrupt: Callable[[], None]) -> None:
+    def __init__(self, store: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._on_corrupt = store, on_corrupt
         self.digests = Index(shares_values=True)
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))

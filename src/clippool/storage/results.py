@@ -17,7 +17,7 @@ from clippool.storage.encoding import unpack_closed
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Keys
 from clippool.storage.segment import Record
-from clippool.storage.store import Store, file_name, places
+from clippool.storage.store import SegmentStore, file_name, places
 from clippool.storage.terms import Terms, TermsBuilder
 
 logger = logging.getLogger(__name__)
@@ -40,7 +40,7 @@ def _newest_first(rows: NDArray[np.intp], times: Keys, keys: Keys, likely: int) 
 
 
 class Results:
-    def __init__(self, store: Store, on_corrupt: Callable[[], None]) -> None:
+    def __init__(self, store: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._on_corrupt = store, on_corrupt
         self.corrupt_keys: set[int] = set()  # keys whose record is known to be bad
         self._terms_lock = threading.Lock()

@@ -1,4 +1,4 @@
-"""The format of one segment of a `Store`: a mark, then records.
+"""The format of one segment of a `SegmentStore`: a mark, then records.
 
 The mark is the length that is known to be durable. It is written after the sync, so a bad record before it is
 damage, and one after it is a torn write. A record is a header, then its payload. The mark and each header are
@@ -35,7 +35,7 @@ class Record(NamedTuple):
 
 
 class Slice(NamedTuple):
-    """Of a record's payload. It is not verified: only the whole can be."""
+    """Part of a record's payload. It is not verified: only the whole can be."""
 
     data: bytes
     checksum: int  # of the whole
@@ -114,7 +114,7 @@ def scan(folder: Folder, name: str, size: int, at_least: int) -> tuple[list[Row]
 
 
 def _next_header(folder: Folder, name: str, start: int, size: int) -> int:
-    """Or `size`. A header gives itself away by being there twice."""
+    """The offset of the next sound header, or `size`. Headers are found by their two equal copies."""
     half = HEADER_BYTES // 2
     for first in range(start, size, SEARCH_BYTES):
         chunk = folder.read(name, first, SEARCH_BYTES + HEADER_BYTES).ljust(HEADER_BYTES, b"\0")

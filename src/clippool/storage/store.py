@@ -58,7 +58,7 @@ def file_name(number: int, kind: str = "data") -> str:
     return f"{number:08}.{kind}"
 
 
-class Store:
+class SegmentStore:
     def __init__(self, folder: Folder, segment_records: int = MAX_SEGMENT_RECORDS) -> None:
         self.folder, self._segment_records = folder, segment_records
         self.index = Index()  # of places
