@@ -1,22 +1,23 @@
 """A replica takes frames of reports: nearly all in one native call, and the rest as `judging` says."""
 
+from array import array
 from collections import defaultdict
 from collections.abc import Sequence
 from itertools import compress
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from clippool.model.rows import Rows, report_dtype
 from clippool.protocol.job import JobReplica
-from clippool.protocol.judging import ABSTAIN, NO_SCORE, Judge, Numbers, Verdict, take_rows
+from clippool.protocol.judging import ABSTAIN, NO_SCORE, Job, Judge, take_rows
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
-from clippool.protocol.names import distinct
-from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of
 from clippool.protocol.tables import NEVER
+
+FEW_ROWS = 100  # are cut out of a frame sooner than numpy, with cold caches, has begun
 
 _ALL_SAVED = Ack()
 
@@ -51,65 +52,91 @@ def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
     verdicts, numbers = Judge(replica, frame).verdicts(left)
     if not has_taken and all(verdict is ABSTAIN for verdict in verdicts):
         return Nothing()
-    if any(verdict.job for verdict in verdicts):
-        conflicting += _keep(replica, frame, left, verdicts, numbers, now)
-    votes, details, _ = map(list, zip(*verdicts, strict=True))
+    votes, details, jobs = map(list, zip(*map(astuple, verdicts), strict=True))
+    saves_some = Vote.SAVED in votes
+    for (metrics, is_open), wanted in _kept(jobs).items():
+        closed_ms = [] if is_open else [jobs[number].closed_ms for number in wanted]
+        if numbers is None:
+            places, times = [left[number] for number in wanted], array("Q", closed_ms).tobytes()
+        else:
+            is_wanted = np.isin(numbers, wanted, kind="table")
+            places = list(compress(left, is_wanted.tolist()))
+            by_number = np.zeros(len(jobs), np.uint64)
+            by_number[wanted] = closed_ms or 0
+            times = by_number.take(numbers[is_wanted]).tobytes()
+        if is_open:
+            conflicting += _merge_widened(replica, frame, places, metrics, now)
+        else:
+            _keep_late(replica, frame, places, metrics, times)
     if numbers is not None:
         votes, details = (
             np.array(votes).take(numbers).tolist(),
             np.array(details, object).take(numbers).tolist(),
         )
-    if any(verdict.vote == Vote.SAVED for verdict in verdicts):
+    if saves_some:
         left, details, votes = (list(compress(column, votes)) for column in (left, details, votes))
     return Ack(left, votes, details, conflicting)
 
 
 def _without(frame: Append, places: list[int]) -> Append:
     """The log gets just the rows that were taken, so that a replay rebuilds the very same tables."""
-    workers = np.frombuffer(frame.workers, np.uint64)
-    is_taken = np.ones(len(workers), bool)
+    count = len(frame.workers) // 8
+    if len(places) < FEW_ROWS:
+        runs = list(zip([0, *[place + 1 for place in places]], [*places, count], strict=True))
+        rows, workers = (
+            _joined(column, len(column) // count, runs) for column in (frame.rows, frame.workers)
+        )
+        return replace(frame, rows=rows, workers=workers)
+    is_taken = np.ones(count, bool)
     is_taken[places] = False
     taken = is_taken.nonzero()[0]
-    return replace(frame, rows=take_rows(frame, taken).tobytes(), workers=workers.take(taken).tobytes())
+    workers = np.frombuffer(frame.workers, np.uint64).take(taken).tobytes()
+    return replace(frame, rows=take_rows(frame, taken).tobytes(), workers=workers)
 
 
-def _keep(
-    replica: Replica,
-    frame: Append,
-    left: list[int],
-    verdicts: list[Verdict],
-    numbers: Numbers | None,
-    now: float,
-) -> list[int]:
-    """Keep the late rows, and those that named only some of their job's metrics. Gives the conflicting."""
+def _joined(column: bytes, size: int, runs: list[tuple[int, int]]) -> bytes:
+    view = memoryview(column)
+    return b"".join([view[start * size : end * size] for start, end in runs])
+
+
+def _kept(jobs: list[Job | None]) -> dict[tuple[tuple[str, ...], bool], list[int]]:
+    """The numbers of the verdicts whose rows are to be kept, by their job's metrics and whether it is open."""
     alike: dict[tuple[tuple[str, ...], bool], list[int]] = defaultdict(list)
-    for number, (_, _, job) in enumerate(verdicts):
+    for number, job in enumerate(jobs):
         if job:
-            alike[job.spec.metric_names, isinstance(job, JobReplica)].append(number)
-    conflicting: list[int] = []
-    all_places = np.fromiter(left, np.int64, len(left))
-    for (metrics, is_open), wanted in alike.items():
-        if numbers is None:
-            places, own_numbers = all_places.take(wanted), np.array(wanted)
-        else:
-            is_wanted = np.isin(numbers, wanted, kind="table")
-            places, own_numbers = all_places[is_wanted], numbers[is_wanted]
-        rows = _widened(take_rows(frame, places), frame.metrics, metrics)
-        workers = np.frombuffer(frame.workers, np.uint64).take(places)
-        if is_open:
-            wide = replace(frame, metrics=metrics, rows=rows.tobytes(), workers=workers.tobytes(), teams=b"")
-            refused, differing = merge_frame(replica.state, wide, now, replaying=False)
-            if refused:
-                raise RuntimeError(f"rows judged fit for job key {rows['job'][refused[0]]} were not taken")
-            conflicting += places.take(differing).tolist() if differing else []
-            replica.out.records.append(wide)
-            continue
-        closed_ms = [job.closed_ms if isinstance(job, Outline) else 0 for _, _, job in verdicts]
-        jobs, times = rows["job"].tobytes(), np.array(closed_ms, np.uint64).take(own_numbers).tobytes()
-        rows["job"], by_key = workers, replica.state.names.by_key
-        names = {key: by_key[key] for key in distinct(workers).tolist()}
-        replica.keep_late(LateRows(jobs, times, rows.tobytes(), names, len(metrics) or 1))
-    return conflicting
+            spec = job.spec
+            alike[spec.metric_names if spec.metrics else (), type(job) is JobReplica].append(number)
+    return alike
+
+
+def _merge_widened(
+    replica: Replica, frame: Append, places: list[int], metrics: tuple[str, ...], now: float
+) -> list[int]:
+    """For rows that named only some of their job's metrics. Gives the conflicting."""
+    rows = _widened(take_rows(frame, places), frame.metrics, metrics)
+    workers = np.frombuffer(frame.workers, np.uint64).take(places)
+    wide = replace(frame, metrics=metrics, rows=rows.tobytes(), workers=workers.tobytes(), teams=b"")
+    refused, differing = merge_frame(replica.state, wide, now, replaying=False)
+    if refused:
+        raise RuntimeError(f"rows judged fit for job key {rows['job'][refused[0]]} were not taken")
+    replica.out.records.append(wide)
+    return [places[at] for at in differing]
+
+
+def _keep_late(
+    replica: Replica, frame: Append, places: list[int], metrics: tuple[str, ...], closed_ms: bytes
+) -> None:
+    if len(places) < FEW_ROWS and metrics == frame.metrics:
+        given, size = frame.rows, len(frame.rows) * 8 // len(frame.workers)
+        rows = bytearray().join([given[place * size : place * size + size] for place in places])
+    else:
+        rows = bytearray(_widened(take_rows(frame, places), frame.metrics, metrics).tobytes())
+    workers = array("Q", map(memoryview(frame.workers).cast("Q").__getitem__, places))
+    keys = memoryview(rows).cast("Q")[:: len(rows) // len(places) // 8]
+    jobs, by_key = keys.tobytes(), replica.state.names.by_key
+    keys[:] = workers
+    names = {key: by_key[key] for key in sorted(set(workers))}
+    replica.keep_late(LateRows(jobs, closed_ms, bytes(rows), names, len(metrics) or 1))
 
 
 def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:

@@ -6,8 +6,9 @@ and only the first of each is judged, so a flood of late or refused reports cost
 
 import math
 from itertools import pairwise
-from typing import Any, NamedTuple
+from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -23,7 +24,7 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.state import ranges_of
 from clippool.protocol.values import Unreadable
 
-GROUP_FROM_ROWS = 32  # fewer are judged sooner one by one
+GROUP_FROM_ROWS, GROUP_FROM_ROWS_A_JOB = 32, 3  # fewer are judged sooner one by one
 NO_SCORE = 0.0, math.inf, 0.0
 
 Numbers = NDArray[np.int64]
@@ -31,10 +32,11 @@ Row = tuple[float, ...]  # as `model.report.packed` unpacks it
 Job = JobReplica | Outline
 
 _SHARD, _GENERATION, _FIRST_VALUE = 1, 3, 6
+_LATE = int(Vote.LATE)
 _ANY_VALUE = -math.inf, math.inf
 
 
-class Verdict(NamedTuple):
+class Verdict(msgspec.Struct, frozen=True, gc=False):
     vote: int
     detail: str = ""
     job: Job | None = None  # if the row is to be kept
@@ -54,7 +56,7 @@ class Judge:
 
     def verdicts(self, places: list[int]) -> tuple[list[Verdict], Numbers | None]:
         """The distinct verdicts, and which one each row has. None if each has its own."""
-        if len(places) < GROUP_FROM_ROWS:
+        if len(places) < GROUP_FROM_ROWS or len(places) < GROUP_FROM_ROWS_A_JOB * self._job_count(places):
             return list(map(self.verdict, places)), None
         order, is_first = self._sorted_in_groups(np.fromiter(places, np.int64, len(places)))
         verdicts: list[Verdict] = []
@@ -64,6 +66,10 @@ class Judge:
         numbers = np.empty_like(order)
         numbers[order] = 2 * is_first.cumsum() - 1 - is_first
         return verdicts, numbers
+
+    def _job_count(self, places: list[int]) -> int:
+        keys = memoryview(self._frame.rows).cast("Q")[:: self._layout.size // 8]
+        return len(set(map(keys.__getitem__, places)))
 
     def _for_the_rest(self, verdict: Verdict, place: int) -> Verdict:
         """An invalid report's detail quotes its values, which the others of its group need not share."""
@@ -77,29 +83,27 @@ class Judge:
     # The rules
 
     def verdict(self, place: int) -> Verdict:
-        row = self._row(place)
-        job = self._job(int(row[0]))
+        frame, layout = self._frame, self._layout
+        row = layout.unpack_from(frame.rows, place * layout.size)
+        job = self._jobs.get(row[0]) or self._job(row[0])
         if isinstance(job, Verdict):
             return job
         named = job if isinstance(job, Outline) else job.entry
         assert named
         if self._teams and (team := self._teams[place]) and team_key(named.owner) not in (0, team):
             return Verdict(Vote.NOT_ASSIGNED, why_not_theirs(named.id, named.owner))
-        if job.spec.task and not self._frame.assigned:
+        spec, shard, generation = job.spec, row[_SHARD], row[_GENERATION]
+        if spec.task and not frame.assigned:
             detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"
             return Verdict(Vote.NOT_ASSIGNED, detail)
-        required = (
-            required_column(job.spec, job.format) if isinstance(job, Outline) else job.table.required_column
-        )
-        if detail := _why_unfit(job.spec, required, self._frame.metrics, row):
+        if detail := _why_unfit(job, frame.metrics, row):
             return Verdict(Vote.INVALID, detail)
-        shard, generation = int(row[_SHARD]), row[_GENERATION]
         if isinstance(job, Outline):
             if job.redone and generation < (floor := job.floor(shard)):
                 return _void(job.id, floor)
             if not job.is_missing(shard):
                 return _COUNTED
-            return Verdict(Vote.LATE, f"job {job.id} closed without this shard", job)
+            return Verdict(_LATE, f"job {job.id} closed without this shard", job)
         if generation > job.table.generation:
             if job.is_sealed:  # the redo may be decided
                 return _RETRY
@@ -200,8 +204,9 @@ def out_of_range(spec: Spec, shard: int) -> str:
     return f"shard {shard} is out of range: the job's shards are 0 to {spec.shards - 1}"
 
 
-def _why_unfit(spec: Spec, required: int, metrics: tuple[str, ...], row: Row) -> str:
+def _why_unfit(job: Job, metrics: tuple[str, ...], row: Row) -> str:
     """What is wrong with a well-formed report for this job, if anything."""
+    spec = job.spec
     if row[_SHARD] >= spec.shards:
         return out_of_range(spec, int(row[_SHARD]))
     if not spec.metrics:
@@ -210,6 +215,7 @@ def _why_unfit(spec: Spec, required: int, metrics: tuple[str, ...], row: Row) ->
         estimate, precision, n = row[_FIRST_VALUE:]
         return why_invalid(estimate, precision, n, spec.value_range) or ""
     names = spec.metric_names
+    required = required_column(spec, job.format) if isinstance(job, Outline) else job.table.required_column
     if unknown := [name for name in metrics if name not in spec.metrics]:
         return f"metrics: the job has {', '.join(map(repr, names))}, and no {unknown[0]!r}"
     values = {name: row[_FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(metrics)}
