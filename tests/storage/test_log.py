@@ -88,7 +88,8 @@ def test_records_come_back_across_runs_and_segments(tmp_path):
 @pytest.mark.parametrize("start", [20, 495, 510])
 @pytest.mark.parametrize("lost", range(1, 8))
 def test_a_torn_tail_loses_only_its_block_and_later_runs_go_on(tmp_path, start, lost, format):
-    first = b"a" * (start + 512 - 4 - blocks.block_bytes(0, 2))
+    filler = b"a" if format == 2 else b"\0"  # compressed, it takes one sector
+    first = filler * (start + 512 - 4 - blocks.block_bytes(0, 2))
     write(tmp_path, [[first], [noise(1300 - start if format == 2 else 1300)]])
     [path] = tmp_path.glob("*.log")
     data = bytearray(path.read_bytes())
@@ -272,10 +273,9 @@ def test_replicas_with_the_same_records_do_not_all_start_a_new_file_together(tmp
     assert len(blocks_in_first) == 3
 
 
-@pytest.mark.parametrize("is_slow", [False, True])
-def test_large_blocks_are_compressed_only_for_a_slow_disk(tmp_path, monkeypatch, is_slow, format):
-    monkeypatch.setattr(log_writer, "SLOW_DISK_BYTES_PER_S", 1e15 if is_slow else 0)
-    write(tmp_path, [[record := b"x" * 2**20]] * 2)
-    sizes = [path.stat().st_size for path in sorted(tmp_path.glob("*.log"))]
-    assert (sum(sizes) < 2 * len(record)) == (is_slow and format == 3)
+@pytest.mark.parametrize("size", [2**12, 2**20])
+def test_blocks_are_compressed_from_format_3_on(tmp_path, size, format):
+    write(tmp_path, [[record := (b"x" * 8 + bytes(56)) * (size // 64)]] * 2)
+    ends = [blocks.read_segment(int(path.stem), path.read_bytes()).end for path in tmp_path.glob("*.log")]
+    assert (sum(ends) < len(record)) == (format == 3)
     assert replay(tmp_path) == ([record] * 2, True)

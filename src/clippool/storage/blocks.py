@@ -19,8 +19,8 @@ from typing import NamedTuple
 import numpy as np
 from google_crc32c import value as crc32c
 
-from clippool.storage.encoding import compress_quickly, decompress
 from clippool.storage.folder import LaterFormat
+from clippool.storage.sparse import compress, decompress
 from clippool.wire.frames import LENGTH
 
 FORMAT = 3
@@ -55,8 +55,8 @@ def _stamp(segment: int) -> bytes:
 
 
 def payload_of(records: bytes, format: int) -> bytes:
-    """Compressed, if that may save a sector. No record's length is large enough to be zstd's magic."""
-    return compress_quickly(records) if format > 2 and HEADER_BYTES + len(records) > _ROOM_BYTES else records
+    """Compressed, if that may save a sector. No record is so long that its length is `sparse.MARK`."""
+    return compress(records) if format > 2 and HEADER_BYTES + len(records) > _ROOM_BYTES else records
 
 
 def block_bytes(payload_bytes: int, format: int) -> int:

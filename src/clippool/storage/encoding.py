@@ -19,7 +19,6 @@ MAX_PLAIN_RESULT_BYTES = 4000  # below this, a decompressor costs more to set up
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 RESULT_LEVEL = 1
 REPORTS_LEVEL = -5  # the fastest that still finds the repeats
-LOG_LEVEL = -20  # the log is soon dropped, so speed matters more than size
 
 _encode = msgspec.msgpack.encode
 _decode_closed = msgspec.msgpack.Decoder(Closed).decode
@@ -30,9 +29,7 @@ class _Compressors(threading.local):
     """Each thread's compressors. They are reused, since making one costs as much as using it."""
 
     def __init__(self) -> None:
-        self.by_level = {
-            level: zstd.ZstdCompressor(level) for level in (RESULT_LEVEL, REPORTS_LEVEL, LOG_LEVEL)
-        }
+        self.by_level = {level: zstd.ZstdCompressor(level) for level in (RESULT_LEVEL, REPORTS_LEVEL)}
 
     def compress(self, data: bytes, level: int) -> bytes:
         return self.by_level[level].compress(data, zstd.ZstdCompressor.FLUSH_FRAME)
@@ -41,22 +38,13 @@ class _Compressors(threading.local):
 _compress = _Compressors().compress
 
 
-def compress_quickly(data: bytes) -> bytes:
-    return _compress(data, LOG_LEVEL)
-
-
-def decompress(data: bytes) -> bytes:
-    """Data that was not compressed is returned as it is."""
-    return zstd.decompress(data) if data.startswith(ZSTD_MAGIC) else data
-
-
 def pack_closed(closed: Closed) -> bytes:
     plain = _encode(closed)
     return _compress(plain, RESULT_LEVEL) if len(plain) > MAX_PLAIN_RESULT_BYTES else plain
 
 
 def unpack_closed(packed: bytes) -> Closed:
-    return _decode_closed(decompress(packed))
+    return _decode_closed(zstd.decompress(packed) if packed.startswith(ZSTD_MAGIC) else packed)
 
 
 def pack_reports(reports: Reports) -> bytes:

@@ -23,8 +23,6 @@ LEAST_FILL = 0.8
 MAX_SPARE_FILES = 8
 ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
 BUFFER_BYTES = 8 * 2**20  # a larger block gets a buffer of its own
-# Receipts wait while a large block is compressed, so that is done only on a slow disk, where it saves time.
-LARGE_BLOCK_BYTES, SLOW_DISK_BYTES_PER_S = 2**19, 200e6
 RETRY_FULL_DISK_S = 0.5
 
 
@@ -44,21 +42,17 @@ class LogWriter:
         self._written: dict[int, int] = {}  # bytes ever written to each reusable file
         self._spares: deque[tuple[Path, int]] = deque()
         self._is_direct = True
-        self._is_disk_slow = False  # at the last large block
         self._zeros, self._buffer = aligned(ZEROS_BYTES), aligned(BUFFER_BYTES)
         self._filled = 0  # the active file is written up to here, with blocks or zeros or an earlier segment
 
     def write(self, records: bytes, oldest: int, format: int) -> None:
-        is_large = len(records) >= LARGE_BLOCK_BYTES
-        payload = records if is_large and not self._is_disk_slow else blocks.payload_of(records, format)
+        payload = blocks.payload_of(records, format)
         room = blocks.block_bytes(len(payload), format) + blocks.block_bytes(0, format)
         is_long = max(self._at, self._record_bytes) >= self._end_from
         if is_long or self._at + room > self._size or format != self._format:
             self._next_segment(max(SEGMENT_BYTES, room), format)
-        block, started_at = self._framer.block(self._at, oldest, payload), time.monotonic()
+        block = self._framer.block(self._at, oldest, payload)
         self._write_at(self._at, block)
-        if is_large:
-            self._is_disk_slow = len(block) < (time.monotonic() - started_at) * SLOW_DISK_BYTES_PER_S
         self._at, self._record_bytes = self._at + len(block), self._record_bytes + len(records)
         self._filled = max(self._filled, self._at)
 
