@@ -93,21 +93,25 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
     assert all(table.snapshot(Names(NAMES))[0].rows == rows for table, rows in held.values())
 
 
-def test_the_native_module_stays_within_its_memory(tmp_path):
+@pytest.mark.parametrize(
+    ("module", "tests"),
+    [("protocol._place", "protocol/test_intake.py"), ("storage._sparse", "storage/test_sparse.py")],
+)
+def test_a_native_module_stays_within_its_memory(tmp_path, module, tests):
     """Under AddressSanitizer. That cannot see into CPython, whose parser overflows on nested formats."""
-    source = Path(clippool.protocol.__file__).with_name("_place.c")
+    source = Path(clippool.protocol.__file__).parents[1] / f"{module.replace('.', '/')}.c"
     assert not any("(" in one for one in re.findall(r'PyArg_ParseTuple\(args, "([^"]*)"', source.read_text()))
     runtime = shutil.which("gcc") and subprocess.getoutput("gcc -print-file-name=libasan.so")
     if not runtime or not Path(runtime).is_absolute():
         pytest.skip("needs gcc with libasan")
-    built, include = tmp_path / "_place.so", sysconfig.get_paths()["include"]
+    built, include = tmp_path / "native.so", sysconfig.get_paths()["include"]
     flags = ["-O1", "-g", "-shared", "-fPIC", "-fsanitize=address"]
     subprocess.run(["gcc", *flags, f"-I{include}", source, "-o", built], check=True)
     program = f"""
 import importlib.util, sys, pytest
-spec = importlib.util.spec_from_file_location("clippool.protocol._place", {str(built)!r})
+spec = importlib.util.spec_from_file_location("clippool.{module}", {str(built)!r})
 sys.modules[spec.name] = importlib.util.module_from_spec(spec)
-sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", {str(Path(__file__).with_name("test_intake.py"))!r}]))
+sys.exit(pytest.main(["-q", "-p", "no:cacheprovider", {str(Path(__file__).parents[1] / tests)!r}]))
 """
     env = os.environ | {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0", "PYTHONMALLOC": "malloc"}
     done = subprocess.run([sys.executable, "-c", program], env=env, capture_output=True, text=True)

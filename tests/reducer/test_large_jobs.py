@@ -26,10 +26,13 @@ def small_slices(monkeypatch):
 @pytest.fixture
 def copied(monkeypatch):
     """How many rows each copy out of a table had."""
-    sizes, real = [], Table._rows_in
-    monkeypatch.setattr(
-        Table, "_rows_in", lambda table, cells: sizes.append(len(cells)) or real(table, cells)
-    )
+    sizes, real = [], Table._rows
+
+    def rows(*arguments):
+        sizes.append(len(copy := real(*arguments)))
+        return copy
+
+    monkeypatch.setattr(Table, "_rows", rows)
     return sizes
 
 

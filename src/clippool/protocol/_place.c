@@ -1,4 +1,4 @@
-/* Copies a frame's rows into their cells. `tables.Tables.place` says what the arguments are.
+/* Copies a frame's rows into their cells, and a table's rows out. `tables.Tables.place` says what the arguments are.
 
    It decides nothing: a row that does not match its job's gate, or might change a taken cell, goes back to Python. */
 
@@ -154,7 +154,26 @@ static PyObject *place(PyObject *module, PyObject *args) {
     return result;
 }
 
-static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {NULL}};
+/* The rows of the wanted cells, without their stamps. */
+static PyObject *gather(PyObject *module, PyObject *args) {
+    Py_buffer cells, wanted;
+    if (!PyArg_ParseTuple(args, "y*y*", &cells, &wanted))
+        return NULL;
+    const char *is_wanted = wanted.buf;
+    Py_ssize_t size = wanted.len ? cells.len / wanted.len - 8 : 0, count = 0;
+    for (Py_ssize_t at = 0; at < wanted.len; at++)
+        count += is_wanted[at] != 0;
+    PyObject *rows = size < 0 ? PyErr_Format(PyExc_ValueError, "a cell needs room for its stamp")
+                              : PyBytes_FromStringAndSize(NULL, count * size);
+    for (Py_ssize_t at = 0, done = 0; rows && at < wanted.len; at++)
+        if (is_wanted[at])
+            memcpy(PyBytes_AS_STRING(rows) + size * done++, (char *)cells.buf + at * (size + 8), size);
+    PyBuffer_Release(&cells);
+    PyBuffer_Release(&wanted);
+    return rows;
+}
+
+static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {"gather", gather, METH_VARARGS, NULL}, {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_place", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__place(void) { return PyModule_Create(&definition); }

@@ -100,7 +100,7 @@ def _joined(column: bytes, size: int, runs: list[tuple[int, int]]) -> bytes:
 
 
 def _kept(jobs: list[Job | None]) -> dict[tuple[tuple[str, ...], bool], list[int]]:
-    """The numbers of the verdicts whose rows are to be kept, by their job's metrics and whether it is open."""
+    """The numbers of the verdicts that keep their rows, by their job's metrics and whether it is open."""
     alike: dict[tuple[tuple[str, ...], bool], list[int]] = defaultdict(list)
     for number, job in enumerate(jobs):
         if job:

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from clippool.model.coverage import are_short
 from clippool.model.rows import Rows
 from clippool.protocol import values
-from clippool.protocol._place import place
+from clippool.protocol._place import gather, place
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
@@ -292,13 +292,6 @@ class Table:
     def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.uint32] | int:
         return self._own(self.tables._floors).take(shards, mode="clip") if self.generation else 0
 
-    def _cells(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Cells:
-        self._settle()
-        cells, seen = self._own(self.tables._cells)[part], self._own(self.tables._seen)[part]
-        if wanted is None and self.count == self.shards:
-            return cells
-        return cells.compress(seen if wanted is None else seen & wanted[part])
-
     def column(self, name: str) -> NDArray[Any]:
         """One field of its reports, in shard order."""
         self._settle()
@@ -351,9 +344,12 @@ class Table:
         tables.count[self.handle], tables.edits[self.handle] = self.seen().sum(), tables._edit
         tables.changed_at[self.handle] = now
 
-    def _rows_in(self, cells: Cells) -> Rows:
-        split = np.dtype([("row", np.void, self.tables.dtype.itemsize), ("stamp", "<u8")])
-        return np.frombuffer(cells.view(split)["row"].tobytes(), self.tables.dtype)
+    def _rows(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Rows:
+        self._settle()
+        cells, seen = self._own(self.tables._cells)[part], self._own(self.tables._seen)[part]
+        return np.frombuffer(
+            gather(cells, seen if wanted is None else seen & wanted[part]), self.tables.dtype
+        )
 
     def slices(self) -> list[slice]:
         """Its shards, in slices of about `SLICE_BYTES`."""
@@ -362,12 +358,13 @@ class Table:
 
     def copy(self, names: Names, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Reports:
         """Its reports with their stamps, for another replica to merge."""
-        cells = self._cells(wanted, part)
-        return reports_of(self._rows_in(cells), names, cells.view(self.tables.cell_dtype)["stamp"].tobytes())
+        rows = self._rows(wanted, part)
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
+        return reports_of(rows, names, stamps[rows["shard"]].tobytes())
 
     def words(self, wanted: NDArray[np.bool_]) -> NDArray[np.uint64]:
         """Those shards' reports without their stamps, a row of words for each."""
-        return self._cells(wanted).view(np.uint64).reshape(-1, self.tables.cell_dtype.itemsize // 8)[:, :-1]
+        return self._rows(wanted).view(np.uint64).reshape(-1, self.tables.dtype.itemsize // 8)
 
     def checksum(self, wanted: NDArray[np.bool_] | None = None) -> bytes:
         """A checksum of those shards' reports, to compare with another replica's. It is never stored."""
@@ -377,7 +374,7 @@ class Table:
             return self._summed[1]
         total = xxhash.xxh3_128()
         for part in self.slices():
-            total.update(self._rows_in(self._cells(wanted, part)).view(np.uint8).data)
+            total.update(self._rows(wanted, part).view(np.uint8).data)
         if wanted is None:
             self._summed = self.edit, total.digest()
         return total.digest()
@@ -389,7 +386,7 @@ class Table:
     def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
         """The reports that a result would count now, and their digest, which the caller may supply."""
         if self._snapshot[0] != self.edit:
-            reports = reports_of(self._rows_in(self._cells()), names)
+            reports = reports_of(self._rows(), names)
             self._snapshot = self.edit, reports, digest or reports.digest()
         return self._snapshot[1:]
 
@@ -403,7 +400,7 @@ class Table:
         edit, digest, workers = self.edit, hashlib.sha256(), []
         packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
         for part in self.slices():
-            rows = self._rows_in(self._cells(None, part))
+            rows = self._rows(None, part)
             packed.write(raw := rows.view(np.uint8).data)
             digest.update(raw)
             workers.append(distinct(rows["worker"]))
