@@ -19,8 +19,8 @@ from typing import NamedTuple
 import numpy as np
 from google_crc32c import value as crc32c
 
+from clippool.storage import encoding, sparse
 from clippool.storage.folder import LaterFormat
-from clippool.storage.sparse import compress, decompress
 from clippool.wire.frames import LENGTH
 
 FORMAT = 3
@@ -56,7 +56,8 @@ def _stamp(segment: int) -> bytes:
 
 def payload_of(records: bytes, format: int) -> bytes:
     """Compressed, if that may save a sector. No record is so long that its length is `sparse.MARK`."""
-    return compress(records) if format > 2 and HEADER_BYTES + len(records) > _ROOM_BYTES else records
+    is_worth_it = format > 2 and HEADER_BYTES + len(records) > _ROOM_BYTES
+    return sparse.compress(records) if is_worth_it else records
 
 
 def block_bytes(payload_bytes: int, format: int) -> int:
@@ -103,7 +104,8 @@ class Contents:
 
 
 def records_in(payload: bytes) -> list[bytes]:
-    packed, records, at = decompress(payload), [], 0
+    """Format 3 also allows zstd."""
+    packed, records, at = sparse.decompress(encoding.decompress(payload)), [], 0
     while at < len(packed):
         end = at + LENGTH.size + LENGTH.unpack_from(packed, at)[0]
         records.append(packed[at + LENGTH.size : end])

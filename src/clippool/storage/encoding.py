@@ -38,13 +38,18 @@ class _Compressors(threading.local):
 _compress = _Compressors().compress
 
 
+def decompress(data: bytes) -> bytes:
+    """Or leave as it is, if it was not compressed."""
+    return zstd.decompress(data) if data.startswith(ZSTD_MAGIC) else data
+
+
 def pack_closed(closed: Closed) -> bytes:
     plain = _encode(closed)
     return _compress(plain, RESULT_LEVEL) if len(plain) > MAX_PLAIN_RESULT_BYTES else plain
 
 
 def unpack_closed(packed: bytes) -> Closed:
-    return _decode_closed(zstd.decompress(packed) if packed.startswith(ZSTD_MAGIC) else packed)
+    return _decode_closed(decompress(packed))
 
 
 def pack_reports(reports: Reports) -> bytes:
