@@ -5,6 +5,7 @@ samples with the reader of logs, so a job gives the number that `clippool pool` 
 """
 
 import copy
+import math
 import tempfile
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
@@ -20,17 +21,22 @@ from inspect_ai.hooks import Hooks, SampleEnd, hooks
 
 from clippool.client import Client, JobHandle, Reporter
 from clippool.client.names import job_key
+from clippool.client.wanted import Batch
 from clippool.formats import Rules, inspect_log
 from clippool.formats.checker import Checker
 from clippool.formats.inspect_metrics import Log
 from clippool.formats.inspect_scores import scores_of
 from clippool.formats.numbering import number_shards
 from clippool.formats.reports import build
+from clippool.model import limits
 from clippool.model.errors import Invalid
 from clippool.model.scores import Score
 from clippool.model.shard import Shard
 
 DEFAULT_DEADLINE_S = 7 * 86_400
+# Inspect runs every sample's first epoch before any second one, and a shard needs all of its epochs. So a run
+# is split into evaluations, each long enough to keep Inspect's connections busy most of the time.
+MIN_BATCH_ROLLOUTS, BATCH_WAVES = 200, 10
 
 _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
 
@@ -65,6 +71,16 @@ class _Plan:
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
         for id, shard in self.shard_of.items():
             self.members[shard].append(id)
+
+    def batch_shards(self, options: dict[str, Any]) -> int:
+        """How many shards to run in one evaluation. With one rollout each, they report as they end anyway."""
+        rollouts = max(map(len, self.members)) * self.epochs
+        if rollouts == 1 and self.is_mean:
+            return limits.MAX_WANTED_SHARDS
+        at_once = options.get("max_samples") or options.get("max_connections") or 0
+        return min(
+            math.ceil(max(MIN_BATCH_ROLLOUTS, BATCH_WAVES * at_once) / rollouts), limits.MAX_WANTED_SHARDS
+        )
 
     def spec(self) -> dict[str, Any]:
         rollouts = max(map(len, self.members)) * (self.epochs if self.is_mean else 1)
@@ -116,10 +132,15 @@ def _entry(sample: inspect_ai.log.EvalSample) -> Entry:
 def _evaluate(
     task: inspect_ai.Task,
     plan: _Plan,
+    shards: Iterable[int],
     options: dict[str, Any],
     on_entry: Callable[[Entry], None] | None = None,
 ) -> Log:
-    """The run's log. Its samples are taken as they end, since with `log_samples=False` it has none."""
+    """The log of these shards. Samples are taken as they end, since with `log_samples=False` it has none."""
+    # Inspect reads `sample_id` as a pattern, so the task gets a dataset of just these samples.
+    task, options = copy.copy(task), options | dict.fromkeys(("limit", "sample_id", "sample_shuffle"))
+    samples = [plan.samples[id] for shard in shards for id in plan.members[shard]]
+    task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
     entries: dict[tuple[str, int], Entry] = {}
 
     def listen(sample: inspect_ai.log.EvalSample) -> None:
@@ -140,8 +161,8 @@ def _evaluate(
 class _Live:
     """Reports each shard once all of its rollouts have scores. The rest may be retried, so they wait."""
 
-    def __init__(self, plan: _Plan, job: str, reporter: Reporter) -> None:
-        self._plan, self._job, self._reporter = plan, job, reporter
+    def __init__(self, plan: _Plan, job: str, batch: Batch, reporter: Reporter) -> None:
+        self._plan, self._job, self._batch, self._reporter = plan, job, batch, reporter
         self._scored: dict[int, dict[tuple[str, int], Entry]] = {}
         self.sent: set[int] = set()
 
@@ -157,10 +178,15 @@ class _Live:
                 self._send(plan.header | {"samples": list(self._scored.pop(shard).values())})
 
     def finish(self, log: Log) -> None:
-        for entry in log["samples"]:
-            if entry["error"]:
-                self._reporter.fail(self._job, self._plan.shard_of[str(entry["id"])], entry["error"])
-        self._send(log)
+        """Each shard gets a report or a failure, so that the job waits for none."""
+        samples = log["samples"]
+        errors = {self._plan.shard_of[str(one["id"])]: one["error"] for one in samples if one["error"]}
+        for shard, error in errors.items():
+            self._reporter.fail(self._job, shard, error)
+        if not all(one["error"] for one in samples):
+            self._send(log)
+        for shard in set(self._batch) - self.sent - errors.keys() if log["status"] == "success" else ():
+            self._reporter.fail(self._job, shard, "no rollout has a score")
 
     def _send(self, log: Log) -> None:
         plan = self._plan
@@ -168,6 +194,7 @@ class _Live:
         metrics = sorted(reports.metrics)
         for _, rows in reports.by_worker([job_key(self._job)], 0, metrics):
             rows["shard"] = [plan.number_of[(reports.names or [])[own]] for own in rows["shard"].tolist()]
+            rows["generation"] = self._batch.generation
             self._reporter.report_records(
                 rows[[shard not in self.sent for shard in rows["shard"].tolist()]], metrics
             )
@@ -185,7 +212,9 @@ def run(
     exist_ok: bool = False,
     **options: Any,
 ) -> JobHandle:
-    """Submit a job, run the task here, report each sample as it finishes, and close the job.
+    """Submit a job, run the samples that it wants here, report each as it finishes, and close the job.
+
+    If the job is open already, only the samples that it lacks are run.
 
     `group_by` is a key of the samples' metadata. `metrics` are by default the task's scorers. `spec` has
     further fields of the job, and `options` go to `inspect_ai.eval`. The job's `params` name the model.
@@ -201,13 +230,23 @@ def run(
     if isinstance(params := fields["params"] or {}, dict):
         fields["params"] = {"model": plan.model} | params
     client = client or Client()
+    if fields.get("from_job") and "metrics" not in (spec or {}):
+        old = client.job(fields["from_job"]).status().spec.metrics or {}
+        if list(old) == list(fields.get("metrics") or ()):  # keep the ranges that the old job declared
+            fields.pop("metrics", None)
     handle = client.submit(job, exist_ok=exist_ok, **fields)
     if exist_ok and handle.status().status != "running":
         return handle
     with client.reporter() as reporter:
-        live = _Live(plan, job, reporter)
-        live.finish(_evaluate(task, plan, options, live.add))
-    handle.close(expect=live.sent)
+        for batch in handle.wanted(plan.batch_shards(options)):
+            live = _Live(plan, job, batch, reporter)
+            live.finish(log := _evaluate(task, plan, batch, options, live.add))
+            if log["status"] != "success":
+                break
+    # A job that is told of its end closes at min_coverage, which would cut short the run that resumes it.
+    state = handle.status()
+    if state.progress and len(state.progress.counted) >= state.spec.min_shards and state.spec.close != "hold":
+        handle.close(expect=state.progress.counted)
     return handle
 
 
@@ -251,11 +290,7 @@ class ShardFunction:
 
     def __call__(self, shard: Shard) -> Iterable[Score]:
         plan = self._plan(model := shard.params["model"])
-        # Inspect reads `sample_id` as a pattern, so the shard gets a dataset of just its own samples.
-        task, options = self._task(), self._options | dict.fromkeys(("limit", "sample_id", "sample_shuffle"))
-        samples = [plan.samples[id] for id in plan.members[shard.index]]
-        task.dataset = MemoryDataset(samples, task.dataset.name, task.dataset.location)
-        log = _evaluate(task, plan, options | {"model": model})
+        log = _evaluate(self._task(), plan, [shard.index], self._options | {"model": model})
         errors = [log["error"]["message"]] if "error" in log else []
         errors += [entry["error"] for entry in log["samples"] if entry["error"]]
         try:

@@ -9,8 +9,10 @@ from itertools import count
 from random import Random
 from typing import NamedTuple
 
+import numpy as np
+
 from clippool.model.report import Refusal
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, key_of
 from clippool.scheduler.outbox import Note, Read, Redo, Save
 from clippool.scheduler.probation import FIRST_ATTEMPT
 from clippool.scheduler.task import LISTEN_S, TaskScheduler
@@ -58,12 +60,22 @@ class Replicas:
     convicted: set = field(default_factory=set)
     unvouched: set = field(default_factory=set)
     map_ended: bool = False
+    rollouts_run: int = 0
     closed_at: float | None = None
     down_until: float = -math.inf
 
     @property
     def wins(self):
         return Counter(int(report.worker) for report in self.reports.values())
+
+    def rows(self):
+        rows = np.zeros(
+            len(self.reports),
+            [("shard", "u4"), ("values", "f8", (1, 3)), ("worker", "u8"), ("unscored", "u4")],
+        )
+        for at, report in enumerate(self.reports.values()):
+            rows[at] = report.shard, report.values, key_of(report.worker), report.unscored
+        return rows
 
     def save(self, reports):
         refused = []
@@ -195,13 +207,15 @@ class Fleet:
             scheduler.saved(job, step, replicas.save(step.reports), now)
         elif isinstance(step, Read):
             workers = [report.worker for report in replicas.reports.values()]
-            scheduler.read(job, replicas.generation, list(replicas.reports), workers, now)
+            rows = replicas.rows() if replicas.spec.stop else None
+            scheduler.read(job, replicas.generation, list(replicas.reports), workers, now, rows)
         else:
             if isinstance(step, Redo):
                 names = set(step.workers)
                 replicas.redo([shard for shard, report in replicas.reports.items() if report.worker in names])
             elif isinstance(step, Note):
                 replicas.failures |= step.failures
+                replicas.rollouts_run = max(replicas.rollouts_run, step.rollouts_run)
                 replicas.convicted.update(step.convicted_workers)
                 replicas.unvouched.update(step.unvouched_workers)
             else:
@@ -227,11 +241,11 @@ class Fleet:
         return machine.pause[1] - self.now if machine.pause[0] <= self.now < machine.pause[1] else 0
 
     def _work(self, worker):
-        info, given = self.infos[worker], None
+        given = None
         while True:
             if silence_s := self._silence_s(worker):
                 yield silence_s
-            if given := given or (yield info):
+            if given := given or (yield self.infos[worker]):
                 given = yield from self._attempt(worker, given)
 
     def _attempt(self, worker, given):

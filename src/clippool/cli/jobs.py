@@ -83,8 +83,9 @@ def submit(
     close: Annotated[
         str | None,
         _option(
-            "'auto' infers the end of the map phase. It is the default only with --min-coverage.",
-            "auto|manual",
+            "'auto' infers the end of the map phase. It is the default only with --min-coverage. "
+            "'hold' waits for `close` even with every shard.",
+            "auto|manual|hold",
         ),
     ] = None,
     group: Annotated[
@@ -128,7 +129,8 @@ def submit(
         list[str] | None, _option("A label of your own. Repeat it for more.", "KEY=VALUE")
     ] = None,
     from_job: Annotated[
-        str | None, _option("Take over this closed job's spec and counted reports.", "OLD", "--from")
+        str | None,
+        _option("Take over this closed job's spec and reports. --shards may add to it.", "OLD", "--from"),
     ] = None,
     without_worker: Annotated[
         list[str] | None,

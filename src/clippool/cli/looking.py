@@ -1,5 +1,6 @@
-"""The verbs that look without changing anything: peek, explain and jobs."""
+"""The verbs that look without changing anything: peek, wanted, explain and jobs."""
 
+import json
 from typing import Annotated, Any
 
 import typer
@@ -15,7 +16,7 @@ from clippool.model.views import Peek, Provisional
 
 
 def register(app: typer.Typer) -> None:
-    for verb in (peek, explain, jobs):
+    for verb in (peek, wanted, explain, jobs):
         app.command()(verb)
 
 
@@ -54,6 +55,14 @@ def _peek_fields(seen: Peek) -> render.Fields:
         fields.append(("suspect workers", render.some(seen.suspect_workers)))
     left = "unknown" if seen.time_left_s is None else f"about {_duration(seen.time_left_s)}"
     return [*fields, ("time left", f"{left}  (the deadline is in {_duration(seen.deadline_in_s)})")]
+
+
+def wanted(job_id: JobId, as_json: AsJson = False) -> None:
+    """Print the shards to run, one a line, as the job comes to want them. It ends when it wants no more."""
+    with clippool.Client() as client:
+        for batch in client.job(job_id).wanted():
+            lines = [json.dumps({"shards": batch, "generation": batch.generation})] if as_json else batch
+            print(*lines, sep="\n", flush=True)
 
 
 def explain(

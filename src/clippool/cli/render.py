@@ -136,6 +136,8 @@ def _estimate_fields(result: Result) -> Fields:
     if result.rollouts is not None:
         ran = f" of {result.rollouts + result.unscored:,} have a score" if result.unscored else ""
         fields.append(("rollouts", f"{result.rollouts:,}{ran}"))
+    if result.rollouts_run is not None:
+        fields.append(("rollouts run", f"{result.rollouts_run:,}  (with backups, retries and redone shards)"))
     return fields
 
 

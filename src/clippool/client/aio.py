@@ -5,7 +5,7 @@ import math
 import os
 import time
 import uuid
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any
@@ -34,6 +34,7 @@ from clippool.client.reporter import AsyncReporter, worker_name
 from clippool.client.sender import OnRecords, Sender
 from clippool.client.submits import Nonces, check_is_open
 from clippool.client.tables import ReportList
+from clippool.client.wanted import FIRST_POLL_S, MAX_POLL_S, Batch
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
@@ -42,7 +43,7 @@ from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
-from clippool.model.views import Close, Explanation, Peek, Redo
+from clippool.model.views import Close, Explanation, Peek, Redo, Wanted
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
@@ -345,6 +346,22 @@ class AsyncJobHandle:
     async def peek(self) -> Peek:
         """Provisional figures, suspects and the time left. Later reports will change them."""
         return from_json(body_of(await self._client.call("GET", f"{self._path}/peek")), Peek)
+
+    async def wanted(self, count: int = limits.MAX_WANTED_SHARDS) -> AsyncIterator[Batch]:
+        """Yields the shards to run next, up to `count` at a time, and each once unless it is redone.
+
+        It waits for their reports when the job may stop on them, so call `Reporter.fail` for a shard that
+        will have none. It ends once the job has closed, or wants nothing more.
+        """
+        last, poll_s = Wanted(), FIRST_POLL_S
+        while not last.done:
+            query = urlencode({"start": last.next, "generation": last.generation, "count": count})
+            last = from_json(body_of(await self._client.call("GET", f"{self._path}/wanted?{query}")), Wanted)
+            if last.shards:
+                yield Batch(last.shards, last.generation)
+                poll_s = FIRST_POLL_S
+            elif not last.done:
+                await asyncio.sleep(poll_s := min(1.5 * poll_s, MAX_POLL_S))
 
     async def explain(self, shard: int) -> Explanation:
         """Why that shard counted, was clipped, or is missing."""

@@ -6,7 +6,7 @@ A forked child gets its own connection and an empty reporter on first use. The p
 import os
 import threading
 import weakref
-from collections.abc import Coroutine, Iterable, Mapping, Sequence
+from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -21,6 +21,8 @@ from clippool.client.records import Metrics
 from clippool.client.reporter import Reporting
 from clippool.client.sender import OnRecords, Sender
 from clippool.client.tables import ReportList
+from clippool.client.wanted import Batch
+from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
@@ -185,6 +187,15 @@ class JobHandle:
 
     def peek(self) -> Peek:
         return _run(self._handle().peek())
+
+    def wanted(self, count: int = limits.MAX_WANTED_SHARDS) -> Iterator[Batch]:
+        batches = self._handle().wanted(count)
+
+        async def next_batch() -> Batch | None:
+            return await anext(batches, None)
+
+        while batch := _run(next_batch()):
+            yield batch
 
     def explain(self, shard: int) -> Explanation:
         return _run(self._handle().explain(shard))

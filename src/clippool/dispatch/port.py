@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, Protocol
 import msgspec
 
 from clippool.model.report import Refusal
+from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.protocol.notes import Note
 
@@ -29,6 +30,7 @@ class SoFar(NamedTuple):
     shards: Sequence[int]
     workers: Sequence[str]
     without: Sequence[str] = ()  # the workers that the job's team named in a redo
+    rows: Rows | None = None
 
 
 class FleetView(msgspec.Struct, frozen=True):

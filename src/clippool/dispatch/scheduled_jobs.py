@@ -194,7 +194,7 @@ class ScheduledJobs:
         workers = list(map(reports.names.__getitem__, rows["worker"].tolist()))
         redos = answer[0].redos
         without = [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]
-        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, without)
+        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, without, rows)
 
     async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
         metrics = (await self._jobs.find(job)).spec.metric_names
@@ -219,7 +219,9 @@ class ScheduledJobs:
         return sorted(refused, key=lambda refusal: refusal.index)
 
     async def note(self, job: str, note: Note) -> None:
-        await self._jobs.find(job)
+        found = await self._jobs.find(job)
+        if isinstance(found, Entry) and found.stored.format < 3:  # older nodes would drop the counts
+            note = replace(note, rollouts_run={})
         if await self._jobs.note(key_of(job), note):
             raise Conflict(f"job {job} is closed")
 

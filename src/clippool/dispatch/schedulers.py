@@ -40,6 +40,7 @@ class _Task:
     name: str
     scheduler: TaskScheduler
     busy_at: float
+    run_id: int  # tells this scheduler's counts from those of earlier ones
     records_at: float = math.inf  # until the stored ones have been read
     away_since: float | None = None
     stored_shards: int = 0
@@ -96,7 +97,7 @@ class Schedulers:
             self._notice_moves(now)
             began_at = self._moved_at if now - self._moved_at < LISTEN_S else now
             scheduler = TaskScheduler(name, self._secret, self._random, began_at)
-            task = self._tasks[name] = _Task(name, scheduler, now)
+            task = self._tasks[name] = _Task(name, scheduler, now, self._random.getrandbits(63))
             scheduler.set_verdicts(self._verdicts.all, now)
             for job in self._jobs.get(name, {}).values():
                 self._open(task, job)
@@ -199,12 +200,12 @@ class Schedulers:
                 elif isinstance(step, Read):
                     seen = await port.so_far(job.id)
                     job.keep_out(seen.without)
-                    scheduler.read(job, seen.generation, seen.shards, seen.workers, port.now())
+                    scheduler.read(job, seen.generation, seen.shards, seen.workers, port.now(), seen.rows)
                 elif isinstance(step, Redo):
                     await port.redo(job.id, step.workers, f"{self._random.getrandbits(64):x}")
                     scheduler.done(job, port.now())
                 else:
-                    await port.note(job.id, _for_replicas(step))
+                    await port.note(job.id, _for_replicas(step, task))
                     scheduler.done(job, port.now())
         except Unavailable:
             scheduler.failed(job, step, port.now())
@@ -306,7 +307,7 @@ def _rows(job: Job, save: Save) -> bytes:
     )
 
 
-def _for_replicas(step: Note | EndMap) -> notes.Note:
+def _for_replicas(step: Note | EndMap, task: _Task) -> notes.Note:
     if isinstance(step, EndMap):
         return notes.Note(map_ended=True)
     return notes.Note(
@@ -314,4 +315,5 @@ def _for_replicas(step: Note | EndMap) -> notes.Note:
         task_code=step.task_code,
         convicted_workers=step.convicted_workers,
         unvouched_workers=step.unvouched_workers,
+        rollouts_run={task.run_id: step.rollouts_run} if step.rollouts_run else {},
     )

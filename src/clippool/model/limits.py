@@ -19,5 +19,6 @@ MAX_PARAMS_DEPTH = 100  # far from where a codec would pass the interpreter's re
 MAX_BODY_BYTES = 8 * 1024 * 1024
 MAX_BATCH_REPORTS = 50_000
 MAX_WAIT_S = 60
+MAX_WANTED_SHARDS = 10_000  # in one answer
 MAX_PAGE_JOBS = 500
 MAX_FAILURE_CHARS = 1000

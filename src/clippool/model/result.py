@@ -118,6 +118,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True):
     convicted_workers: list[str] = []  # by the scheduler, on the evidence of many jobs
     # Ran more than a fair share of shards before their speed could be trusted.
     unvouched_workers: list[str] = []
+    rollouts_run: int | None = None  # for a job with a task: with backups, retries and redone shards
     stop: Stop | None = None  # for a final job with a goal, met or not
     skipped: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and never reported
     unused: ShardSet = msgspec.field(default_factory=ShardSet)  # past the stop, and kept for `from_job`

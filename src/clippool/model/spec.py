@@ -86,7 +86,7 @@ class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
     rollouts_per_shard: Annotated[int, Meta(ge=1, le=10**9)] | None = _shown(None)
     value_range: tuple[float, float] | None = _shown(None)
     weighting: Weighting = _shown("auto")
-    close: Literal["auto", "manual"] | None = _shown(None)
+    close: Literal["auto", "manual", "hold"] | None = _shown(None)
     task: Annotated[str, Meta(min_length=1, max_length=256)] | None = _shown(None)
     params: Any = _shown(None)
     redundancy: str | None = _shown(None)
@@ -153,6 +153,8 @@ class Spec(_Fields, frozen=True):
         formats = {name: 2 for name in _FORMAT_2_FIELDS if name in written}
         if self.weighting == "shards":
             formats['weighting="shards"'] = 2
+        if self.close == "hold":
+            formats['close="hold"'] = 3
         if any(metric.judge for metric in (self.metrics or {}).values()):
             formats["a metric's judge"] = 3
         return formats | {name: 3 for name in _FORMAT_3_FIELDS if name in written}

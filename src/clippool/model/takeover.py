@@ -15,8 +15,10 @@ from clippool.model.submission import SHARED_WITH_FROM_JOB, Submission, differen
 def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[str]) -> Spec:
     """The new job's spec. `old_workers` are those of the reports on offer."""
     old_id = submission.spec.from_job
-    if old.shards != submission.spec.shards:
-        raise Invalid(f"from_job: job {old_id} has {old.shards} shards, not {submission.spec.shards}")
+    if old.shards > submission.spec.shards:
+        raise Invalid(
+            f"from_job: job {old_id} has {old.shards} shards, not {submission.spec.shards}; it cannot shrink"
+        )
     spec = submission.completed_from(old)
     if differing := differences(spec, old, SHARED_WITH_FROM_JOB):
         raise Invalid(

@@ -1,4 +1,4 @@
-"""The bodies of `close` and `redo`, and what `peek` and `explain` answer."""
+"""The bodies of `close` and `redo`, and what `peek`, `wanted` and `explain` answer."""
 
 from typing import Annotated, Literal
 
@@ -48,6 +48,15 @@ class Peek(Provisional, frozen=True, kw_only=True):
     metrics: dict[str, ProvisionalMetric] = {}
     time_left_s: float | None = None  # until the last shard, at the pace so far
     deadline_in_s: float = 0
+
+
+class Wanted(msgspec.Struct, frozen=True, kw_only=True):
+    """What to run next. To get no shard twice, ask again with `next` as `start`, and with `generation`."""
+
+    shards: list[int] = []  # in the seed's order. Empty, unless `done`, while the job waits for reports
+    next: int = 0
+    generation: int = 0  # which the reports must carry
+    done: bool = False  # the job has closed, or each shard that it wants has a report or a failure
 
 
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):

@@ -138,7 +138,10 @@ class JobReplica:
 
     def fingerprint(self) -> int:
         note = self.note()
-        facts = replace(note, failures=[], expect=None), [(f.shard, f.attempt) for f in note.failures]
+        facts = (
+            replace(note, failures=[], expect=None, rollouts_run={}),
+            [(f.shard, f.attempt) for f in note.failures],
+        )
         return zlib.crc32(to_bitmap(self.table.seen()), zlib.crc32(encode(facts)))
 
     def is_covered(self) -> bool:
@@ -163,6 +166,8 @@ class JobReplica:
         """
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
+        if self.spec.close == "hold" and self.ending.ended_at is None:
+            return self.opened_at + self.spec.deadline_s, "deadline"
         due = self._due_with_no_goal(now)
         if self.looks:
             return min(due, (self.looks.due_at(now, self.is_sealed), "stopped"))

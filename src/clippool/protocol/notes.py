@@ -30,6 +30,7 @@ class Note(msgspec.Struct, frozen=True, omit_defaults=True):
     task_code: dict[str, list[str]] = {}
     convicted_workers: list[str] = []
     unvouched_workers: list[str] = []
+    rollouts_run: dict[int, int] = {}  # a running count by each scheduler that the job has had
 
 
 def keep_end(text: str, chars: int = limits.MAX_FAILURE_CHARS) -> str:
@@ -49,6 +50,7 @@ class Notes:
         self._task_code: dict[str, set[str]] = {}
         self._convicted: set[str] = set()
         self._unvouched: set[str] = set()
+        self._rollouts_run: dict[int, int] = {}
 
     def add(self, note: Note) -> None:
         self.cancelled |= note.cancelled
@@ -60,6 +62,8 @@ class Notes:
             self._task_code.setdefault(fingerprint, set()).update(workers)
         self._convicted.update(note.convicted_workers)
         self._unvouched.update(note.unvouched_workers)
+        for scheduler, count in note.rollouts_run.items():
+            self._rollouts_run[scheduler] = max(count, self._rollouts_run.get(scheduler, 0))
 
     def _add_failure(self, failure: Failure) -> None:
         """Keep the failure of each shard's latest attempt."""
@@ -83,6 +87,7 @@ class Notes:
             task_code={code: sorted(workers) for code, workers in sorted(self._task_code.items())},
             convicted_workers=sorted(self._convicted),
             unvouched_workers=sorted(self._unvouched),
+            rollouts_run=dict(sorted(self._rollouts_run.items())),
         )
 
 

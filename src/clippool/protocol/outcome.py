@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
-from clippool.model.coverage import are_short, metric_coverages
+from clippool.model.coverage import are_short, metric_coverages, rollouts_run
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.result import MetricResult, Redone
 from clippool.model.shardset import ShardSet
@@ -95,6 +95,18 @@ def _without_figures(spec: Spec, reports: Reports) -> Result:
     )
 
 
+def _rollouts_run(sealed: Sealed) -> int | None:
+    """A scheduler that died took its last counts with it, but a job ran at least its own reports."""
+    spec, rows = sealed.entry.spec, sealed.reports.array
+    if not spec.task or sealed.entry.stored.format < 3:
+        return None
+    counted = sum(sealed.note.rollouts_run.values())
+    if spec.from_job or not len(rows):
+        return counted
+    reported = rollouts_run(rows["values"][:, :, 2], rows["unscored"], headline_column(spec))
+    return max(counted, int(reported.clip(0, spec.rollouts_per_shard or 10**9).sum()))
+
+
 def conclude(sealed: Sealed, closed_ms: int) -> Closed:
     entry, note, reports = sealed.entry, sealed.note, sealed.reports
     pooled = None if sealed.cause == "cancelled" else _final_result(entry.spec, reports, sealed.is_covered)
@@ -112,6 +124,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         task_code=note.task_code if len(note.task_code) > 1 else {},
         convicted_workers=note.convicted_workers,
         unvouched_workers=note.unvouched_workers,
+        rollouts_run=_rollouts_run(sealed),
     )
     job = replace(running(entry), status=status, result=result)
     workers = distinct(reports.array["worker"]).tobytes() if entry.spec.task else b""

@@ -25,6 +25,7 @@ class Attempt:
     last_step_s: float = 0
     longest_pause_s: float = 0
     hangs_before: int = 0
+    run_id: str | None = None  # of the worker's process, when it was dealt
     is_past_share: bool = False
     has_begun: bool = False  # its worker has spoken of it, so the assignment arrived
     is_noted: bool = False  # the team has been told that it may be hung

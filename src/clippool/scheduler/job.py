@@ -10,8 +10,10 @@ from msgspec import Raw
 
 from clippool.model.codec import to_json
 from clippool.model.job import Failure
+from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler import hedging
+from clippool.scheduler.adviser import Adviser
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.blocks import Blocks
 from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
@@ -21,6 +23,7 @@ from clippool.scheduler.retries import MIN_HANG_S, Retries
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import Shares
 from clippool.scheduler.shared import MAX_SCAN, PATIENCE, Shared
+from clippool.scheduler.usage import Usage
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
 
 MIN_BEAT_S = 0.05
@@ -45,7 +48,8 @@ class Job:
         self.opens_at = self.tick_at = self.hold_until = now
         self.shards = Shards(spec, owner, shared.running)
         self.paces = Paces(spec.rollouts_per_shard or 1)
-        self.outbox = Outbox()
+        self.usage = Usage(spec)
+        self.outbox = Outbox(self.usage)
         self._shared = shared
         self._shares = Shares(id, spec, self.shards, self.paces, shared)
         self._retries = Retries(id, spec, self.shards, self.paces, shared)
@@ -57,6 +61,14 @@ class Job:
     @cached_property
     def blocks(self) -> Blocks:
         return Blocks(self.spec.group_index().tolist() if self.spec.groups else None)
+
+    @cached_property
+    def _adviser(self) -> Adviser | None:
+        return Adviser(self.spec) if self.spec.stop else None
+
+    @property
+    def has_timers(self) -> bool:
+        return bool(self.shards.open or self.outbox.is_failing or (self._adviser and self._adviser.is_stale))
 
     @cached_property
     def params(self) -> Raw:
@@ -99,6 +111,9 @@ class Job:
         self.paces.members[worker.name] = member
         attempt = Attempt(shard.next_attempt, worker, member, info.zone, now, now, now, self._beat_s)
         attempt.generation, attempt.is_past_share, self._dealt_at = self.generation, is_past_share, now
+        attempt.run_id = info.run_id
+        self._shares.note_dealt(is_past_share, now)
+        self.usage.note_dealt(shard.index, attempt.number, worker.name)
         self._start(shard, attempt, now)
         return shard.index, attempt
 
@@ -216,6 +231,8 @@ class Job:
         self.shards.finish(report.shard)
         self.blocks.note_outcome(report.shard, worker, report.values)
         self.outbox.unsaved[report.shard] = report
+        if self._adviser:
+            self._adviser.add(report)
         if len(self.shards.done) == self.spec.shards:
             self._shares.judge_all(fleet)
 
@@ -270,11 +287,12 @@ class Job:
     def _lose(self, attempt: Attempt, now: float) -> None:
         """A shard is blamed only if it may have taken its worker down.
 
-        An assignment that a live worker never spoke of was lost on its way. Copies that fall silent together
-        are one loss, since that is a pause of the fleet.
+        An assignment that a worker never spoke of was lost on its way, unless that worker is gone or has
+        restarted. Copies that fall silent together are one loss, since that is a pause of the fleet.
         """
-        shard = self.shards.attempts[attempt]
-        if attempt.has_begun or now - attempt.worker.heard_at > SILENT_S:
+        shard, worker = self.shards.attempts[attempt], attempt.worker
+        has_restarted = worker.info and worker.info.run_id != attempt.run_id
+        if attempt.has_begun or has_restarted or now - worker.heard_at > SILENT_S:
             self._note(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
             if attempt.started_at >= shard.lost_at:
                 shard.losses, shard.lost_at = shard.losses + 1, attempt.heard_at + MIN_BEAT_S
@@ -284,9 +302,17 @@ class Job:
 
     # The replicas
 
-    def check_end(self) -> None:
-        """The map phase ends when every shard is done or spent."""
-        has_ended = bool(self.shards.spent) and self.shards.is_settled
+    def review(self, now: float) -> None:
+        """After any change. The map phase ends when every shard is done or spent, unless the job is held."""
+        shards, spec = self.shards, self.spec
+        if self._adviser and shards.deck:
+            before = self._adviser.advice
+            if (advice := self._adviser.review(shards.done, shards.spent, now)) != before:
+                shards.deck.deal_to = advice.deal_to
+                self._shares.judge_all(self._census(now))
+        self.outbox.may_close = bool(spec.stop) or len(shards.done) >= spec.min_shards
+        is_settled = shards.is_settled and shards.deal_to == spec.shards
+        has_ended = is_settled and bool(shards.spent) and spec.close != "hold"
         if has_ended != self._has_ended:
             self._has_ended = self.outbox.must_end_map = has_ended
 
@@ -311,8 +337,12 @@ class Job:
         """Deal them no more of this job, or a worker whose reports were redone would run its shards again."""
         self.eligibility = self.eligibility._replace(without=self.eligibility.without.union(workers))
 
-    def reconcile(self, generation: int, shards: Sequence[int], workers: Sequence[str]) -> None:
-        """Take in the replicas' reports, with the worker of each."""
+    def reconcile(
+        self, generation: int, shards: Sequence[int], workers: Sequence[str], rows: Rows | None
+    ) -> None:
+        """Take in the replicas' reports, with the worker of each. Only a job with a `stop` needs `rows`."""
+        if self._adviser and rows is not None:
+            self._adviser.add_saved(rows)
         if generation > self.generation:
             self.shards.retry_spent()
         self.generation = max(generation, self.generation)

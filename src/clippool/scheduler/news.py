@@ -16,6 +16,7 @@ RESEND_S = 0.25  # a record that is not yet saved
 
 def hear(job: Job, worker: Worker, zone: str, news: News, now: float) -> float | None:
     """Returns how soon the worker should speak of the attempt again, or None if never."""
+    job.usage.note_news(news, worker.name)
     attempt = job.shards.attempt(news.shard, news.attempt, worker)
     attempt = attempt or job.take_up(worker, zone, news, tickets.generation_of(news.ticket), now)
     if news.record:

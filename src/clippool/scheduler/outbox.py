@@ -4,6 +4,7 @@ A job closes with its last report. So facts go before reports, and so does a red
 every report that it is meant to void.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import islice
@@ -11,10 +12,12 @@ from typing import NamedTuple
 
 from clippool.model.codec import to_json
 from clippool.model.job import Failure
+from clippool.scheduler.usage import Usage
 
 MAX_BATCH_REPORTS = 2_000
 MAX_FAILURE_BYTES = 2**20  # in one note. Past it a shard is retried as usual, but its reason is not kept
 FIRST_RETRY_S, MAX_RETRY_S = 0.05, 1.0
+USAGE_EVERY_S = 2.0
 
 
 class Report(NamedTuple):
@@ -33,6 +36,7 @@ class Note:
     task_code: dict[str, list[str]] = field(default_factory=dict)
     convicted_workers: list[str] = field(default_factory=list)
     unvouched_workers: list[str] = field(default_factory=list)
+    rollouts_run: int = 0  # all that this scheduler has counted
 
 
 def _size_bytes(failure: Failure | None) -> int:
@@ -59,7 +63,8 @@ Step = Note | Redo | Read | Save | EndMap
 
 
 class Outbox:
-    def __init__(self) -> None:
+    def __init__(self, usage: Usage) -> None:
+        self.may_close = False  # the next save may be the job's last
         self.unsaved: dict[int, Report] = {}  # by shard, until the replicas have answered
         self.to_redo: set[str] = set()
         self.must_read = True
@@ -71,6 +76,8 @@ class Outbox:
         self._is_busy = self._has_just_noted = False
         self._retry_s = FIRST_RETRY_S
         self._code_of: dict[str, dict[str, None]] = {}
+        self._usage, self._noted_rollouts, self._noted_at = usage, 0, -math.inf
+        self._noted_reports = 0  # how many of `unsaved` the last note counted
 
     @property
     def note(self) -> Note:
@@ -108,6 +115,11 @@ class Outbox:
         """Call `done` or `failed` before asking again."""
         if self._is_busy or now < self.retry_at:
             return None
+        is_last = self.must_end_map or (self.may_close and bool(self.unsaved) and not self._noted_reports)
+        if self._usage.rollouts > self._noted_rollouts and (is_last or now > self._noted_at + USAGE_EVERY_S):
+            self.note.rollouts_run = self._noted_rollouts = self._usage.rollouts
+            self._noted_at, self._noted_reports = now, len(self.unsaved)
+            self._has_just_noted &= not is_last
         step = self._choose()
         self._is_busy, self._has_just_noted = step is not None, isinstance(step, Note)
         return step
@@ -129,7 +141,8 @@ class Outbox:
             self.must_read = False
             return Read()
         if self.unsaved:
-            return Save(list(islice(self.unsaved.values(), MAX_BATCH_REPORTS)))
+            count, self._noted_reports = self._noted_reports or MAX_BATCH_REPORTS, 0
+            return Save(list(islice(self.unsaved.values(), min(count, MAX_BATCH_REPORTS))))
         if note:
             self._note = None
             return note

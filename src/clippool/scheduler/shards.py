@@ -36,6 +36,10 @@ class Shards:
         return self.deck.size if self.deck else 0
 
     @property
+    def deal_to(self) -> int:
+        return self.deck.deal_to if self.deck else self._spec.shards
+
+    @property
     def is_last_wave(self) -> bool:
         """Until then a laggard holds nothing up, and may finish at no extra cost."""
         return self.undealt <= len(self.attempts)
@@ -137,7 +141,7 @@ class Shards:
         if not self.deck:
             undealt = np.ones(self._spec.shards, bool)
             undealt[[*done, *self.open, *self.spent]] = False
-            self.deck = Deck(self._spec.seed or 0, undealt, is_taken_over=not undealt.all())
+            self.deck = Deck(self._spec, undealt, is_taken_over=not undealt.all())
 
     def retry_spent(self) -> None:
         spent, self.spent = list(self.spent), {}

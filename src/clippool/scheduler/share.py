@@ -3,6 +3,8 @@
 A broken worker often answers instantly, and no estimator can outvote a majority. So there is one rule: a
 worker that has had its slots' share of a job waits until others vouch for its speed. If they do not within
 `_wait_s`, it goes on, and the result lists it in `unvouched_workers`.
+
+In a job with a `stop`, the share is of the look that is being dealt, since the job may end there.
 """
 
 import math
@@ -28,6 +30,7 @@ class Shares:
         self._idle_at = -math.inf  # when no worker of the task was last found running anything
         self._shard_times: list[float] = []  # of the workers that still work, ascending
         self._sorted_for = 0, 0
+        self._dealt_at = -math.inf  # to a worker within its share
 
     def is_past(self, worker: Worker, slots: int, member: Member, fleet: Census, now: float) -> bool:
         """Shares are rounded up, but not a hasty worker's: it would get a large part of every small job."""
@@ -35,12 +38,19 @@ class Shares:
             self.progress_at = now
         self._most_slots = max(self._most_slots, fleet.slots, slots)
         self._most_workers = max(self._most_workers, fleet.workers)
-        share = self._spec.shards * slots / self._most_slots
+        share = self._shards.deal_to * slots / self._most_slots
         if worker.is_hasty and 2 * fleet.hasty < fleet.workers:
             share = math.floor(share + key_of(f"{self._job} {worker.name}") / 2**64)
         return member.won + member.running >= share
 
+    def note_dealt(self, is_past_share: bool, now: float) -> None:
+        if not is_past_share:
+            self._dealt_at = now
+
     def may_pass(self, worker: Worker, member: Member, fleet: Census, now: float) -> bool:
+        """A look is too small to expose a quick liar, so it is left to others while they take shards."""
+        if self._shards.deal_to < self._spec.shards and now - self._dealt_at < 2 * self._paces.shard_s:
+            return False
         return self.is_vouched_for(worker, member, fleet, now) or (
             now - self.progress_at >= self._wait_s(member, fleet, now)
         )

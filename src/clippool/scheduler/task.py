@@ -8,6 +8,7 @@ from random import Random
 from clippool.model import limits
 from clippool.model.fleet import Verdict
 from clippool.model.report import Refusal
+from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
 from clippool.scheduler import tickets
@@ -113,7 +114,7 @@ class TaskScheduler:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
         self._score(job, now)
-        job.check_end()
+        job.review(now)
         if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
             self._urgent[job.id] = job
         if job.shards.is_settled:
@@ -320,7 +321,7 @@ class TaskScheduler:
                 self._changed(job, now)
                 if len(job.shards.wanting) > wanting:
                     self._match_at = now
-                if not (job.shards.open or job.outbox.is_failing or now < job.opens_at):
+                if not (job.has_timers or now < job.opens_at):
                     del self._active[job.id]
         self._follow_up(now)
 
@@ -381,10 +382,16 @@ class TaskScheduler:
         self.done(job, now)
 
     def read(
-        self, job: Job, generation: int, shards: Sequence[int], workers: Sequence[str], now: float
+        self,
+        job: Job,
+        generation: int,
+        shards: Sequence[int],
+        workers: Sequence[str],
+        now: float,
+        rows: Rows | None = None,
     ) -> None:
         if self.jobs.get(job.id) is job:
-            job.reconcile(generation, shards, workers)
+            job.reconcile(generation, shards, workers, rows)
             for name in sorted(self.standings.quarantined & job.paces.members.keys()):
                 job.drop(self.fleet.named(name), now)
         self.done(job, now)

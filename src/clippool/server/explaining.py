@@ -151,6 +151,8 @@ def waiting_for(
             f"{spec.min_coverage:g}: run the shards in `short` again with redo, or cancel the job "
             "and submit it with from_job and without_shards."
         )
+    if spec.close == "hold" and not map_ended and (counted >= spec.min_shards or (spec.stop and counted)):
+        return "It is held: review it with `peek`, and then `redo` or `close` it."
     if spec.task and workers == 0 and counted < spec.shards:
         version = f" --task-version {spec.task_version}" if spec.task_version else ""
         return f"No worker runs its task: start `clippool worker --task {spec.task}{version}`."

@@ -25,6 +25,7 @@ from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
 
 DEFAULT_PAGE_JOBS = 50
+CLOSE_S = 1.0  # how long `wanted` waits for a job that should be closing
 LARGE_VALUES = 20_000  # shards times metrics. Work on all of a larger job waits for its turn
 _FILTERS = "limit", "cursor", "label", "status", "since", "until", "search", "owner"
 _CURSOR = re.compile(r"([0-9a-f]{28})?")
@@ -140,6 +141,16 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         async with await turn_for(request):
             return Response(to_json(await reading.peek(request.params["id"])))
 
+    async def wanted(request: Request) -> Response:
+        start = int(request.number("start", 0, 0, limits.MAX_SHARDS))
+        generation = int(request.number("generation", 0, 0, limits.MAX_ATTEMPT))
+        count = int(request.number("count", limits.MAX_WANTED_SHARDS, 1, limits.MAX_WANTED_SHARDS))
+        async with await turn_for(request):
+            answer = await reading.wanted(job_id := request.params["id"], start, generation, count)
+        if answer.done and (await jobs.find(job_id)).spec.close != "hold":
+            await jobs.wait(job_id, CLOSE_S)
+        return Response(to_json(answer))
+
     async def explain(request: Request) -> Response:
         if not re.fullmatch(r"[0-9]{1,9}", shard := request.params["shard"]):
             raise Invalid(f"shard must be a shard's id, not {shard[:40]!r}")
@@ -158,6 +169,9 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         Route("POST", "/v1/jobs/{id}/failures", "report", fail),
         Route("GET", "/v1/jobs/{id}/reports", "read", counted, bulky=True),
         Route("GET", "/v1/jobs/{id}/peek", ("read", "submit"), peek, bulky=True),
+        Route(
+            "GET", "/v1/jobs/{id}/wanted", ("read", "submit"), wanted, query=("start", "generation", "count")
+        ),
         Route("GET", "/v1/jobs/{id}/shards/{shard}", ("read", "submit"), explain, bulky=True),
         Route("GET", "/v1/jobs", "read", page, bulky=True, query=_FILTERS),
     ]

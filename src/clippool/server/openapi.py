@@ -19,7 +19,7 @@ from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
-from clippool.model.views import Close, Explanation, Peek, Redo
+from clippool.model.views import Close, Explanation, Peek, Redo, Wanted
 from clippool.server.auth import any_of
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
@@ -66,6 +66,9 @@ OPERATIONS = {
     ),
     "GET /v1/jobs/{id}/peek": Operation(
         "peekJob", "Read a running job's provisional figures", {200: Peek}, errors=_NO_JOB | _CLOSED
+    ),
+    "GET /v1/jobs/{id}/wanted": Operation(
+        "getWanted", "Say which shards to run next", {200: Wanted}, errors=_NO_JOB
     ),
     "GET /v1/jobs/{id}/shards/{shard}": Operation(
         "explainShard", "Say what became of one shard", {200: Explanation}, errors=_NO_JOB
@@ -131,6 +134,9 @@ _PARAMETERS: dict[str, Json] = {
     "limit": {"type": "integer", "minimum": 1, "maximum": limits.MAX_PAGE_JOBS},
     "cursor": {"type": "string", "description": "The `next` of the page before."},
     "shard": {"type": "integer", "minimum": 0},
+    "start": {"type": "integer", "minimum": 0, "description": "The `next` of the last answer."},
+    "generation": {"type": "integer", "minimum": 0, "description": "The `generation` of the last answer."},
+    "count": {"type": "integer", "minimum": 1, "maximum": limits.MAX_WANTED_SHARDS},
     "label": {"type": "array", "items": {"type": "string"}, "description": "NAME=VALUE. All must match."},
     "status": {"enum": list(get_args(Status))},
     "since": {"type": "string", "format": "date-time", "description": "Accepted at or after this time."},

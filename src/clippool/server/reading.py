@@ -12,7 +12,7 @@ from clippool.model.errors import Conflict, Expired
 from clippool.model.job import Job, Progress
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.model.views import Explanation, Peek
+from clippool.model.views import Explanation, Peek, Wanted
 from clippool.protocol import costs
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.job import headline_column
@@ -24,6 +24,7 @@ from clippool.reducer.jobs import check_shard
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
+from clippool.stopping import Rule, Scores
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 
@@ -64,6 +65,16 @@ class JobReader:
             costs.pooling_work(spec, len(reports.array), _peek, job_id, spec, reports, age_s)
         )
 
+    async def wanted(self, job_id: str, start: int, generation: int, limit: int) -> Wanted:
+        spec = (await self._jobs.find(job_id)).spec
+        answer = await self._jobs.look(key_of(job_id), "reports" if spec.stop else "progress")
+        if isinstance(answer, Closed):
+            return Wanted(done=True)
+        reports = len(reports_in(answer).array)
+        return await self._offload(
+            costs.pooling_work(spec, reports, _wanted, spec, answer, start, generation, limit)
+        )
+
     async def explain(self, job_id: str, shard: int) -> Explanation:
         spec = (await self._jobs.find(job_id)).spec
         check_shard(spec, shard)
@@ -84,6 +95,29 @@ class JobReader:
 
 def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float) -> Peek:
     return explaining.peek(job_id, spec, pool_reports(spec, reports), age_s)
+
+
+def _wanted(spec: Spec, states: list[JobState], start: int, generation: int, limit: int) -> Wanted:
+    """Before `start` the caller has had every shard, so only those of a later redo are listed again."""
+    rule, redos = Rule(spec), redone(states[0].redos)
+    seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
+    failed = [one.shard for one in add_up([one.note for one in states]).failures if not seen[one.shard]]
+    is_met, deal_to = False, spec.shards
+    if spec.stop:
+        is_met, deal_to = rule.advise(Scores.of_rows(spec, reports_in(states).array), failed)
+    lacking = np.flatnonzero(~seen[rule.order])  # as places in the order
+    is_void = np.zeros(spec.shards, bool)
+    for first, last in (pair for redo in redos[generation:] for pair in redo.shards.ranges):
+        is_void[first : last + 1] = True
+    again = lacking[(lacking < start) & is_void[rule.order[lacking]]]
+    new = lacking[(lacking >= start) & (lacking < deal_to)][:limit]
+    shards = [] if is_met else rule.order[np.concatenate([again, new])].tolist()
+    return Wanted(
+        shards=shards,
+        next=int(new[-1]) + 1 if shards and len(new) else start,
+        generation=len(redos),
+        done=is_met or (not shards and len(lacking) == len(failed)),
+    )
 
 
 def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, [])) -> Job:

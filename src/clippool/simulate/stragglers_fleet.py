@@ -51,6 +51,7 @@ class Troupe:
     rollout_s: float  # the mean
     link_delay_s: float
     follow_seeds: bool
+    slot: "type[SleepingSlot] | None" = None  # to run another shard function
 
 
 @dataclass
@@ -128,7 +129,7 @@ async def perform(parent: Connection, troupe: Troupe) -> Spent:
             part.name,
             [troupe.task],
             part.zone,
-            [SleepingSlot(troupe, part, spent) for _ in range(part.slots)],
+            [(troupe.slot or SleepingSlot)(troupe, part, spent) for _ in range(part.slots)],
             peers,
         )
         players.append((part, link, peers, asyncio.create_task(worker.run())))

@@ -41,6 +41,7 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     task_version: TaskName | None = None
     code: Name | None = None
     team: str | None = None
+    run_id: Name | None = None  # new each time that the worker starts
 
 
 class Take(Struct, gc=False):

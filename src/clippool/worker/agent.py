@@ -3,6 +3,7 @@ schedulers."""
 
 import asyncio
 import logging
+import os
 from collections.abc import Coroutine, Mapping, Sequence
 
 import msgspec
@@ -31,11 +32,11 @@ class Worker:
         peers: ParityPeers,
         task_version: str | None = None,
     ) -> None:
-        self._slots, self._peers = slots, peers
+        self._slots, self._peers, run_id = slots, peers, os.urandom(4).hex()
         self._uplinks = [
             Uplink(
                 client,
-                WorkerInfo(name, task, zone, len(slots), peers.mailbox, task_version),
+                WorkerInfo(name, task, zone, len(slots), peers.mailbox, task_version, run_id=run_id),
                 peers,
                 self._spawn,
             )

@@ -1,0 +1,50 @@
+"""Keeps the scores of a job that has a `stop`, to ask its rule how far to deal."""
+
+import math
+from collections.abc import Collection
+
+import numpy as np
+
+from clippool.model.rows import Rows
+from clippool.model.spec import Spec, key_of
+from clippool.scheduler.outbox import Report
+from clippool.stopping import Advice, Rule, Scores
+
+# Between two readings, which pool on the event loop.
+MIN_REST_S, REST_S_PER_VALUE = 0.05, 2e-5
+
+
+class Adviser:
+    def __init__(self, spec: Spec) -> None:
+        self.advice: Advice | None = None
+        self.is_stale = False
+        self._counts = 0, 0  # of done and lost shards
+        self._rule, self._rest_until = Rule(spec), -math.inf
+        self._rows = np.zeros(
+            spec.shards,
+            [("values", "f8", (len(spec.metric_names) or 1, 3)), ("worker", "u8"), ("unscored", "u4")],
+        )
+
+    def add(self, report: Report) -> None:
+        worker = key_of(report.worker)
+        self._rows[report.shard] = np.reshape(report.values, (-1, 3)), worker, report.unscored
+        self.is_stale = True
+
+    def add_saved(self, rows: Rows) -> None:
+        """From the replicas: they may be an earlier scheduler's, or taken over with `from_job`."""
+        for name in ("values", "worker", "unscored") if len(rows) else ():
+            self._rows[name][rows["shard"]] = rows[name]
+        self.is_stale = True
+
+    def review(self, done: Collection[int], lost: Collection[int], now: float) -> Advice:
+        """Only the reports of `done` count, so one that is void is forgotten."""
+        counts, self._counts = self._counts, (len(done), len(lost))
+        self.is_stale |= counts != self._counts
+        if not self.advice or (self.is_stale and now >= self._rest_until):
+            shards = np.sort(np.fromiter(done, np.int64, len(done)))
+            rows = self._rows[shards]
+            columns = {name: rows[name] for name in Scores._fields[1:]} | {"shard": shards}
+            self.advice = self._rule.advise(Scores.of_rows(self._rule.spec, columns), lost)
+            self.is_stale = False
+            self._rest_until = now + max(MIN_REST_S, REST_S_PER_VALUE * rows["values"].size / 3)
+        return self.advice

@@ -1,0 +1,30 @@
+"""Counts the rollouts that a job's attempts began, whether or not their reports count."""
+
+from clippool.model.spec import Spec
+from clippool.wire.work import News
+
+
+class Usage:
+    """Each scheduler counts only what happens in its own time, so the counts of several add up."""
+
+    def __init__(self, spec: Spec) -> None:
+        self.rollouts = 0
+        self._planned = spec.rollouts_per_shard
+        self._by_attempt: dict[int, int] = {}
+
+    def note_dealt(self, shard: int, attempt: int, worker: str) -> None:
+        key = hash((shard, attempt, worker))
+        self._by_attempt[key] = 1
+        self.rollouts += 1
+
+    def note_news(self, news: News, worker: str) -> None:
+        """News may be repeated, and may come after its attempt has lost a race."""
+        if record := news.record:
+            begun = int(min(max(news.steps, record.n + record.unscored), 10**9)) if record.n >= 0 else 0
+        else:
+            begun = news.steps + 1
+        begun = min(begun, self._planned or begun)
+        key = hash((news.shard, news.attempt, worker))
+        if begun > (counted := self._by_attempt.setdefault(key, begun)):
+            self._by_attempt[key] = begun
+            self.rollouts += begun - counted

@@ -1,0 +1,145 @@
+"""Asking what to run next, holding a job, and carrying one on, on real nodes and workers."""
+
+import asyncio
+import json
+from contextlib import closing
+
+import pytest
+
+import clippool
+from clippool.client.audit import verify
+from clippool.stopping import order_of
+from tests.commands import run
+from tests.stopping.test_stop_on_cluster import NEW, send, submit
+from tests.worker.crew import TIMEOUT_S, Crew, wait_for
+
+
+@pytest.fixture
+def crew(cluster, tmp_path):
+    with closing(Crew(cluster, tmp_path)) as crew:
+        yield crew
+
+
+def run_wanted(client, job, **options):
+    ran = []
+    with client.reporter(worker="w") as reporter:
+        for shards in job.wanted(**options):
+            ran += shards
+            reporter.report_many(job.id, shards, NEW[shards], None, 20, generation=shards.generation)
+    return ran
+
+
+def test_wanted_follows_the_order_to_the_stop_and_an_heir_runs_the_rest(client, name):
+    job, order = submit(client, name, stop={"half_width": 0.03})
+    assert run_wanted(client, job) == list(order[:506])
+    assert job.result(60).stop.shards == 506
+    assert list(job.wanted()) == []
+    heir = client.submit(f"{name}-on", from_job=name)
+    assert run_wanted(client, heir, count=700) == list(order[506:])
+    assert heir.result(60).estimate == pytest.approx(NEW.mean())
+
+
+def test_wanted_on_asyncio_goes_past_failed_shards_and_ends(cluster, name):
+    async def main():
+        async with clippool.AsyncClient(cluster.urls, cluster.token) as client:
+            spec = {"value_range": (0, 1), "stop": {"half_width": 0.2}}
+            job, ran = await client.submit(name, shards=300, deadline_s=600, **spec), []
+            async with client.reporter() as reporter:
+                async for shards in job.wanted():
+                    ran += shards
+                    for shard in shards:
+                        if shard % 5:
+                            reporter.report(name, shard, NEW[shard], None, 20)
+                        else:
+                            reporter.fail(name, shard, "no image")
+            return ran, [shard async for shards in job.wanted() for shard in shards]
+
+    ran, again = asyncio.run(asyncio.wait_for(main(), TIMEOUT_S))
+    assert (sorted(ran), sorted(again)) == ([*range(300)], [*range(0, 300, 5)])
+
+
+def test_wanted_over_http_lists_a_redone_shard_again(client, name):
+    job, order = submit(client, name)
+
+    def ask(query):
+        return json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?{query}").body)
+
+    assert ask("count=3") == {"shards": list(order[:3]), "next": 3, "generation": 0, "done": False}
+    send(client, job, order[:2])
+    job.redo([int(order[1])])
+    again = ask("start=3&generation=0&count=1")
+    assert again == {"shards": [order[1], order[3]], "next": 4, "generation": 1, "done": False}
+    assert ask("start=4&generation=1&count=1")["shards"] == [order[4]]
+    assert "count must be" in ask("count=0")["detail"]
+
+
+def test_the_command_line_holds_a_job_lists_its_shards_and_grows_it(cluster, client, name):
+    env, job = cluster.env(), client.job(name)
+    assert run("submit", name, "--shards", 5, "--deadline", 600, "--close", "hold", env=env)[0] == 0
+    send(client, job, range(5))
+    assert "held" in job.status(wait=1).progress.waiting_for
+    assert run("wanted", name, env=env)[:2] == (0, "")
+    assert run("close", name, "--wait", env=env)[0] == 0
+
+    assert run("submit", f"{name}-2", "--from", name, "--shards", 8, env=env)[0] == 0
+    for shard in range(5, 8):
+        with client.reporter() as reporter:
+            reporter.fail(f"{name}-2", shard, "no image")
+    assert sorted(run("wanted", f"{name}-2", env=env)[1].split()) == ["5", "6", "7"]
+
+
+def test_a_held_job_waits_through_its_goal_and_a_redo(client, name):
+    job, order = submit(client, name, stop={"half_width": 0.1}, close="hold")
+    assert run_wanted(client, job) == list(order[:100])
+    assert job.status(wait=1).status == "running"
+    job.redo(order[:30].tolist())
+    assert run_wanted(client, job) == list(order[:30])
+    job.close()
+    assert (job.result(60).closed_by, job.result().stop.shards) == ("stopped", 100)
+
+
+def test_a_held_job_is_final_at_its_deadline(client, name):
+    job, _ = submit(client, name, shards=3, deadline_s=3, close="hold")
+    send(client, job, range(3))
+    assert (job.result(60).closed_by, job.result().rollouts_run) == ("deadline", None)
+
+
+def test_a_job_grows_and_runs_only_the_new_shards(client, name):
+    job, _ = submit(client, name, shards=200)
+    run_wanted(client, job)
+    job.result(60)
+    with pytest.raises(clippool.Invalid, match="cannot shrink"):
+        client.submit(f"{name}-2", from_job=name, shards=199)
+    grown = client.submit(f"{name}-2", from_job=name, shards=500)
+    assert sorted(run_wanted(client, grown)) == [*range(200, 500)]
+    result = grown.result(60)
+    assert (result.estimate, result.earlier_results) == (pytest.approx(NEW[:500].mean()), 1)
+    assert verify(grown.status(), grown.reports()).matches
+
+
+def test_workers_stop_at_the_look_and_carry_on_with_only_what_is_new(crew):
+    crew.hire("a", "b", "c")
+    job = crew.submit(400, value_range=(0, 1), stop={"half_width": 0.2}, redundancy="none")
+    result = job.result(TIMEOUT_S)
+    assert {shard for shard, _, _ in crew.attempts()} == set(order_of(job.status().spec)[:100])
+    assert (result.stop.shards, result.rollouts_run) == (100, 500)
+
+    grown = crew.client.submit(f"{job.id}-on", from_job=job.id, shards=450)
+    crew.exact_reports(grown)
+    assert [shard for shard, _, _ in crew.attempts()] == [*range(450)]
+    assert grown.result().rollouts_run == 350 * 5
+
+
+def test_a_held_task_is_redone_and_every_rollout_is_counted(crew):
+    crew.hire("a", "b")
+    params = {"3": "raise", "bad_attempts": 1}
+    job = crew.submit(10, params, close="hold", redundancy="none", min_coverage=0.8)
+    wait_for(lambda: job.status().progress.coverage == 1)
+    assert job.status(wait=1).status == "running"
+    job.redo([0, 1])
+    wait_for(lambda: job.status().progress.coverage == 1)
+    job.close()
+    crew.exact_reports(job)
+    # Shard 3 failed in its second rollout.
+    assert job.result().rollouts_run == 10 * 5 + 2 * 5 + 2
+    assert "rollouts run" in run("result", job.id, env=crew.cluster.env())[1]
