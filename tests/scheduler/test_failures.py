@@ -1,6 +1,7 @@
 """Is the shard failing, the worker, or everything?"""
 
 import math
+from random import Random
 
 import pytest
 
@@ -102,6 +103,18 @@ def test_bad_shards_that_fail_last_do_not_pass_for_an_outage_for_long():
     )
     job = fleet.submit(min_coverage=0.9)
     assert fleet.run().now < 90 and len(job.reports) == 90
+
+
+@pytest.mark.parametrize("workers", [2, 3])
+def test_a_few_workers_get_through_the_retries_of_several_bad_shards_quickly(workers):
+    def ends_at(seed):
+        lengths_s = Random(seed).choices([0.01, 0.05, 0.3], k=20)
+        plans = [Plan(s, None) if 1 <= shard <= 5 else Plan(s) for shard, s in enumerate(lengths_s)]
+        fleet = Fleet([Machine() for _ in range(workers)], lambda _, __, shard: plans[shard], seed)
+        fleet.submit(shards=20, min_coverage=0.75, deadline_s=600, seed=seed)
+        return fleet.run(600).now
+
+    assert max(map(ends_at, range(100))) < 60
 
 
 def test_a_job_that_always_fails_takes_little_from_the_others():

@@ -78,9 +78,12 @@ class Retries:
         shard.strikes.append(strike)
         self._streak.add(strike, now)
         self._blame(worker, strike, now)
-        self.rest(attempt.member, now)
         fleet = self._shared.fleet.census(eligibility, now)
-        if self._is_outage(fleet, now):
+        is_outage = self._is_outage(fleet, now)
+        # A bad shard's repeated failure says nothing about a worker, and must not delay the next one's.
+        if strike.is_first_try or is_outage or worker.streak.is_wide:
+            self.rest(attempt.member, now)
+        if is_outage:
             self._shared.excused += self._streak.excuse()
             shard.retry_at = max(shard.retry_at, now + failures.probe_s(now - self._streak.since, deadline_s))
         elif worker.streak.is_wide and fleet.failing < fleet.workers:
