@@ -8,6 +8,8 @@ import h11
 import pytest
 
 from clippool.server.posts import plain_head
+from tests.node.harness import cli, eventually
+from tests.plain_http import Api
 
 
 @pytest.fixture
@@ -68,6 +70,17 @@ def test_batches_of_every_kind_and_then_another_call_share_a_connection(wire):
     assert wire.ask(wire.post(4)) == saved(1)
 
 
+def test_a_revoked_token_stops_working_on_a_connection_that_is_open(wire, cluster, name):
+    token = cli("cluster", "token", "add", cluster.dir, name, "--roles", "report").stdout.strip()
+    api = Api(cluster)
+    eventually(
+        lambda: all(api("POST", "/v1/reports", {"reports": []}, token).status == 200 for _ in api.urls)
+    )
+    assert wire.ask(wire.post(0, token=token)) == saved(1)
+    cli("cluster", "token", "revoke", cluster.dir, name)
+    eventually(lambda: wire.ask(wire.post(0, token=token))[0] == 401)
+
+
 @pytest.mark.parametrize("cut", [10, -5])
 def test_a_request_may_come_in_pieces(wire, cut):
     assert wire.ask(wire.post(0)) == saved(1)
@@ -90,6 +103,7 @@ def test_requests_that_do_not_wait_for_their_answers_are_answered_in_order(wire,
     [
         "Content-Length: 5", "Transfer-Encoding: chunked", "Transfer-Encoding : chunked", " folded",
         "Content-Encoding: gzip", "Expect: 100-continue", "Connection: close", "X: a\nContent-Length: 9",
+        "Proxy-Connection: close",
     ],
 )  # fmt: skip
 def test_a_head_that_could_be_read_in_two_ways_or_asks_for_more_is_left_to_the_general_server(more):

@@ -5,8 +5,12 @@ import socket
 
 import pytest
 import uvloop
+from aiohttp import web
 
 from clippool.server import main
+from clippool.server.auth import Auth
+from clippool.server.http import Http
+from clippool.server.routing import Router
 
 
 def raise_a_bug(_transport):
@@ -34,3 +38,27 @@ def test_a_write_to_a_closed_connection_is_spared_and_a_bug_is_not(monkeypatch, 
     uvloop.run(run())
     assert [record.exc_info[0] for record in caplog.records] == [RuntimeError]
     assert bool(deaths) == stops
+
+
+def test_an_error_that_escapes_the_http_parser_only_closes_its_connection(monkeypatch):
+    """aiohttp 3.13 raises this for a request whose target is `http://[`."""
+
+    def parse(_self, _data):
+        raise ValueError("Invalid IPv6 URL")
+
+    deaths = []
+    monkeypatch.setattr(main, "_die", lambda *why: deaths.append(why))
+    monkeypatch.setattr(web.RequestHandler, "data_received", parse)
+
+    async def run():
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(main._on_loop_error)
+        near, far = socket.socketpair()
+        with far:
+            far.setblocking(False)
+            await loop.create_connection(Http(Router(Auth({}))).protocol, sock=near)
+            far.send(b"GET http://[ HTTP/1.1\r\nHost: h\r\n\r\n")
+            assert await asyncio.wait_for(loop.sock_recv(far, 100), 10) == b""
+
+    uvloop.run(run())
+    assert not deaths

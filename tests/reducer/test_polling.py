@@ -57,3 +57,20 @@ def test_a_socket_with_much_to_read_goes_back_to_the_event_loop():
         assert listener.data == data
 
     uvloop.run(main())
+
+
+def test_a_protocol_that_raises_loses_its_connection_and_the_others_are_still_read():
+    async def main():
+        poller, errors = Poller(), []
+        asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context))
+        (bad, failing), (good, listener) = await polled(poller), await polled(poller)
+        failing.data = None
+        with bad, good:
+            bad.send(b"a")
+            poller.read()
+            good.send(b"b")
+            poller.read()
+            await asyncio.wait_for(failing.lost.wait(), 10)
+        assert listener.data == b"b" and [one["protocol"] for one in errors] == [failing]
+
+    uvloop.run(main())

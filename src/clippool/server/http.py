@@ -1,6 +1,7 @@
 """The routes over plain HTTP."""
 
 import asyncio
+import logging
 import math
 from functools import partial
 
@@ -17,11 +18,29 @@ from clippool.wire.stream import NONCE_HEADER
 BODY_TIMEOUT_S = 30
 KEEP_ALIVE_S = 75
 
+logger = logging.getLogger(__name__)
+
+
+class _Connection(web.RequestHandler):
+    def data_received(self, data: bytes) -> None:
+        """aiohttp's parser lets some errors escape, which would be taken for bugs and stop the reducer."""
+        try:
+            super().data_received(data)
+        except Exception as error:
+            logger.warning("closing a connection whose request cannot be parsed: %r", error)
+            self.force_close()
+
 
 class Http:
     def __init__(self, router: Router) -> None:
         self._router = router
-        self.protocol = web.Server(self._serve, access_log=None, keepalive_timeout=KEEP_ALIVE_S)
+        self.protocol = partial(
+            _Connection,
+            web.Server(self._serve),
+            loop=asyncio.get_running_loop(),
+            access_log=None,
+            keepalive_timeout=KEEP_ALIVE_S,
+        )
 
     async def _serve(self, request: web.BaseRequest) -> web.StreamResponse:
         credential = credential_in(request.headers.get("Authorization", ""))

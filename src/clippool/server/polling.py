@@ -68,8 +68,13 @@ class Poller(Reporters):
                 continue
             except OSError:
                 data = b""
-            if data:
-                receive(data)
+            try:
+                if data:
+                    receive(data)
+            except Exception as error:  # as a transport would, so that the other sockets are still read
+                context = {"message": "a protocol failed on its data", "protocol": transport.get_protocol()}
+                self._loop.call_exception_handler(context | {"exception": error})
+                transport.abort()
             if not 0 < len(data) < READ_BYTES:
                 self.remove(transport)
         self._is_reading = False

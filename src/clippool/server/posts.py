@@ -27,7 +27,7 @@ MAX_HEAD_BYTES = 2048
 CHECK_EVERY_S = 5  # for a connection that is idle, or stuck in a request
 
 _HEAD = re.compile(rb"POST (/v1/reports|/v1/records) HTTP/1\.1((?:\r\n[A-Za-z0-9-]+:[ -~]*)+)")
-_NOT_PLAIN = {"transfer-encoding", "content-encoding", "expect", "upgrade"}
+_NOT_PLAIN = {"transfer-encoding", "content-encoding", "expect", "upgrade", "proxy-connection"}
 
 
 class _Head(NamedTuple):
