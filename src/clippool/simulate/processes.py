@@ -7,6 +7,7 @@ one clock for every process on a machine.
 import asyncio
 import gc
 import multiprocessing
+import logging
 import os
 import resource
 import signal
@@ -54,12 +55,19 @@ class Child:
 def _run(main: Callable[..., Coroutine[Any, Any, Any]], parent: Connection, args: tuple[Any, ...]) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent cleans up
     allow_many_connections()
+    logging.getLogger("asyncio").addFilter(_is_worth_printing)
     try:
         parent.send(uvloop.run(main(parent, *args)))
     except ClippoolError as error:
         parent.send(error)
     except (EOFError, BrokenPipeError):
         pass  # the parent is gone
+
+
+def _is_worth_printing(record: logging.LogRecord) -> bool:
+    """uvloop logs a traceback for each TLS connection that a fault cuts. Its client is told anyway."""
+    error = record.exc_info[1] if record.exc_info else None
+    return not isinstance(error, ConnectionResetError) and not str(error).endswith("the handler is closed")
 
 
 def allow_many_connections() -> None:
