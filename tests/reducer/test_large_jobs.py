@@ -62,6 +62,33 @@ def test_closing_and_reading_it_never_moves_more_than_a_slice_at_once(copied, mo
     run(scenario, nodes=4)
 
 
+@pytest.mark.parametrize("knows_the_job", [False, True])
+def test_a_replica_that_missed_the_reports_pulls_one_slice_after_another(knows_the_job, monkeypatch):
+    def on_copy(replica, copy, now):
+        copies.append((now, len(copy.reports.array)))
+        real(replica, copy, now)
+
+    def send(network, to, frame):
+        return (is_deaf and to == "n0/0") or real_send(network, to, frame)
+
+    async def scenario(world):
+        nonlocal is_deaf
+        is_deaf = not knows_the_job
+        await submit(world, "job", shards=SHARDS)
+        await asyncio.sleep(0.02)
+        is_deaf = True
+        await report(world, range(900))
+        monkeypatch.setattr(Replica, "on_copy", on_copy)
+        is_deaf, jobs = False, world.processes["n0/0"].reducer.state.jobs
+        await until(lambda: any(job.entry and job.table.count == 900 for job in jobs.values()))
+        times, sizes = zip(*copies, strict=True)
+        assert max(sizes) == SLICE_SHARDS and times[-1] - times[0] < 0.5
+
+    copies, is_deaf, real, real_send = [], False, Replica.on_copy, fakes.Network.send
+    monkeypatch.setattr(fakes.Network, "send", send)
+    run(scenario)
+
+
 @pytest.mark.parametrize("empty", [False, True])
 def test_a_restarted_replica_gets_only_what_it_lacks_a_slice_at_a_time(empty, monkeypatch):
     def on_copy(replica, copy, now):

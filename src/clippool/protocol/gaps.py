@@ -6,9 +6,10 @@ Safety does not depend on this. It lets a replica that missed a frame see that i
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
-from clippool.protocol.comparing import to_bitmap
-from clippool.protocol.messages import Decide, Fingerprints, Pull
-from clippool.protocol.replica import Replica
+from clippool.protocol import values
+from clippool.protocol.comparing import from_bitmap, to_bitmap
+from clippool.protocol.messages import Copy, Decide, Fingerprints, Pull
+from clippool.protocol.replica import Replica, next_slice
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import Unreadable
 
@@ -102,5 +103,20 @@ class Gaps:
             if not job:
                 self._tell_result(sender, key)
             elif job.entry and job.step >= step + (not have):
-                copy = job.copy(self._state.names, now, but=have if job.step == step else b"")
-                self._out.messages.append((sender, copy))
+                have = have if job.step == step else b""
+                wanted = job.table.seen() > from_bitmap(have, job.spec.shards)
+                part = slice(0, next_slice(wanted, 0, job.table.tables.dtype.itemsize) or None)
+                self._out.messages.append((sender, job.copy(self._state.names, now, but=have, part=part)))
+
+    def on_copy(self, sender: str, copy: Copy, now: float) -> None:
+        """A pull is answered with one slice, so a full one that brought new reports calls for the next."""
+        held = self._count(copy.key)
+        self._replica.on_copy(copy, now)
+        is_full = len(copy.reports.rows) + copy.reports.array.itemsize > values.SLICE_BYTES
+        if is_full and self._count(copy.key) > held and copy.key in self._pulled_until:
+            del self._pulled_until[copy.key]
+            self._pull({copy.key: (sender,)}, now, with_rows=True)
+
+    def _count(self, key: int) -> int:
+        job = self._state.jobs.get(key)
+        return job.table.count if job and job.entry else 0

@@ -270,7 +270,7 @@ class Replica:
                 if look.shard is not None:
                     part = slice(look.shard, look.shard + 1)
                 elif look.start is not None:
-                    state.next = _next_slice(wanted, look.start, table.tables.dtype.itemsize)
+                    state.next = next_slice(wanted, look.start, table.tables.dtype.itemsize)
                     part = slice(look.start, state.next or None)
                 state.reports = table.copy(self.state.names, wanted, part)
             return state
@@ -278,7 +278,7 @@ class Replica:
         return self._ask(look.key, look.version, describe)
 
 
-def _next_slice(wanted: NDArray[np.bool_], start: int, row_bytes: int) -> int:
+def next_slice(wanted: NDArray[np.bool_], start: int, row_bytes: int) -> int:
     """Where the slice after the one from `start` begins, or 0 if there is none."""
     rows = max(values.SLICE_BYTES // row_bytes, 1)
     span = 4 * rows

@@ -96,7 +96,7 @@ class Driver:
             Working: hear(proposer.on_working),
             Fingerprints: hear(gaps.on_fingerprints),
             Pull: hear(gaps.on_pull),
-            Copy: hear(lambda _, copy, now: replica.on_copy(copy, now)),
+            Copy: hear(gaps.on_copy),
             Reconcile: hear(lambda _, message, __: out.wanted.update(message.keys)),
         }
         for kind, step in steps.items():

@@ -38,7 +38,7 @@ class Http:
             _Connection,
             web.Server(self._serve),
             loop=asyncio.get_running_loop(),
-            access_log=None,
+            access_log=None,  # type: ignore[arg-type]
             keepalive_timeout=KEEP_ALIVE_S,
         )
 

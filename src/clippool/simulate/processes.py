@@ -6,8 +6,8 @@ one clock for every process on a machine.
 
 import asyncio
 import gc
-import multiprocessing
 import logging
+import multiprocessing
 import os
 import resource
 import signal
