@@ -27,3 +27,12 @@ interval on the honest reports of the same jobs.
 | G | 10 shards in percent, the best one missing, no range | Covers 69%. The manual lists it |
 
 No honest cell named a worker in over 9 of 100 jobs.
+
+The search for a broken bound (random and hill-climbing replacements and removals, also read from the neighbour's side, on jobs
+with workers placed near thresholds) tried 98,080 neighbours of 613 jobs. None broke it. The closest reached 0.999997 of it
+where the range sets it, and 0.98 elsewhere. Adding a report was tried only as the reverse of replacing one.
+
+`compare` was tried after reading the code and after the fixes: 6 kinds of score, 20 and 200 shards, 4 lies, paired and not,
+60 pairs of jobs a cell. It covered 92% or more, except with the token cap, which most such jobs never hit (68% at worst).
+
+Journal 223 has the fixes.
