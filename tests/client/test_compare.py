@@ -78,7 +78,7 @@ def test_one_lie_in_each_job_does_not_wreck_a_comparison(lie, weighting):
         lied = compare_jobs(*lying(a, shard, claim), *lying(b, 7, lie))
         assert abs(lied.difference - honest.difference) < 2 * honest.stderr
         assert lied.stderr < 2 * honest.stderr
-        assert (7 in lied.left_out) == (abs(lie[0]) > 100)
+        assert (7 in lied.left_out) == (abs(lie[0]) > 100 or weighting != "shards")  # which ignores n
 
 
 def test_only_shards_that_both_counted_are_paired():
