@@ -7,7 +7,7 @@ since resending to a busy peer would only add to its load.
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property, lru_cache
+from functools import cached_property
 from itertools import accumulate, chain, compress, repeat
 from operator import attrgetter, sub
 
@@ -47,11 +47,6 @@ _NO_PLACES: Places = np.zeros(0, np.int64)
 
 # The recipient, the parts whose rows it has in order, and the message.
 Frame = tuple[str, list[Part], Append | Forward]
-
-
-@lru_cache(maxsize=2**13)
-def _worker_key(name: str) -> int:
-    return key_of(name) if name else 0
 
 
 class Routes:
@@ -155,7 +150,7 @@ class Batch:
         self, version: int, rows: bytes, numbers: Places, runs: list[tuple[Part, int, int]]
     ) -> Iterator[Frame]:
         size, names = self.rows.itemsize, self._names
-        keys = np.array(list(map(_worker_key, names)), np.uint64).take(numbers).tobytes()
+        keys = np.array([(name and key_of(name)) or 0 for name in names], np.uint64).take(numbers).tobytes()
         teams = np.array(self._teams, np.uint64).take(numbers).tobytes() if self._teams else b""
         # Each frame lists all of the batch's worker names, unless that list would be larger than its rows.
         is_thin = len(runs) > 1 and len(names) * len(runs) > 4 * len(numbers)
