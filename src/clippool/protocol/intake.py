@@ -10,14 +10,15 @@ from msgspec.structs import astuple, replace
 
 from clippool.model.rows import Rows, report_dtype
 from clippool.protocol.job import JobReplica
-from clippool.protocol.judging import ABSTAIN, NO_SCORE, Job, Judge, take_rows
+from clippool.protocol.judging import ABSTAIN, FEW_ROWS, NO_SCORE, Job, Judge, Numbers, take_rows
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
+from clippool.protocol.names import distinct
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of
 from clippool.protocol.tables import NEVER
 
-FEW_ROWS = 100  # are cut out of a frame sooner than numpy, with cold caches, has begun
+Places = list[int] | Numbers  # of rows in their frame
 
 _ALL_SAVED = Ack()
 
@@ -56,11 +57,12 @@ def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
     saves_some = Vote.SAVED in votes
     for (metrics, is_open), wanted in _kept(jobs).items():
         closed_ms = [] if is_open else [jobs[number].closed_ms for number in wanted]
+        places: Places
         if numbers is None:
             places, times = [left[number] for number in wanted], array("Q", closed_ms).tobytes()
         else:
             is_wanted = np.isin(numbers, wanted, kind="table")
-            places = list(compress(left, is_wanted.tolist()))
+            places = np.fromiter(left, np.int64, len(left))[is_wanted]
             by_number = np.zeros(len(jobs), np.uint64)
             by_number[wanted] = closed_ms or 0
             times = by_number.take(numbers[is_wanted]).tobytes()
@@ -110,7 +112,7 @@ def _kept(jobs: list[Job | None]) -> dict[tuple[tuple[str, ...], bool], list[int
 
 
 def _merge_widened(
-    replica: Replica, frame: Append, places: list[int], metrics: tuple[str, ...], now: float
+    replica: Replica, frame: Append, places: Places, metrics: tuple[str, ...], now: float
 ) -> list[int]:
     """For rows that named only some of their job's metrics. Gives the conflicting."""
     rows = _widened(take_rows(frame, places), frame.metrics, metrics)
@@ -120,23 +122,29 @@ def _merge_widened(
     if refused:
         raise RuntimeError(f"rows judged fit for job key {rows['job'][refused[0]]} were not taken")
     replica.out.records.append(wide)
-    return [places[at] for at in differing]
+    return [int(places[at]) for at in differing]
 
 
 def _keep_late(
-    replica: Replica, frame: Append, places: list[int], metrics: tuple[str, ...], closed_ms: bytes
+    replica: Replica, frame: Append, places: Places, metrics: tuple[str, ...], closed_ms: bytes
 ) -> None:
-    if len(places) < FEW_ROWS and metrics == frame.metrics:
+    """A kept row has its worker's key in place of its job's."""
+    if isinstance(places, list) and metrics == frame.metrics:
         given, size = frame.rows, len(frame.rows) * 8 // len(frame.workers)
-        rows = bytearray().join([given[place * size : place * size + size] for place in places])
+        starts, workers = (
+            [place * size for place in places],
+            [frame.workers[at * 8 : at * 8 + 8] for at in places],
+        )
+        jobs = b"".join([given[start : start + 8] for start in starts])
+        rows = b"".join([key + given[at + 8 : at + size] for key, at in zip(workers, starts, strict=True)])
+        keys = sorted(set(memoryview(b"".join(workers)).cast("Q")))
     else:
-        rows = bytearray(_widened(take_rows(frame, places), frame.metrics, metrics).tobytes())
-    workers = array("Q", map(memoryview(frame.workers).cast("Q").__getitem__, places))
-    keys = memoryview(rows).cast("Q")[:: len(rows) // len(places) // 8]
-    jobs, by_key = keys.tobytes(), replica.state.names.by_key
-    keys[:] = workers
-    names = {key: by_key[key] for key in sorted(set(workers))}
-    replica.keep_late(LateRows(jobs, closed_ms, bytes(rows), names, len(metrics) or 1))
+        wide = _widened(take_rows(frame, places), frame.metrics, metrics)
+        jobs = wide["job"].tobytes()
+        wide["job"] = np.frombuffer(frame.workers, np.uint64).take(places)
+        rows, keys = wide.tobytes(), distinct(wide["job"]).tolist()
+    names = {key: replica.state.names.by_key[key] for key in keys}
+    replica.keep_late(LateRows(jobs, closed_ms, rows, names, len(metrics) or 1))
 
 
 def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:

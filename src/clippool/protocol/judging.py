@@ -25,6 +25,7 @@ from clippool.protocol.state import ranges_of
 from clippool.protocol.values import Unreadable
 
 GROUP_FROM_ROWS, GROUP_FROM_ROWS_A_JOB = 32, 3  # fewer are judged sooner one by one
+FEW_ROWS = 150  # Python is done with fewer sooner than numpy, whose calls are slow with cold caches
 NO_SCORE = 0.0, math.inf, 0.0
 
 Numbers = NDArray[np.int64]
@@ -56,7 +57,7 @@ class Judge:
 
     def verdicts(self, places: list[int]) -> tuple[list[Verdict], Numbers | None]:
         """The distinct verdicts, and which one each row has. None if each has its own."""
-        if len(places) < GROUP_FROM_ROWS or len(places) < GROUP_FROM_ROWS_A_JOB * self._job_count(places):
+        if not self._is_worth_grouping(places):
             return list(map(self.verdict, places)), None
         order, is_first = self._sorted_in_groups(np.fromiter(places, np.int64, len(places)))
         verdicts: list[Verdict] = []
@@ -67,9 +68,12 @@ class Judge:
         numbers[order] = 2 * is_first.cumsum() - 1 - is_first
         return verdicts, numbers
 
-    def _job_count(self, places: list[int]) -> int:
+    def _is_worth_grouping(self, places: list[int]) -> bool:
+        """Slow workers' reports trickle in, about one for each job in a frame."""
+        if not GROUP_FROM_ROWS <= len(places) < FEW_ROWS:
+            return len(places) >= FEW_ROWS
         keys = memoryview(self._frame.rows).cast("Q")[:: self._layout.size // 8]
-        return len(set(map(keys.__getitem__, places)))
+        return len(places) >= GROUP_FROM_ROWS_A_JOB * len(set(map(keys.__getitem__, places)))
 
     def _for_the_rest(self, verdict: Verdict, place: int) -> Verdict:
         """An invalid report's detail quotes its values, which the others of its group need not share."""
