@@ -15,9 +15,9 @@ from pathlib import Path
 
 import numpy as np
 
+from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec, key_of
 from clippool.protocol.late import LateRows
-from clippool.protocol.notes import Note
 from clippool.protocol.outcome import Sealed, conclude
 from clippool.protocol.values import Closed, Entry, Reports, Search, row_dtype
 from clippool.storage.archive import DiskArchive

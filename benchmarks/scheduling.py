@@ -17,7 +17,7 @@ import numpy as np
 
 import clippool
 from clippool.scheduler import order
-from clippool.scheduler.blocks import USUAL_SHARDS, Entry
+from clippool.scheduler.blocks import USUAL_SHARDS, BlockEntry
 from clippool.scheduler.fleet import Worker
 from clippool.scheduler.reputation import SHARDS_A_DAY, Reputation
 from tests.scheduler.random_fleets import check_fleet
@@ -103,7 +103,7 @@ def false_convictions(seed):
             scores = rng.lognormal(0, 2, USUAL_SHARDS)
         whose = [workers[number] for number in rng.integers(600, size=USUAL_SHARDS).tolist()]
         block = [
-            Entry(0, worker, worker, (score, 1, 1))
+            BlockEntry(0, worker, worker, (score, 1, 1))
             for worker, score in zip(whose, scores.tolist(), strict=True)
         ]
         for conviction in list(reputation.score(block, {"": 0})):

@@ -1,7 +1,7 @@
 """A seal moves only the reports that differ, and still misses none."""
 
+from clippool.model.note import Note, RedoRequest
 from clippool.protocol.messages import Accept, Copy, Prepare, Promise
-from clippool.protocol.notes import Note, RedoRequest
 from clippool.protocol.values import Reports
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 

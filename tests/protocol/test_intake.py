@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from clippool.model.note import Note, RedoRequest
 from clippool.model.report import packed, why_invalid
 from clippool.model.spec import Metric
 from clippool.protocol.batch import Batch, Routes
 from clippool.protocol.intake import take_frames
 from clippool.protocol.late import by_job
 from clippool.protocol.messages import Append, Decide, Vote, decode_record, encode
-from clippool.protocol.notes import Note, RedoRequest
 from clippool.protocol.replay import replay
 from clippool.protocol.state import State
 from tests.protocol.cluster import KEY, NAMES, A, B, C, Cluster, entry_of

@@ -7,13 +7,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from clippool.model.note import Note, RedoRequest
 from clippool.model.report import packed
 from clippool.model.rows import report_dtype
 from clippool.model.spec import Metric, key_of
 from clippool.protocol.batch import Batch, Routes
 from clippool.protocol.intake import take_frames
 from clippool.protocol.messages import Append, Nothing, Vote
-from clippool.protocol.notes import Note, RedoRequest
 from clippool.protocol.partitions import partition_of
 from tests.protocol.cluster import KEY, NAMES, A, Cluster, entry_of
 

@@ -1,5 +1,5 @@
+from clippool.model.note import Note, RedoRequest
 from clippool.protocol.messages import Decide, Vote
-from clippool.protocol.notes import Note, RedoRequest
 from clippool.protocol.partitions import PartitionMap
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 

@@ -3,6 +3,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from clippool.model.note import Note
 from clippool.protocol.closing import DRAIN_QUIET_S
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.messages import (
@@ -16,7 +17,6 @@ from clippool.protocol.messages import (
     Vote,
     Working,
 )
-from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PARTITIONS, Placement, Slot
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.timing import TAKEOVER_S

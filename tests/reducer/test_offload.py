@@ -6,9 +6,9 @@ import sys
 
 import numpy as np
 
+from clippool.model.note import Note
 from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol import costs
-from clippool.protocol.notes import Note
 from clippool.protocol.outcome import Sealed, conclude
 from clippool.protocol.values import Entry, Reports, row_dtype
 from clippool.server.offload import offload

@@ -1,8 +1,8 @@
 import pytest
 
+from clippool.model.note import Note
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol.notes import Note
 from tests.reducer.staging import report, run
 
 

@@ -11,9 +11,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from clippool.model.note import Note
 from clippool.model.report import Refusal
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler.outbox import Note, Read, Redo, Save
+from clippool.scheduler.outbox import Read, RedoWorkers, Save
 from clippool.scheduler.probation import FIRST_ATTEMPT
 from clippool.scheduler.task import LISTEN_S, TaskScheduler
 from clippool.wire.work import MAX_BEAT_S, News, Record, Tell, WorkerInfo
@@ -210,12 +211,12 @@ class Fleet:
             rows = replicas.rows() if replicas.spec.stop else None
             scheduler.read(job, replicas.generation, list(replicas.reports), workers, now, rows)
         else:
-            if isinstance(step, Redo):
+            if isinstance(step, RedoWorkers):
                 names = set(step.workers)
                 replicas.redo([shard for shard, report in replicas.reports.items() if report.worker in names])
             elif isinstance(step, Note):
-                replicas.failures |= step.failures
-                replicas.rollouts_run = max(replicas.rollouts_run, step.rollouts_run)
+                replicas.failures |= {failure.shard: failure for failure in step.failures}
+                replicas.rollouts_run = max([replicas.rollouts_run, *step.rollouts_run.values()])
                 replicas.convicted.update(step.convicted_workers)
                 replicas.unvouched.update(step.unvouched_workers)
             else:

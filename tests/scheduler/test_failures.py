@@ -7,7 +7,7 @@ import pytest
 
 from clippool.model.job import Failure
 from clippool.model.spec import Spec
-from clippool.scheduler.outbox import Outbox
+from clippool.scheduler.outbox import JobOutbox
 from clippool.scheduler.usage import Usage
 from clippool.wire.work import Tell
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
@@ -46,7 +46,7 @@ def test_assignments_that_are_lost_on_their_way_do_not_count_against_their_shard
 
 def test_a_burst_of_failures_keeps_every_reason_up_to_a_megabyte():
     for error, kept in [("boom", range(5000, 5001)), ("\N{SNOWMAN}" * 1000, range(330, 350))]:
-        outbox = Outbox(Usage(Spec(1, 1)))
+        outbox = JobOutbox(Usage(Spec(1, 1)))
         for shard in [*range(5000), *range(5000)]:
             outbox.note_failure(Failure(shard, error, "w", 0))
         assert len(outbox.next_step(0).failures) in kept

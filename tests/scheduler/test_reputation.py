@@ -7,7 +7,7 @@ import pytest
 
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Metric
-from clippool.scheduler.blocks import Entry
+from clippool.scheduler.blocks import BlockEntry
 from clippool.scheduler.fleet import Worker
 from clippool.scheduler.reputation import BETS, Reputation, is_alarming, log_payoffs
 from clippool.wire.work import Record
@@ -58,7 +58,7 @@ def test_an_honest_fleet_with_a_long_record_is_seldom_in_doubt(rollouts, rate):
     for _ in range(1000):
         scores = rng.binomial(rollouts, rate, (2, 64)).tolist()
         block = [
-            Entry(0, each, each, (score, 1, 1))
+            BlockEntry(0, each, each, (score, 1, 1))
             for row in scores
             for each, score in zip(workers, row, strict=True)
         ]

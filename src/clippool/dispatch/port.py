@@ -9,10 +9,10 @@ from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
+from clippool.model.note import Note
 from clippool.model.report import Refusal
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
-from clippool.protocol.notes import Note
 
 
 class OpenJob(msgspec.Struct, frozen=True):

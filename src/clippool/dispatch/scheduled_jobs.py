@@ -14,11 +14,11 @@ from clippool.dispatch.port import Listener, OpenJob, SoFar
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
+from clippool.model.note import Note
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.messages import Reconcile
-from clippool.protocol.notes import Note
 from clippool.protocol.outcome import redone
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search

@@ -8,19 +8,17 @@ from contextlib import suppress
 from dataclasses import dataclass
 from random import Random
 
-from msgspec.structs import replace
-
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.verdicts import Verdicts
 from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.fleet import WorkerStatus
+from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol import notes
 from clippool.scheduler import tickets
 from clippool.scheduler.fleet import Eligibility
-from clippool.scheduler.job import Job
-from clippool.scheduler.outbox import EndMap, Note, Read, Redo, Save, Step
+from clippool.scheduler.job import TaskJob
+from clippool.scheduler.outbox import EndMap, Read, RedoWorkers, Save, Step
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
 from clippool.wire.work import Assignment, Mailbox, Order, Tell, WorkerInfo
 
@@ -40,7 +38,6 @@ class _Task:
     name: str
     scheduler: TaskScheduler
     busy_at: float
-    run_id: int  # tells this scheduler's counts from those of earlier ones
     records_at: float = math.inf  # until the stored ones have been read
     away_since: float | None = None
     stored_shards: int = 0
@@ -96,8 +93,10 @@ class Schedulers:
             now = self._port.now()
             self._notice_moves(now)
             began_at = self._moved_at if now - self._moved_at < LISTEN_S else now
-            scheduler = TaskScheduler(name, self._secret, self._random, began_at)
-            task = self._tasks[name] = _Task(name, scheduler, now, self._random.getrandbits(63))
+            scheduler = TaskScheduler(
+                name, self._secret, self._random, began_at, self._random.getrandbits(63)
+            )
+            task = self._tasks[name] = _Task(name, scheduler, now)
             scheduler.set_verdicts(self._verdicts.all, now)
             for job in self._jobs.get(name, {}).values():
                 self._open(task, job)
@@ -186,7 +185,7 @@ class Schedulers:
             await asyncio.sleep(TICK_S)
         self._is_ticking = False
 
-    async def _take_step(self, task: _Task, job: Job, step: Step) -> None:
+    async def _take_step(self, task: _Task, job: TaskJob, step: Step) -> None:
         port, scheduler = self._port, task.scheduler
         try:
             async with self._steps_at_once:
@@ -201,11 +200,11 @@ class Schedulers:
                     seen = await port.so_far(job.id)
                     job.keep_out(seen.without)
                     scheduler.read(job, seen.generation, seen.shards, seen.workers, port.now(), seen.rows)
-                elif isinstance(step, Redo):
+                elif isinstance(step, RedoWorkers):
                     await port.redo(job.id, step.workers, f"{self._random.getrandbits(64):x}")
                     scheduler.done(job, port.now())
                 else:
-                    await port.note(job.id, _for_replicas(step, task))
+                    await port.note(job.id, Note(map_ended=True) if isinstance(step, EndMap) else step)
                     scheduler.done(job, port.now())
         except Unavailable:
             scheduler.failed(job, step, port.now())
@@ -299,21 +298,9 @@ def _records_key(task: _Task) -> str:
     return f"records/{key_of(task.name):016x}"
 
 
-def _rows(job: Job, save: Save) -> bytes:
+def _rows(job: TaskJob, save: Save) -> bytes:
     pack = packed(max(len(job.metrics), 1)).pack
     return b"".join(
         pack(job.key, each.shard, each.attempt, each.generation, each.unscored, 0, *each.values)
         for each in save.reports
-    )
-
-
-def _for_replicas(step: Note | EndMap, task: _Task) -> notes.Note:
-    if isinstance(step, EndMap):
-        return notes.Note(map_ended=True)
-    return notes.Note(
-        failures=[replace(one, error=notes.keep_end(one.error)) for one in step.failures.values()],
-        task_code=step.task_code,
-        convicted_workers=step.convicted_workers,
-        unvouched_workers=step.unvouched_workers,
-        rollouts_run={task.run_id: step.rollouts_run} if step.rollouts_run else {},
     )

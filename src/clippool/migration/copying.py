@@ -18,9 +18,9 @@ from clippool.migration.ledger import CLOSED, OPEN, OldLedger, job_key
 from clippool.migration.log import merged
 from clippool.migration.values import OldClosed, OldEntry, OldReports, load
 from clippool.model.errors import Invalid, Unavailable
+from clippool.model.note import Note
 from clippool.model.spec import Spec, key_of
 from clippool.model.takeover import are_taken_over
-from clippool.protocol.notes import Note
 from clippool.protocol.partitions import majority
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports
 from clippool.storage.archive import Archive

@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from clippool.model.coverage import metric_coverages
 from clippool.model.job import Cause, Failure
+from clippool.model.note import Note
 from clippool.model.spec import Spec
 from clippool.protocol.closing import Arrivals, Ending, infers_end
 from clippool.protocol.comparing import from_bitmap, to_bitmap
 from clippool.protocol.looks import Looks
 from clippool.protocol.messages import Copy, encode
 from clippool.protocol.names import Names
-from clippool.protocol.notes import Note, Notes
+from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.register import Register
 from clippool.protocol.tables import NEVER, WHOLE, Table

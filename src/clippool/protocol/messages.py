@@ -8,8 +8,8 @@ from typing import Any, Literal
 
 import msgspec
 
+from clippool.model.note import Note
 from clippool.protocol.late import LateRows
-from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.recovery import Disk, DiskHistory
 from clippool.protocol.register import Ballot, Proposal, Register

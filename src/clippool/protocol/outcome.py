@@ -9,13 +9,13 @@ from msgspec.structs import replace
 from clippool.model.codec import to_json
 from clippool.model.coverage import are_short, metric_coverages, rollouts_run
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
+from clippool.model.note import Note
 from clippool.model.result import MetricResult, Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job import headline_column
 from clippool.protocol.names import distinct
-from clippool.protocol.notes import Note
 from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.stopping import Scores, pool_to_goal
 

@@ -4,10 +4,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.note import RedoRequest
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
 from clippool.protocol.job import JobReplica
-from clippool.protocol.notes import RedoRequest
 from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
 
 BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`

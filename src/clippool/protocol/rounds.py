@@ -4,11 +4,11 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from clippool.model.job import Cause
+from clippool.model.note import Note
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
 from clippool.protocol.job import JobReplica, Reason
 from clippool.protocol.messages import Accept, Copy, Decide, Message, Prepare, Promise, Reject
-from clippool.protocol.notes import Note
 from clippool.protocol.outcome import Sealed
 from clippool.protocol.redo import decide_redos
 from clippool.protocol.register import Ballot, Proposal

@@ -14,6 +14,7 @@ from clippool.model import limits
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.job import Failure
+from clippool.model.note import Note, RedoRequest, keep_end
 from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
@@ -33,7 +34,6 @@ from clippool.protocol.messages import (
     Submit,
 )
 from clippool.protocol.names import Names, distinct
-from clippool.protocol.notes import Note, RedoRequest, keep_end
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State, ranges_of

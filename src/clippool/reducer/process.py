@@ -7,10 +7,10 @@ from contextlib import suppress
 
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
+from clippool.model.note import Note
 from clippool.model.spec import key_of
 from clippool.protocol.admission import Admission
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
-from clippool.protocol.notes import Note
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, partition_of
 from clippool.protocol.replay import replay
 from clippool.protocol.replica import Replica

@@ -7,7 +7,7 @@ import numpy as np
 
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler.outbox import Report
+from clippool.scheduler.outbox import ShardReport
 from clippool.stopping import Advice, Rule, Scores
 
 # Between two readings, which pool on the event loop.
@@ -25,7 +25,7 @@ class Adviser:
             [("values", "f8", (len(spec.metric_names) or 1, 3)), ("worker", "u8"), ("unscored", "u4")],
         )
 
-    def add(self, report: Report) -> None:
+    def add(self, report: ShardReport) -> None:
         worker = key_of(report.worker)
         self._rows[report.shard] = np.reshape(report.values, (-1, 3)), worker, report.unscored
         self.is_stale = True

@@ -17,7 +17,7 @@ MIN_WORKERS = 3  # of two that differ, either may be the broken one
 
 
 @dataclass(slots=True, eq=False)
-class Entry:
+class BlockEntry:
     shard: int
     charged: Worker
     reporter: Worker | None = None
@@ -26,13 +26,13 @@ class Entry:
 
 @dataclass(slots=True, eq=False)
 class Block:
-    entries: list[Entry] = field(default_factory=list)
+    entries: list[BlockEntry] = field(default_factory=list)
     workers: set[Worker] = field(default_factory=set)
     awaited: int = 0
     is_full: bool = False
 
 
-def comparable(entries: Sequence[Entry]) -> list[Entry]:
+def comparable(entries: Sequence[BlockEntry]) -> list[BlockEntry]:
     """The reports of workers in good standing, thinned so that no one or two workers set the standard."""
     sound = [
         entry for entry in entries if entry.reporter and not (entry.reporter.verdict or entry.charged.verdict)
@@ -59,13 +59,13 @@ class Blocks:
         self.complete: list[Block] = []
         self._group_of = group_of
         self._filling: dict[int, Block] = {}
-        self._awaited: dict[int, tuple[Block, Entry]] = {}
+        self._awaited: dict[int, tuple[Block, BlockEntry]] = {}
 
     def note_dealt(self, shard: int, worker: Worker, fleet_workers: int) -> None:
         self.note_outcome(shard)
         group = self._group_of[shard] if self._group_of else 0
         block = self._filling.get(group) or self._filling.setdefault(group, Block())
-        block.entries.append(entry := Entry(shard, worker))
+        block.entries.append(entry := BlockEntry(shard, worker))
         block.workers.add(worker)
         block.awaited += 1
         self._awaited[shard] = block, entry

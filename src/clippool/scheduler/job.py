@@ -17,7 +17,7 @@ from clippool.scheduler.adviser import Adviser
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.blocks import Blocks
 from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
-from clippool.scheduler.outbox import Outbox, Report
+from clippool.scheduler.outbox import JobOutbox, ShardReport
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
 from clippool.scheduler.retries import MIN_HANG_S, Retries
 from clippool.scheduler.shards import Shards
@@ -38,7 +38,7 @@ def _judged_columns(spec: Spec) -> dict[str, int]:
     }
 
 
-class Job:
+class TaskJob:
     def __init__(self, id: str, spec: Spec, accepted_ms: int, owner: str | None, shared: Shared, now: float):
         self.id, self.spec, self.accepted_ms, self.owner = id, spec, accepted_ms, owner
         self.key, self.policy, self.metrics = key_of(id), spec.policy, tuple(spec.metrics or ())
@@ -48,8 +48,8 @@ class Job:
         self.opens_at = self.tick_at = self.hold_until = now
         self.shards = Shards(spec, owner, shared.running)
         self.paces = Paces(spec.rollouts_per_shard or 1)
-        self.usage = Usage(spec)
-        self.outbox = Outbox(self.usage)
+        self.usage = Usage(spec, shared.run_id)
+        self.outbox = JobOutbox(self.usage)
         self._shared = shared
         self._shares = Shares(id, spec, self.shards, self.paces, shared)
         self._retries = Retries(id, spec, self.shards, self.paces, shared)
@@ -216,7 +216,7 @@ class Job:
             if rival is not attempt and (ratio := least_s / max(elapsed_s, MIN_BEAT_S)) > SLOW:
                 rival.worker.note_time(ratio)
 
-    def accept(self, worker: Worker, attempt: Attempt | None, report: Report, now: float) -> None:
+    def accept(self, worker: Worker, attempt: Attempt | None, report: ShardReport, now: float) -> None:
         member, fleet = self.paces.member(worker.name), self._census(now)
         member.won += 1
         worker.shards += 1
@@ -316,7 +316,7 @@ class Job:
         if has_ended != self._has_ended:
             self._has_ended = self.outbox.must_end_map = has_ended
 
-    def give_up(self, report: Report, error: str, now: float) -> None:
+    def give_up(self, report: ShardReport, error: str, now: float) -> None:
         """The replicas refused a report that passed our checks, and would refuse the next as well."""
         self.shards.undo([report.shard])
         self.shards.opened(report.shard).is_refused = True

@@ -7,14 +7,14 @@ from clippool.model.spec import Spec
 from clippool.scheduler import tickets
 from clippool.scheduler.attempts import Attempt
 from clippool.scheduler.fleet import Worker
-from clippool.scheduler.job import MIN_BEAT_S, Job
-from clippool.scheduler.outbox import Report
+from clippool.scheduler.job import MIN_BEAT_S, TaskJob
+from clippool.scheduler.outbox import ShardReport
 from clippool.wire.work import MAX_BEAT_S, News, Record
 
 RESEND_S = 0.25  # a record that is not yet saved
 
 
-def hear(job: Job, worker: Worker, zone: str, news: News, now: float) -> float | None:
+def hear(job: TaskJob, worker: Worker, zone: str, news: News, now: float) -> float | None:
     """Returns how soon the worker should speak of the attempt again, or None if never."""
     job.usage.note_news(news, worker.name)
     attempt = job.shards.attempt(news.shard, news.attempt, worker)
@@ -38,11 +38,13 @@ def hear(job: Job, worker: Worker, zone: str, news: News, now: float) -> float |
     return None
 
 
-def _hear_finished(job: Job, attempt: Attempt, news: News, record: Record, now: float) -> None:
+def _hear_finished(job: TaskJob, attempt: Attempt, news: News, record: Record, now: float) -> None:
     worker, values = attempt.worker, record.values(job.metrics)
     if not (reason := why_unfit(job.spec, values)):
         job.time(worker, attempt, news, now)
-        report = Report(news.shard, news.attempt, attempt.generation, record.unscored, values, worker.name)
+        report = ShardReport(
+            news.shard, news.attempt, attempt.generation, record.unscored, values, worker.name
+        )
         job.accept(worker, attempt, report, now)
     elif (attempt.number, worker.name) in job.shards.attempts[attempt].ended:  # it was said before
         job.release(attempt, now)
@@ -50,7 +52,7 @@ def _hear_finished(job: Job, attempt: Attempt, news: News, record: Record, now: 
         job.fail(attempt, reason, now)
 
 
-def _resend_s(job: Job) -> float:
+def _resend_s(job: TaskJob) -> float:
     """Parity peers pass a record on unless they soon hear that it is saved."""
     if job.outbox.is_failing:
         return MAX_BEAT_S

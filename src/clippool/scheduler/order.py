@@ -15,7 +15,7 @@ from collections.abc import Iterator
 from itertools import islice
 
 from clippool.model.tokens import may_report
-from clippool.scheduler.job import Job
+from clippool.scheduler.job import TaskJob
 from clippool.scheduler.shared import MAX_SCAN
 
 SMALLER = 4  # times fewer shards than the job whose turn it is
@@ -28,11 +28,11 @@ class _Queue:
     """One owner's jobs, of one task version, that have a shard to deal."""
 
     def __init__(self) -> None:
-        self.jobs: OrderedDict[str, Job] = OrderedDict()  # least recently served first
+        self.jobs: OrderedDict[str, TaskJob] = OrderedDict()  # least recently served first
         self.by_age: list[_Rank] = []  # -priority, is held, accepted, id
         self.by_size: list[_Rank] = []  # -priority, shards, accepted, id
 
-    def candidates(self, turn: int) -> Iterator[tuple[Job, bool]]:
+    def candidates(self, turn: int) -> Iterator[tuple[TaskJob, bool]]:
         """Each job, and whether it may be dealt its last shard even in doubt."""
         first = self.jobs[self.by_age[0][3]]
         if turn % ROUND_ROBIN_EVERY == ROUND_ROBIN_EVERY - 2:
@@ -52,7 +52,7 @@ class _Queue:
             yield self.jobs[id], False
 
 
-class Order:
+class JobQueue:
     def __init__(self) -> None:
         self.running: Counter[str | None] = Counter()  # attempts, by owner
         self._queues: dict[str | None, dict[str | None, _Queue]] = {}  # by task version and owner
@@ -64,7 +64,7 @@ class Order:
     def __len__(self) -> int:
         return len(self._ranks)
 
-    def file(self, job: Job, is_ready: bool, is_held: bool = False) -> bool:
+    def file(self, job: TaskJob, is_ready: bool, is_held: bool = False) -> bool:
         """Returns whether its place has changed."""
         rank = (-job.spec.priority, is_held, job.accepted_ms, job.id) if is_ready else None
         if rank == (old := self._ranks.get(job.id)):
@@ -85,7 +85,7 @@ class Order:
                 del self._queues[job.spec.task_version]
         return True
 
-    def candidates(self, version: str | None, team: str | None) -> Iterator[tuple[Job, bool]]:
+    def candidates(self, version: str | None, team: str | None) -> Iterator[tuple[TaskJob, bool]]:
         """For a worker of this version and team. File nothing until you stop iterating."""
         queues = [
             each
@@ -100,7 +100,7 @@ class Order:
         for owner, queue in queues:
             yield from queue.candidates(self._turns[owner])
 
-    def note_deal(self, job: Job) -> None:
+    def note_deal(self, job: TaskJob) -> None:
         self._deals += 1
         self._turns[job.owner] += 1
         self._served_at[job.owner] = self._deals

@@ -6,12 +6,14 @@ every report that it is meant to void.
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from clippool.model.codec import to_json
 from clippool.model.job import Failure
+from clippool.model.note import Note, keep_end
 from clippool.scheduler.usage import Usage
 
 MAX_BATCH_REPORTS = 2_000
@@ -20,7 +22,7 @@ FIRST_RETRY_S, MAX_RETRY_S = 0.05, 1.0
 USAGE_EVERY_S = 2.0
 
 
-class Report(NamedTuple):
+class ShardReport(NamedTuple):
     shard: int
     attempt: int
     generation: int
@@ -29,21 +31,11 @@ class Report(NamedTuple):
     worker: str
 
 
-@dataclass(slots=True)
-class Note:
-    failures: dict[int, Failure] = field(default_factory=dict)
-    failure_bytes: int = 0
-    task_code: dict[str, list[str]] = field(default_factory=dict)
-    convicted_workers: list[str] = field(default_factory=list)
-    unvouched_workers: list[str] = field(default_factory=list)
-    rollouts_run: int = 0  # all that this scheduler has counted
-
-
 def _size_bytes(failure: Failure | None) -> int:
     return len(to_json(failure)) if failure else 0
 
 
-class Redo(NamedTuple):
+class RedoWorkers(NamedTuple):
     workers: list[str]
 
 
@@ -52,26 +44,28 @@ class Read(NamedTuple):
 
 
 class Save(NamedTuple):
-    reports: list[Report]
+    reports: list[ShardReport]
 
 
 class EndMap(NamedTuple):
     pass
 
 
-Step = Note | Redo | Read | Save | EndMap
+Step = Note | RedoWorkers | Read | Save | EndMap
 
 
-class Outbox:
+class JobOutbox:
     def __init__(self, usage: Usage) -> None:
         self.may_close = False  # the next save may be the job's last
-        self.unsaved: dict[int, Report] = {}  # by shard, until the replicas have answered
+        self.unsaved: dict[int, ShardReport] = {}  # by shard, until the replicas have answered
         self.to_redo: set[str] = set()
         self.must_read = True
         self.must_end_map = False
         self.is_failing = False
         self.retry_at = 0.0
         self._note: Note | None = None
+        self._failures: dict[int, Failure] = {}  # for the next note, by shard
+        self._failure_bytes = 0
         self._repeat: Step | None = None
         self._is_busy = self._has_just_noted = False
         self._retry_s = FIRST_RETRY_S
@@ -81,22 +75,22 @@ class Outbox:
 
     @property
     def note(self) -> Note:
-        self._note = self._note or Note()
+        self._note = self._note or Note()  # its lists fill until it is sent
         return self._note
 
     def note_failure(self, failure: Failure) -> None:
-        note = self.note
-        added_bytes = _size_bytes(failure) - _size_bytes(note.failures.get(failure.shard))
-        if note.failure_bytes + added_bytes <= MAX_FAILURE_BYTES:
-            note.failures[failure.shard] = failure
-            note.failure_bytes += added_bytes
+        failure = replace(failure, error=keep_end(failure.error))
+        added_bytes = _size_bytes(failure) - _size_bytes(self._failures.get(failure.shard))
+        if self._failure_bytes + added_bytes <= MAX_FAILURE_BYTES:
+            self._note, self._failures[failure.shard] = self.note, failure
+            self._failure_bytes += added_bytes
 
     def note_code(self, code: str, worker: str) -> None:
         """While all agree only the first is noted, which a later scheduler's note can then differ from."""
         workers = self._code_of.get(code)
         if workers is None:
             self._code_of[code] = {worker: None}
-            self.note.task_code = {each: list(names) for each, names in self._code_of.items()}
+            self.note.task_code.update({each: list(names) for each, names in self._code_of.items()})
         elif worker not in workers:
             workers[worker] = None
             if len(self._code_of) > 1:
@@ -117,7 +111,7 @@ class Outbox:
             return None
         is_last = self.must_end_map or (self.may_close and bool(self.unsaved) and not self._noted_reports)
         if self._usage.rollouts > self._noted_rollouts and (is_last or now > self._noted_at + USAGE_EVERY_S):
-            self.note.rollouts_run = self._noted_rollouts = self._usage.rollouts
+            self.note.rollouts_run[self._usage.run_id] = self._noted_rollouts = self._usage.rollouts
             self._noted_at, self._noted_reports = now, len(self.unsaved)
             self._has_just_noted &= not is_last
         step = self._choose()
@@ -132,11 +126,10 @@ class Outbox:
         note = self._note
         is_urgent = note and (note.task_code or note.convicted_workers or note.unvouched_workers)
         if note and (is_urgent or not self._has_just_noted):  # a stream of failures must not hold up reports
-            self._note = None
-            return note
+            return self._take_note()
         if self.to_redo:
             workers, self.to_redo, self.must_read = sorted(self.to_redo), set(), True
-            return Redo(workers)
+            return RedoWorkers(workers)
         if self.must_read:
             self.must_read = False
             return Read()
@@ -144,12 +137,16 @@ class Outbox:
             count, self._noted_reports = self._noted_reports or MAX_BATCH_REPORTS, 0
             return Save(list(islice(self.unsaved.values(), min(count, MAX_BATCH_REPORTS))))
         if note:
-            self._note = None
-            return note
+            return self._take_note()
         if self.must_end_map:
             self.must_end_map = False
             return EndMap()
         return None
+
+    def _take_note(self) -> Note:
+        note = replace(self.note, failures=list(self._failures.values()))
+        self._note, self._failures, self._failure_bytes = None, {}, 0
+        return note
 
     def done(self) -> None:
         self._is_busy = self.is_failing = False
@@ -158,7 +155,7 @@ class Outbox:
     def failed(self, step: Step, now: float) -> None:
         self._is_busy, self.is_failing = False, True
         self.retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, MAX_RETRY_S)
-        if isinstance(step, Note | Redo):
+        if isinstance(step, Note | RedoWorkers):
             self._repeat = step
         self.must_read |= isinstance(step, Read)
         self.must_end_map |= isinstance(step, EndMap)

@@ -2,8 +2,8 @@
 
 from clippool.coding.records import Assembly
 from clippool.scheduler import tickets
-from clippool.scheduler.job import Job
-from clippool.scheduler.outbox import Report
+from clippool.scheduler.job import TaskJob
+from clippool.scheduler.outbox import ShardReport
 from clippool.wire.work import Fragment
 
 MAX_ASSEMBLIES = 20_000
@@ -15,7 +15,7 @@ class Assemblies:
         self._secret = secret
         self._partial: dict[tuple[str, int, int, str], tuple[int, Assembly]] = {}
 
-    def add(self, job: Job, fragment: Fragment) -> Report | None:
+    def add(self, job: TaskJob, fragment: Fragment) -> ShardReport | None:
         """Returns the report once enough genuine pieces are in."""
         key = _, shard, attempt, worker = fragment.job, fragment.shard, fragment.attempt, fragment.worker
         known = self._partial.pop(key, None)
@@ -28,7 +28,7 @@ class Assemblies:
         for generation, assembly in [known] if known else fresh:
             if values := assembly.add(fragment.piece):
                 unscored = int(values[0]) if 0 <= values[0] < 2**31 else 0
-                return Report(shard, attempt, generation, unscored, values[1:], worker)
+                return ShardReport(shard, attempt, generation, unscored, values[1:], worker)
             if assembly.pieces:
                 self._partial[key] = generation, assembly
                 break
@@ -36,7 +36,7 @@ class Assemblies:
             del self._partial[next(iter(self._partial))]
         return None
 
-    def _assembly(self, job: Job, fragment: Fragment, generation: int) -> Assembly:
+    def _assembly(self, job: TaskJob, fragment: Fragment, generation: int) -> Assembly:
         ticket = tickets.sign(
             self._secret, job.key, fragment.shard, fragment.attempt, fragment.worker, generation
         )

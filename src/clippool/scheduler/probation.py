@@ -12,7 +12,7 @@ from random import Random
 import numpy as np
 
 from clippool.model.fleet import Verdict
-from clippool.scheduler.blocks import Entry
+from clippool.scheduler.blocks import BlockEntry
 from clippool.scheduler.fleet import LEASE_S
 from clippool.scheduler.reputation import BETS, log_payoffs
 
@@ -27,8 +27,8 @@ BUDGET, MAX_CREDIT = 0.005, 200.0  # trials for each shard dealt, and how many m
 class Trial:
     job: str
     attempt: int
-    entry: Entry
-    block: Sequence[Entry]
+    entry: BlockEntry
+    block: Sequence[BlockEntry]
     column: int
     heard_at: float
 
@@ -69,7 +69,7 @@ class Probation:
         return not round.trial or now - round.trial.heard_at > LEASE_S
 
     def deal(
-        self, worker: str, job: str, block: Sequence[Entry], metrics: Mapping[str, int], now: float
+        self, worker: str, job: str, block: Sequence[BlockEntry], metrics: Mapping[str, int], now: float
     ) -> Trial:
         """`metrics` has the column of each metric that the job judges on, its headline first."""
         round = self._rounds[worker]

@@ -21,7 +21,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.scheduler.blocks import MIN_WORKERS, Entry, comparable
+from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry, comparable
 
 Floats = NDArray[np.float64]
 
@@ -112,7 +112,7 @@ class Reputation:
             for sums in self._sums.values():
                 sums[row] = 0
 
-    def score(self, entries: Sequence[Entry], metrics: Mapping[str, int]) -> Iterator[Conviction]:
+    def score(self, entries: Sequence[BlockEntry], metrics: Mapping[str, int]) -> Iterator[Conviction]:
         """Yields the worst worker past the limit. If it then has a verdict, the block is scored again.
 
         A liar shifts the ranks of everyone else. `metrics` has the column of each metric to judge on.

@@ -17,6 +17,7 @@ class Shared:
     fleet: Fleet
     random: Random
     running: Counter[str | None]  # attempts, by owner
+    run_id: int  # tells this scheduler's counts of rollouts from those of earlier ones
     has_backlog: bool = False  # several jobs wait for slots
     lateness: Lateness = field(default_factory=Lateness)
     excused: list[Strike] = field(default_factory=list)  # for their jobs to reconsider

@@ -8,7 +8,7 @@ from random import Random
 import msgspec
 
 from clippool.model.fleet import Standing, Verdict, WorkerStatus
-from clippool.scheduler.blocks import MIN_WORKERS, Entry
+from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry
 from clippool.scheduler.fleet import Eligibility, Fleet, Worker
 from clippool.scheduler.probation import Probation
 from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
@@ -58,7 +58,7 @@ class Standings:
             self.probation.begin(verdict, now)
 
     def score(
-        self, block: Sequence[Entry], metrics: Mapping[str, int], eligibility: Eligibility, now: float
+        self, block: Sequence[BlockEntry], metrics: Mapping[str, int], eligibility: Eligibility, now: float
     ) -> None:
         """The test tells only who differs, so it never quarantines half of a job's workers."""
         for name, metric, bet in self.reputation.score(block, metrics):

@@ -12,11 +12,11 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
 from clippool.scheduler import tickets
-from clippool.scheduler.blocks import Entry, comparable
+from clippool.scheduler.blocks import BlockEntry, comparable
 from clippool.scheduler.fleet import Fleet, Worker
-from clippool.scheduler.job import Job
+from clippool.scheduler.job import TaskJob
 from clippool.scheduler.news import RESEND_S, hear, why_unfit
-from clippool.scheduler.order import Order as JobOrder
+from clippool.scheduler.order import JobQueue
 from clippool.scheduler.outbox import Save, Step
 from clippool.scheduler.parity import Assemblies
 from clippool.scheduler.probation import FIRST_ATTEMPT
@@ -39,23 +39,23 @@ MAX_REFERENCES = 16
 
 
 class TaskScheduler:
-    def __init__(self, task: str, secret: str, random: Random, now: float) -> None:
-        self.jobs: dict[str, Job] = {}
+    def __init__(self, task: str, secret: str, random: Random, now: float, run_id: int = 0) -> None:
+        self.jobs: dict[str, TaskJob] = {}
         self.fleet = Fleet()
         self.standings = Standings(task, self.fleet, random)
         self.unknown_jobs: dict[str, float] = {}  # that workers speak of, with when one last did
         self._secret = secret
-        self._order = JobOrder()
-        self._shared = Shared(self.fleet, random, self._order.running)
+        self._order = JobQueue()
+        self._shared = Shared(self.fleet, random, self._order.running, run_id)
         self._assemblies = Assemblies(secret)
         self._closed: OrderedDict[str, None] = OrderedDict()
-        self._unread: dict[str, Job] = {}  # no worker could run them yet, so they cost nothing
-        self._active: dict[str, Job] = {}  # with something to time
-        self._owing: dict[str, Job] = {}  # with a step to take, perhaps
-        self._urgent: dict[str, Job] = {}  # of those, the ones that should not wait for the next flush
-        self._held: dict[str, tuple[Job, int]] = {}  # with the number of deals when the hold began
+        self._unread: dict[str, TaskJob] = {}  # no worker could run them yet, so they cost nothing
+        self._active: dict[str, TaskJob] = {}  # with something to time
+        self._owing: dict[str, TaskJob] = {}  # with a step to take, perhaps
+        self._urgent: dict[str, TaskJob] = {}  # of those, the ones that should not wait for the next flush
+        self._held: dict[str, tuple[TaskJob, int]] = {}  # with the number of deals when the hold began
         self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
-        self._references: dict[str, list[Entry]] = {}  # by job: a scored block, for trials
+        self._references: dict[str, list[BlockEntry]] = {}  # by job: a scored block, for trials
         self._parked: dict[Hashable, tuple[WorkerInfo, float]] = {}
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
         self._flush_at, self._deals = now, 0
@@ -87,7 +87,7 @@ class TaskScheduler:
             if generation > job.generation:
                 self._read_again(job, now)
             return
-        job = self.jobs[id] = Job(id, spec, accepted_ms, owner, self._shared, now)
+        job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._shared, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
         job.hold_until = now - age_s + MAX_HOLD * spec.deadline_s
         self._unread[id] = job
@@ -110,7 +110,7 @@ class TaskScheduler:
         self.standings.set_verdicts(verdicts, now)
         self._follow_up(now)
 
-    def _changed(self, job: Job, now: float) -> None:
+    def _changed(self, job: TaskJob, now: float) -> None:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
         self._score(job, now)
@@ -125,7 +125,7 @@ class TaskScheduler:
         if self._order.file(job, job.is_ready(now), is_held):
             self._match_at = now
 
-    def _keeps_last(self, job: Job, now: float) -> bool:
+    def _keeps_last(self, job: TaskJob, now: float) -> bool:
         """A closed job cannot be redone, so it stays open while some worker may soon be convicted."""
         return self.standings.is_in_doubt and now < job.hold_until
 
@@ -224,7 +224,7 @@ class TaskScheduler:
                 return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
         return None
 
-    def _assignment(self, job: Job, shard: int, attempt: int, worker: str, beat_s: float) -> Assignment:
+    def _assignment(self, job: TaskJob, shard: int, attempt: int, worker: str, beat_s: float) -> Assignment:
         spec, policy = job.spec, job.policy
         return Assignment(
             job=job.id,
@@ -255,7 +255,7 @@ class TaskScheduler:
                 self._changed(job, now)
         return Order(news.job, news.shard, news.attempt, beat_s) if is_running or beat_s else None
 
-    def _hear_trial(self, worker: Worker, job: Job | None, news: News, now: float) -> float | None:
+    def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
         if not (job and (trial := self.standings.probation.trial(worker.name, news.attempt))):
             return None
         if news.state == "running":
@@ -274,7 +274,7 @@ class TaskScheduler:
             job.accept(worker, job.shards.attempt(report.shard, report.attempt, worker), report, now)
             self._changed(job, now)
 
-    def _score(self, job: Job, now: float) -> None:
+    def _score(self, job: TaskJob, now: float) -> None:
         while job.blocks.complete:
             entries = job.blocks.complete.pop(0).entries
             self.standings.score(entries, job.judged, job.eligibility, now)
@@ -304,7 +304,7 @@ class TaskScheduler:
             for job in [job for job in self.jobs.values() if job.id not in self._unread]:
                 self._read_again(job, now)
 
-    def _read_again(self, job: Job, now: float) -> None:
+    def _read_again(self, job: TaskJob, now: float) -> None:
         job.outbox.must_read = True
         self._changed(job, now)
 
@@ -348,7 +348,7 @@ class TaskScheduler:
                 if self.fleet.census(job.eligibility, now).workers:
                     self._changed(job, now)
 
-    def steps(self, now: float) -> list[tuple[Job, Step]]:
+    def steps(self, now: float) -> list[tuple[TaskJob, Step]]:
         """What to ask of jobs' replicas now. Answer each with `done`, `saved`, `read` or `failed`."""
         self._follow_up(now)
         if now >= self._flush_at:
@@ -360,17 +360,17 @@ class TaskScheduler:
             del self._owing[job.id]
         return [(job, step) for job in owing if (step := job.outbox.next_step(now)) is not None]
 
-    def done(self, job: Job, now: float) -> None:
+    def done(self, job: TaskJob, now: float) -> None:
         job.outbox.done()
         if self.jobs.get(job.id) is job:
             self._changed(job, now)
 
-    def failed(self, job: Job, step: Step, now: float) -> None:
+    def failed(self, job: TaskJob, step: Step, now: float) -> None:
         job.outbox.failed(step, now)
         if self.jobs.get(job.id) is job:
             self._changed(job, now)
 
-    def saved(self, job: Job, step: Save, refused: Sequence[Refusal], now: float) -> None:
+    def saved(self, job: TaskJob, step: Save, refused: Sequence[Refusal], now: float) -> None:
         for report in step.reports:
             if job.outbox.unsaved.get(report.shard) is report:
                 del job.outbox.unsaved[report.shard]
@@ -383,7 +383,7 @@ class TaskScheduler:
 
     def read(
         self,
-        job: Job,
+        job: TaskJob,
         generation: int,
         shards: Sequence[int],
         workers: Sequence[str],

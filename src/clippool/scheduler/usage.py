@@ -7,8 +7,8 @@ from clippool.wire.work import News
 class Usage:
     """Each scheduler counts only what happens in its own time, so the counts of several add up."""
 
-    def __init__(self, spec: Spec) -> None:
-        self.rollouts = 0
+    def __init__(self, spec: Spec, run_id: int = 0) -> None:
+        self.run_id, self.rollouts = run_id, 0
         self._planned = spec.rollouts_per_shard
         self._by_attempt: dict[int, int] = {}
 

@@ -1,0 +1,31 @@
+"""Facts about a job other than its reports, which a team or the scheduler gives to its replicas."""
+
+import msgspec
+
+from clippool.model import limits
+from clippool.model.job import Failure
+from clippool.model.ranges import Ranges
+
+
+class RedoRequest(msgspec.Struct, frozen=True):
+    request: str
+    shards: list[tuple[int, int]] = []
+    workers: list[str] = []
+
+
+class Note(msgspec.Struct, frozen=True, omit_defaults=True):
+    map_ended: bool = False
+    expect: int | Ranges | None = None
+    generation: int = 0  # in which the map phase ended, since a redo starts it again
+    cancelled: bool = False
+    redos: list[RedoRequest] = []
+    failures: list[Failure] = []
+    task_code: dict[str, list[str]] = {}
+    convicted_workers: list[str] = []
+    unvouched_workers: list[str] = []
+    rollouts_run: dict[int, int] = {}  # a running count by each scheduler that the job has had
+
+
+def keep_end(text: str, chars: int = limits.MAX_FAILURE_CHARS) -> str:
+    """Shorten the text from its start, since a traceback names its cause last."""
+    return text if len(text) <= chars else "…" + text[1 - chars :]
