@@ -8,6 +8,7 @@ import pytest
 
 import clippool
 from clippool.client.audit import verify
+from clippool.node.local import LocalCluster
 from clippool.stopping import order_of
 from tests.commands import run
 from tests.stopping.test_stop_on_cluster import NEW, send, submit
@@ -143,3 +144,19 @@ def test_a_held_task_is_redone_and_every_rollout_is_counted(crew):
     # Shard 3 failed in its second rollout.
     assert job.result().rollouts_run == 10 * 5 + 2 * 5 + 2
     assert "rollouts run" in run("result", job.id, env=crew.cluster.env())[1]
+
+
+def test_the_death_of_the_scheduler_runs_nothing_past_the_stop(tmp_path):
+    with LocalCluster(tmp_path / "nodes", reducers=1) as cluster, closing(Crew(cluster, tmp_path)) as crew:
+        crew.hire("a", "b", "c")
+        for node in cluster.names:  # one of them schedules the task
+            for mark in crew.trail.iterdir():
+                mark.unlink()
+            job = crew.submit(400, {"rollout_s": 0.02}, value_range=(0, 1), stop={"half_width": 0.2})
+            wait_for(lambda: len(crew.attempts()) >= 40)
+            cluster.kill(node)
+            result = job.result(TIMEOUT_S)
+            assert {shard for shard, _, _ in crew.attempts()} == result.counted
+            assert 500 == result.rollouts <= result.rollouts_run <= 5 * len(crew.attempts()) + 3
+            cluster.start(node)
+            cluster.wait_healthy()
