@@ -62,6 +62,7 @@ def test_a_report_for_a_skipped_shard_is_late_and_not_saved(client, name):
     report = {"job": name, "shard": int(order[900]), "estimate": 0.5, "precision": 10, "n": 20}
     receipt = json.loads(client.call("POST", "/v1/reports", json.dumps({"reports": [report]}).encode()).body)
     assert (receipt["saved"], receipt["refused"][0]["code"]) == (0, "closed")
+    assert job.explain(report["shard"]).state == "late"
 
 
 def test_the_first_shards_to_arrive_stop_nothing(client, name):

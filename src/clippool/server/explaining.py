@@ -126,7 +126,7 @@ def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
         text = f"was not needed, since the job met its goal after {result.stop.shards:,} shards."
         if report:
             text += f" It has a report{_by(report)}, which a job with from_job would take over."
-        past: State = "skipped" if shard in result.skipped else "unused"
+        past: State = "unused" if shard in result.unused else "late" if report else "skipped"
         return _explanation(job.id, job.spec, shard, text, state=past, report=report)
     failures = [failure for failure in result.failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, result.redone)
