@@ -19,7 +19,7 @@ from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Phase, Round, Work
 from clippool.protocol.tables import NEVER
-from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_SHARD, backoff_s
+from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_BYTE, TRANSFER_S_PER_SHARD, backoff_s
 from clippool.protocol.values import Closed
 
 # A sealed job turns reports away, and clients then retry them. So a due job is sealed only when it can be
@@ -324,9 +324,10 @@ def _is_light(job: JobReplica) -> bool:
 
 
 def _stall_s(job: JobReplica) -> float:
-    if not job.entry or _is_light(job):
-        return 0
-    return STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
+    """How long a sound peer may be silent: while it pools, or takes in a new job's `from_job` reports."""
+    if not job.entry:
+        return job.register.carried_bytes * TRANSFER_S_PER_BYTE
+    return 0 if _is_light(job) else STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
 
 
 def _timeout_s(job: JobReplica, queue_s: float) -> float:

@@ -30,6 +30,11 @@ class Register(msgspec.Struct):
     def is_empty(self) -> bool:
         return self.promised == NO_BALLOT
 
+    @property
+    def carried_bytes(self) -> int:
+        proposal = self.accepted or self.submitted
+        return len(proposal.reports.rows) if proposal else 0
+
     def reports_named(self, digest: bytes) -> Reports | None:
         for proposal in self.accepted, self.submitted:
             if proposal and not isinstance(proposal.value, RedoDecision) and proposal.value.digest == digest:

@@ -8,6 +8,7 @@ TAKEOVER_S = 4 * FAILURE_TIMEOUT_S  # before taking over from a replica that is 
 SLOW_TICK_S = 4 * FAILURE_TIMEOUT_S  # for upkeep, and a heartbeat to every other reducer
 CALL_TIMEOUT_S = 16 * FAILURE_TIMEOUT_S  # after this, a client hears 503
 TRANSFER_S_PER_SHARD = 5e-6
+TRANSFER_S_PER_BYTE = 1e-7
 
 
 def backoff_s(failures: int, most_s: float = FAILURE_TIMEOUT_S) -> float:

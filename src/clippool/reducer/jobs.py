@@ -38,8 +38,14 @@ from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State, ranges_of
 from clippool.protocol.tables import merged, reports_of
-from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, RETRY_S, TRANSFER_S_PER_SHARD
-from clippool.protocol.values import NO_REPORTS, Closed, Entry, Reports, Unreadable
+from clippool.protocol.timing import (
+    CALL_TIMEOUT_S,
+    FAILURE_TIMEOUT_S,
+    RETRY_S,
+    TRANSFER_S_PER_BYTE,
+    TRANSFER_S_PER_SHARD,
+)
+from clippool.protocol.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
 from clippool.reducer.looking import look
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
@@ -127,6 +133,10 @@ class Jobs:
         """Whether this call or one with the same nonce created the job, and the job as `find` gives it."""
         key, nonce = key_of(check_job_id(job_id)), nonce or self._random.getrandbits(63)
         if not (found := self._known(key)):
+            if (job := self._state.jobs.get(key)) and job.register.carried_bytes > SLICE_BYTES:
+                raise Unavailable(
+                    f"job {job_id} is still taking over its reports", 1
+                )  # do not send them again
             try:
                 found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))
             except (Overloaded, Expired, Invalid) as error:  # a repeat of an existing job must not be refused
@@ -218,7 +228,7 @@ class Jobs:
             key,
             lambda version: Submit(version, key, proposal),
             in_turn=True,
-            size_s=len(proposal.reports.array) * TRANSFER_S_PER_SHARD,
+            size_s=len(proposal.reports.rows) * TRANSFER_S_PER_BYTE,
         )
         answers = [first := await call.answer()]
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
