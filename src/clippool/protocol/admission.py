@@ -26,7 +26,8 @@ RETRY_AFTER_S = 2
 
 
 def _agreed(paces: Sequence[Pace]) -> float:
-    """The busiest replica sets the pace, as its clients wait for it. A sick one only halves it."""
+    """The slowest replica's rate, but at least half the median, so that one sick replica cannot stall a
+    set."""
     rates = [pace.rate for pace in paces]
     return max(min(rates), median(rates) / 2)
 
@@ -49,9 +50,10 @@ class Admission:
         return DEPTH_S * speed + IDLE_BURST * self._share * max(1 - done / speed / IDLE_SHARE, 0)
 
     def observe(self, usage: Usage, held: float, led: Iterable[tuple[float, Sequence[Pace]]]) -> None:
-        """Of the cluster's jobs, it is a replica of the share `held`, and is asked first for those in `led`.
+        """Refill the buckets.
 
-        Each share in `led` comes with the paces of its other replicas.
+        `held` is the share of the cluster's jobs that this reducer replicates. `led` has each share for
+        which it is asked first, with the paces of that share's other replicas.
         """
         self.capacity.observe(usage)
         self._share, self._own_rate, self._others_refuse = held or 1, 0, False
@@ -73,11 +75,11 @@ class Admission:
         return min(work_of(spec), INSTALMENT_S * self.capacity.speed)
 
     def count(self, spec: Spec) -> None:
-        """For each new job of which it is a replica. `refusal` counts those that it admits."""
+        """Charge the peak bucket for a new job that this reducer replicates. `refusal` does for its own."""
         self._peak_tokens = max(self._peak_tokens - self._instalment(spec), -DEPTH_S * self.capacity.speed)
 
     def refusal(self, spec: Spec, owner: str | None, short_of: str | None) -> Busy | None:
-        """None admits the job, and charges for it."""
+        """Why the job is refused; or None, which admits it and charges for it."""
         detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
         # The less an owner has of the open work, the further it may go past each limit.
         state = self._state
@@ -87,7 +89,7 @@ class Admission:
             return Busy(detail, RETRY_AFTER_S)
         self.jobs_admitted += 1
         self._own_tokens -= self._instalment(spec)
-        if not self._is_surge:  # a surge makes up only for the last moment before it
+        if not self._is_surge:  # outside a surge, cap the debt that a later surge would have to repay
             self._own_tokens = max(self._own_tokens, -DEPTH_S * self._own_rate)
         self._owed += work_of(spec) - self._instalment(spec)
         self.count(spec)

@@ -52,7 +52,8 @@ class Capacity:
 
         used = min(self.done / self.speed, 1)
         change = used + STEP * (1 - used) * (1 - queued) - self._safe_share
-        # Little work with short queues says that little was offered, and nothing of what is safe.
+        # Lower the share only under long queues: little work with short ones only means that little was
+        # offered.
         self._safe_share += change * weight * (1 if change > 0 else queued**2)
         self.peak_rate = self.speed / (1 + self.delay_s / DRAIN_S)
         self.safe_rate = self.peak_rate * max(self._safe_share, 1 - self.busy)

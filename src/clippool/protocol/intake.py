@@ -1,4 +1,4 @@
-"""A replica takes frames of reports: nearly all in one native call, and the rest as `judging` says."""
+"""How a replica takes frames of reports: nearly all in one native call, and the rest by `judging`."""
 
 from array import array
 from collections import defaultdict
@@ -24,11 +24,12 @@ _ALL_SAVED = Ack()
 
 
 def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> tuple[list[int], list[int]]:
-    """Merge the rows that plainly fit an open job. Gives the others' indexes, and the conflicting ones'."""
+    """Merge the rows that fit an open job. Returns the indexes of the rest, and of conflicting rows."""
     state.names.learn(frame.names)
     if not (tables := state.tables.get(len(frame.metrics) or 1)):
         return list(range(len(frame.workers) // 8)), []
-    version = NEVER if replaying else frame.version  # a logged row was taken once, so no seal stops it
+    # A logged row was already accepted, so a seal must not stop its replay.
+    version = NEVER if replaying else frame.version
     wanted = kind_of(frame.metrics, frame.assigned), int(frame.assigned), version
     return tables.place(frame.rows, frame.workers, frame.stamp, wanted, now, frame.teams)
 
@@ -81,7 +82,7 @@ def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
 
 
 def _without(frame: Append, places: list[int]) -> Append:
-    """The log gets just the rows that were taken, so that a replay rebuilds the very same tables."""
+    """The frame less those rows. Only accepted rows are logged, so a replay rebuilds the same tables."""
     count = len(frame.workers) // 8
     if len(places) < FEW_ROWS:
         runs = list(zip([0, *[place + 1 for place in places]], [*places, count], strict=True))
@@ -114,7 +115,7 @@ def _kept(jobs: list[Job | None]) -> dict[tuple[tuple[str, ...], bool], list[int
 def _merge_widened(
     replica: Replica, frame: Append, places: Places, metrics: tuple[str, ...], now: float
 ) -> list[int]:
-    """For rows that named only some of their job's metrics. Gives the conflicting."""
+    """Merge rows that name only some of their job's metrics. Returns the indexes of conflicting ones."""
     rows = _widened(take_rows(frame, places), frame.metrics, metrics)
     workers = np.frombuffer(frame.workers, np.uint64).take(places)
     wide = replace(frame, metrics=metrics, rows=rows.tobytes(), workers=workers.tobytes(), teams=b"")
@@ -128,7 +129,7 @@ def _merge_widened(
 def _keep_late(
     replica: Replica, frame: Append, places: Places, metrics: tuple[str, ...], closed_ms: bytes
 ) -> None:
-    """A kept row has its worker's key in place of its job's."""
+    """Keep these rows as late reports. A kept row has its worker's key in place of its job's."""
     if isinstance(places, list) and metrics == frame.metrics:
         given, size = frame.rows, len(frame.rows) * 8 // len(frame.workers)
         starts, workers = (

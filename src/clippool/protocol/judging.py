@@ -1,7 +1,8 @@
-"""A replica's votes on the rows of a frame that did not plainly fit an open job.
+"""A replica's votes on the rows of a frame that the fast path did not take.
 
-`Judge.verdict` holds the rules, for one row. Many rows are first put in groups that no rule can tell apart,
-and only the first of each is judged, so a flood of late or refused reports costs about what others do.
+`Judge.verdict` holds the rules, for one row. Many rows are first put in groups that no rule can tell
+apart, and only the first of each is judged, so a flood of late or refused reports costs about what others
+do.
 """
 
 import math
@@ -24,8 +25,8 @@ from clippool.protocol.replica import Replica
 from clippool.protocol.state import ranges_of
 from clippool.protocol.values import Unreadable
 
-GROUP_FROM_ROWS, GROUP_FROM_ROWS_A_JOB = 32, 3  # fewer are judged sooner one by one
-FEW_ROWS = 150  # Python is done with fewer sooner than numpy, whose calls are slow with cold caches
+GROUP_FROM_ROWS, GROUP_FROM_ROWS_A_JOB = 32, 3  # for fewer rows, judging one by one is quicker
+FEW_ROWS = 150  # for fewer, plain Python beats numpy, whose calls are slow with cold caches
 NO_SCORE = 0.0, math.inf, 0.0
 
 Numbers = NDArray[np.int64]
@@ -48,7 +49,7 @@ _UNKNOWN = Verdict(Vote.UNKNOWN, "job: no job has this id")
 
 
 class Judge:
-    """For one frame."""
+    """Votes on the rows of one frame."""
 
     def __init__(self, replica: Replica, frame: Append) -> None:
         self._replica, self._frame = replica, frame
@@ -69,14 +70,14 @@ class Judge:
         return verdicts, numbers
 
     def _is_worth_grouping(self, places: list[int]) -> bool:
-        """Slow workers' reports trickle in, about one for each job in a frame."""
+        """Grouping pays only with several rows for each job, and slow workers' frames often have one."""
         if not GROUP_FROM_ROWS <= len(places) < FEW_ROWS:
             return len(places) >= FEW_ROWS
         keys = memoryview(self._frame.rows).cast("Q")[:: self._layout.size // 8]
         return len(places) >= GROUP_FROM_ROWS_A_JOB * len(set(map(keys.__getitem__, places)))
 
     def _for_the_rest(self, verdict: Verdict, place: int) -> Verdict:
-        """An invalid report's detail quotes its values, which the others of its group need not share."""
+        """The verdict for the rest of a group. An invalid report's detail quotes values that are its own."""
         if verdict.vote != Vote.INVALID:
             return verdict
         return Verdict(Vote.INVALID, f"as with shard {self._row(place)[_SHARD]}: {verdict.detail}")
@@ -109,7 +110,7 @@ class Judge:
                 return _COUNTED
             return Verdict(_LATE, f"job {job.id} closed without this shard", job)
         if generation > job.table.generation:
-            if job.is_sealed:  # the redo may be decided
+            if job.is_sealed:  # the redo that starts that generation may be decided elsewhere
                 return _RETRY
             self._replica.out.wanted.add(job.key)
             return Verdict(Vote.AHEAD, f"generation must be 0 or one that redo returned, not {generation}")
@@ -154,17 +155,17 @@ class Judge:
         columns: list[NDArray[Any]] = [np.arange(len(jobs)).repeat(counts)]
         if not all(isinstance(job, Verdict) for job in jobs):
             shards = rows["shard"][by_job]
-            fates = np.zeros(len(keys), np.int64)  # differs wherever a job treats two shards differently
+            states = np.zeros(len(keys), np.int64)  # differs wherever a job treats two shards differently
             for job, (start, end) in zip(jobs, pairwise([*starts, len(keys)]), strict=True):
                 if end - start > 1 and isinstance(job, Outline):
-                    fates[start:end] = job.are_missing(shards[start:end])
+                    states[start:end] = job.are_missing(shards[start:end])
                     if job.redone:
-                        fates[start:end] += 2 * job.floors(shards[start:end])
+                        states[start:end] += 2 * job.floors(shards[start:end])
                 elif end - start > 1 and isinstance(job, JobReplica):
-                    fates[start:end] = job.table.floors(shards[start:end])
+                    states[start:end] = job.table.floors(shards[start:end])
             sizes = np.array([0 if isinstance(job, Verdict) else job.spec.shards for job in jobs])
-            fates[shards >= sizes.repeat(counts)] = -1
-            columns += fates, rows["generation"][by_job], self._flaws(jobs, counts, rows["values"][by_job])
+            states[shards >= sizes.repeat(counts)] = -1
+            columns += states, rows["generation"][by_job], self._checks(jobs, counts, rows["values"][by_job])
             if frame.teams:
                 columns.append(np.frombuffer(frame.teams, np.uint64).take(places.take(by_job)))
             columns = [columns[0], *(one for one in columns[1:] if one.min() < one.max())]
@@ -177,13 +178,13 @@ class Judge:
             is_first[1:] |= column[1:] != column[:-1]
         return by_job, is_first
 
-    def _flaws(self, jobs: list[Job | Verdict], counts: Numbers, values: NDArray[np.float64]) -> Numbers:
+    def _checks(self, jobs: list[Job | Verdict], counts: Numbers, values: NDArray[np.float64]) -> Numbers:
         """Two bits for each metric: whether it has no score, and whether its estimate is out of range."""
         metrics = self._frame.metrics
         bounds = np.array([_bounds(None if isinstance(job, Verdict) else job.spec, metrics) for job in jobs])
         bounds, estimates = bounds.repeat(counts, axis=0), values[:, :, 0]
-        flaws = (values[:, :, 2] == 0) + 2 * ((estimates < bounds[:, :, 0]) | (estimates > bounds[:, :, 1]))
-        bits: Numbers = flaws @ 4 ** np.arange(values.shape[1])
+        checks = (values[:, :, 2] == 0) + 2 * ((estimates < bounds[:, :, 0]) | (estimates > bounds[:, :, 1]))
+        bits: Numbers = checks @ 4 ** np.arange(values.shape[1])
         return bits
 
 

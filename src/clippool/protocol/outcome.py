@@ -150,7 +150,7 @@ def without_unused(closed: Closed, sealed: Reports) -> Reports:
 
 
 def task_code_of(closed: Closed, reports: Reports) -> dict[str, list[str]]:
-    """What the workers of these of its reports ran, so that a job that takes them over shows a mixture."""
+    """The code that these reports' workers ran, so that a job that takes them over can show a mixture."""
     workers = {reports.names[key] for key in distinct(reports.array["worker"]).tolist()}
     if closed.only_task_code:
         return {closed.only_task_code: sorted(workers)} if workers else {}
@@ -159,7 +159,7 @@ def task_code_of(closed: Closed, reports: Reports) -> dict[str, list[str]]:
 
 
 def running(entry: Entry) -> Job:
-    """With no progress."""
+    """The running job, without its `progress`."""
     accepted_at = iso_time(entry.accepted_ms)
     return Job(id=entry.id, status="running", spec=entry.spec, accepted_at=accepted_at, owner=entry.owner)
 

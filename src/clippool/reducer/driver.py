@@ -111,7 +111,7 @@ class Driver:
     ) -> None:
         if read.key in self.replica.state.jobs:
             self._step(step, sender, read, reply)
-        else:  # it is unknown or decided, which needs no sync. Each refused submit asks this
+        else:  # an unknown or closed job needs no sync, and each refused submit reads one
             reply(self.replica.on_read_job(read, self._now()))
 
     def _step(

@@ -39,7 +39,7 @@ _compress = _Compressors().compress
 
 
 def decompress(data: bytes) -> bytes:
-    """Or leave as it is, if it was not compressed."""
+    """Data that was not compressed is returned as it is."""
     return zstd.decompress(data) if data.startswith(ZSTD_MAGIC) else data
 
 

@@ -16,7 +16,7 @@ _GROUP_BYTES = 32
 
 
 def compress(data: bytes) -> bytes:
-    """Or leave as it is, if that is no longer. `data` must not start with `MARK`.
+    """Data that would not shrink is returned as it is. It must not start with `MARK`.
 
     >>> len(packed := compress(b"abcd" + bytes(96))), decompress(packed) == b"abcd" + bytes(96)
     (16, True)
