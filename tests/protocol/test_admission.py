@@ -9,7 +9,7 @@ import pytest
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.admission import Admission
-from clippool.protocol.capacity import FIRST_SPEED_PER_CORE, Usage
+from clippool.protocol.capacity import FIRST_SPEED_PER_CORE, Capacity, Usage
 from clippool.protocol.messages import Decide, Pace
 from clippool.protocol.state import State
 from clippool.protocol.values import NO_REPORTS, Entry
@@ -145,3 +145,10 @@ def test_the_busiest_replica_sets_the_pace_but_a_sick_one_only_halves_it():
 def test_a_new_reducer_refuses_nothing_below_its_capacity(machine):
     capacity = machine * USUAL_CAPACITY
     assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0
+
+
+def test_a_long_surge_with_short_queues_does_not_use_up_the_slack():
+    capacity = Capacity(cores=1)
+    for _ in range(1200):
+        capacity.observe(Usage(0.25, 0.25 * capacity.safe_rate, capacity.safe_rate / 500_000, 0, 0))
+    assert 0.8 < capacity.safe_rate / 500_000 < 0.9

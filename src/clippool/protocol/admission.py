@@ -68,7 +68,7 @@ class Admission:
         self._own_tokens = min(self._own_tokens + earned - repaid, most)
 
     @property
-    def _is_surge(self) -> bool:
+    def is_surge(self) -> bool:
         return self._peak_tokens < 0 or self._surge_left_s > 0 or self._others_refuse
 
     def _instalment(self, spec: Spec) -> float:
@@ -89,7 +89,7 @@ class Admission:
             return Busy(detail, RETRY_AFTER_S)
         self.jobs_admitted += 1
         self._own_tokens -= self._instalment(spec)
-        if not self._is_surge:  # outside a surge, cap the debt that a later surge would have to repay
+        if not self.is_surge:  # outside a surge, cap the debt that a later surge would have to repay
             self._own_tokens = max(self._own_tokens, -DEPTH_S * self._own_rate)
         self._owed += work_of(spec) - self._instalment(spec)
         self.count(spec)
@@ -107,7 +107,7 @@ class Admission:
     def _why_too_fast(self, spec: Spec, leeway: float) -> str | None:
         if self._owed > MAX_OWED_DEPTHS * self._depth and work_of(spec) > self._instalment(spec):
             return "large jobs are arriving faster than the reducers can finish them"
-        if not self._is_surge or self._own_tokens >= -leeway * self._depth:
+        if not self.is_surge or self._own_tokens >= -leeway * self._depth:
             return None
         self._surge_left_s = SURGE_ENDS_AFTER_S
         return "jobs are arriving faster than the reducers can finish them"

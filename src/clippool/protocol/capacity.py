@@ -16,6 +16,7 @@ FIRST_SPEED_PER_CORE = 650_000  # until it is busy enough to measure its own
 WORK_PER_SYSTEM_CALL = 11  # what a small message costs
 AVERAGE_S, DELAY_AVERAGE_S = 4.0, 1.0
 STEP = 0.55  # of the speed that is left over
+MAX_SAFE_SHARE = 0.875  # queues stay short until about 0.92, and then grow too fast to stop
 LONG_DELAY_S = 0.12  # with queues this long, nothing is left over
 DRAIN_S = 4.0  # a queue of this length halves both rates
 
@@ -47,7 +48,7 @@ class Capacity:
 
         queued = min(self.delay_s / LONG_DELAY_S, 1)  # behind a long queue, messages grow no larger
         guessed = max((1 - self.busy) ** 2, 0.02)  # never 0, or work that is not counted could stop it
-        measured = self.done + self._lost * (1 - queued)
+        measured = self.done + self._lost * (1 - queued**2)
         self.speed = (measured + guessed * self._first_speed) / (self.busy + guessed)
 
         used = min(self.done / self.speed, 1)
@@ -56,4 +57,4 @@ class Capacity:
         # offered.
         self._safe_share += change * weight * (1 if change > 0 else queued**2)
         self.peak_rate = self.speed / (1 + self.delay_s / DRAIN_S)
-        self.safe_rate = self.peak_rate * max(self._safe_share, 1 - self.busy)
+        self.safe_rate = self.peak_rate * min(max(self._safe_share, 1 - self.busy), MAX_SAFE_SHARE)

@@ -108,6 +108,7 @@ async def _serve(settings: ReducerSettings) -> None:
     ports = Ports(SystemClock(), network, log, archive, store, offload, random.Random(), processor)
     prepare = partial(migrate, Path(settings.data_dir), settings.ledger_tls)
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
+    archive.is_reducer_busy = lambda: reducer.admission.is_surge
     reducer.maps.on_map.append(lambda latest: log.use_latest_format() if latest.known_format >= 3 else None)
     reducer.maps.on_membership = store.set_nodes
     reducer.ingest.reporters = poller = Poller()

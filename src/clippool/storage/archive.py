@@ -30,6 +30,7 @@ LATE_SEGMENT_FACTOR = 4  # their records are small and many
 CHECKED_AT_START_BYTES = 8 * 2**20  # at the end of each store's last two segments
 CHECK_FILES_EVERY_S = 0.5
 SCRUB_STEP_PAUSE_S = 0.05  # 5 MB a second
+SCRUB_BUSY_PAUSE_S = 1.0  # it gives way to jobs, but never stops
 SCRUB_FIRST_PAUSE_S = 2.0
 SCRUB_PAUSE_S = 60.0
 
@@ -369,6 +370,7 @@ class DiskArchive(Archive):
         self._writers, write = _threads(1, "archive-write")
         super().__init__(lambda kind: DiskFolder(folder / kind), on_damage, read, write, **sizes)
         self._tasks: list[asyncio.Task[None]] = []
+        self.is_reducer_busy: Callable[[], bool] = lambda: False
         with suppress(RuntimeError):
             loop = asyncio.get_running_loop()
             self._tasks = [loop.create_task(self._keep_scrubbing()), loop.create_task(self._keep_checking())]
@@ -384,7 +386,7 @@ class DiskArchive(Archive):
         while True:
             try:
                 async for _ in self.scrub():
-                    await asyncio.sleep(SCRUB_STEP_PAUSE_S)
+                    await asyncio.sleep(SCRUB_BUSY_PAUSE_S if self.is_reducer_busy() else SCRUB_STEP_PAUSE_S)
             except OSError as error:
                 logger.warning("the archive's scrub was cut short: %s", error)
             await asyncio.sleep(SCRUB_PAUSE_S)
