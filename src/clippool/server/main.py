@@ -28,6 +28,7 @@ from clippool.model.cluster import EXIT_LOG_UNTRUSTED, ReducerSettings
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised, workers
+from clippool.server.affinity import SPARE_CORES, Affinity
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
 from clippool.server.http import Http
@@ -134,6 +135,8 @@ async def _serve(settings: ReducerSettings) -> None:
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
     running = [asyncio.create_task(work) for work in (reducer.run(), router.auth.follow(store))]
+    if processor.cores < SPARE_CORES:
+        running.append(asyncio.create_task(Affinity().run(processor.waited_s)))
     for task in running:
         task.add_done_callback(lambda task: _die(1, "the reducer failed", task.exception()))
     await stop.wait()
