@@ -387,3 +387,18 @@ A model that wrote none of them read each changed or deleted test, checker rule 
 | Files that are refused; `equal_groups`; a report without the first metric; `--exist-ok`; `conflicting`; `judge`; a wild report that is `undecided`; a sole source's doubt; no bound with `own_scores` | Each is a documented change, and the new assertions are as exact as the old. |
 | `test_operations.py` stops the reducer before it deletes its folder | Set-up only: the reducer could notice, and end before the kill. |
 | The Spin model | It gained two planted bugs. No instance or property changed. |
+
+## The tests that changed after `cc6684a`, up to `c985c4e`
+
+The same model read them, and wrote none but the restored ones above. Changes that only rename were filtered out by a script, and not read.
+
+| Change | Verdict |
+|---|---|
+| The seeded rule for explaining a late report took `skipped` too | **No longer needed, and restored.** The service now says `late`. The new demand for the report itself stays. Seeds 1,200 to 1,259 pass with `--goals`, among them the one that led to it. |
+| The dashboard's paging test has 6,000 shards, not 3,000 | As strict about paging. But it was moved off **a real change:** when a job's only worker claims 1e9 in over 4% of its reports, version 3 flags none of them, where version 2 did. In that case the precision weights stayed off, so the estimate did not move. |
+| The checker and the oracle let a saved report be `unused`, and hold coverage to the shards read | Needed for jobs that stop. A new rule requires the shards read to be exactly the seed's first ones. **The checker skipped it for a job with no stop, which could so have dropped a saved report as `unused`. It now holds for every job.** A conflict in an unused shard need not be flagged. |
+| `test_so_far.py` seals n0 and n2 | The old one was wrong: it sealed only one replica of the three. The expectation is the same. |
+| `test_stalled_clients...` has an id for each case | Set-up only. |
+| An n of 1e12 is left out of a comparison; `tokens` is marked `judge`; `recompute_with`; rows found by name | Documented changes. The assertions are as exact. |
+| The log's tests of compression and of a torn tail | The rule about slow disks is gone, and the new test demands a smaller file. The torn tail has the same cases. |
+| `test_an_unanswered_submit...` no longer sleeps; the dashboard shows failures with no second click; a second native module runs under AddressSanitizer | Stricter. |

@@ -80,7 +80,7 @@ def check_explanation(story, explanation, asked_at):
     if story.closed_at < asked_at:
         require((state == "counted") == (shard in story.closed.counted), "changed result", story, explanation)
         is_late = any(report.shard == shard and at < asked_at for report, at in story.late)
-        has_late = state in ("late", "skipped") and explanation.report
+        has_late = state == "late" and explanation.report
         require(has_late or not is_late or story.may_lose_counted, "lost late report", story, explanation)
 
 

@@ -19,7 +19,7 @@ def stop_is_at_a_planned_look(job: JobHistory, _: History) -> Findings:
     if size not in looks_of(spec) or (size < spec.shards) != job.is_stopped:
         yield f"closed by {job.result['closed_by']} at {size} shards, and its looks are {looks_of(spec)}"
     read = job.counted.union(shards_of(job.result["missing"]))
-    if stop and (wrong := read.symmetric_difference(order_of(spec)[:size].tolist())):
+    if wrong := read.symmetric_difference(order_of(spec)[:size].tolist() if stop else range(size)):
         yield f"its look is not the first {size} of the seed's order: {some(wrong)}"
 
 
