@@ -402,3 +402,6 @@ The same model read them, and wrote none but the restored ones above. Changes th
 | An n of 1e12 is left out of a comparison; `tokens` is marked `judge`; `recompute_with`; rows found by name | Documented changes. The assertions are as exact. |
 | The log's tests of compression and of a torn tail | The rule about slow disks is gone, and the new test demands a smaller file. The torn tail has the same cases. |
 | `test_an_unanswered_submit...` no longer sleeps; the dashboard shows failures with no second click; a second native module runs under AddressSanitizer | Stricter. |
+
+Running the checker for this reading found a fault: `verify` and the checker took a result's `rollouts_run` for a pooled figure, and so failed every
+job with a task. Both now leave it out, as they do the scheduler's other fields.

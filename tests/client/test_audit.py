@@ -23,6 +23,7 @@ def test_verify_accepts_a_true_result_and_names_what_is_wrong_with_another():
     assert "flags.downweighted" in wrong(forged(job, flags={}), reports)
     assert wrong(job, reports[1:]) >= {"estimate", "counted", "coverage"}
     assert wrong(job, reports + reports[:1]) == {"reports"}
+    assert verify(forged(job, rollouts_run=1200), reports).matches  # only the scheduler knows that
 
 
 @pytest.mark.parametrize(("version", "release"), [(1, "0.3"), (2, "0.4"), (999, "version 999")])

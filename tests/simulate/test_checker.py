@@ -107,6 +107,7 @@ def test_one_wrong_answer_is_caught(wrong, rule):
         ({"sent": REPORTS[1:]}, "counted_was_sent"),
         ({"end": closed(estimate=RESULT.estimate + 1e-12)}, "figures_follow_from_reports"),
         ({"end": closed(clip_bound=1e-9)}, "bound_holds"),
+        ({"end": closed(missing=ShardSet(), unused=RESULT.missing)}, "stop_is_at_a_planned_look"),
         ({"end": closed(closed_by="deadline")}, "closed_for_a_reason"),
         ({"end": closed(closed_by="all_shards")}, "closed_for_a_reason"),
         ({"end": closed("cancelled", closed_by="cancelled", estimate=None)}, "closed_for_a_reason"),

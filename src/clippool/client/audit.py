@@ -30,6 +30,7 @@ _HISTORY = {
     "task_code",
     "convicted_workers",
     "unvouched_workers",
+    "rollouts_run",
     "earlier_results",
 }
 # A job that is not final publishes no figure but these.

@@ -39,6 +39,7 @@ HISTORY = (
     "task_code",
     "convicted_workers",
     "unvouched_workers",
+    "rollouts_run",
 )
 
 
