@@ -33,7 +33,8 @@ verified after the baseline's reports expire. Every read of the job carries them
 
 - Real processes: each of three nodes was killed just as 12 jobs' looks became whole. All 36 gave the calm run's `stop` and interval.
 - `simulate chaos --light`, 8 faults: 15 of 874 jobs stopped, no rule broke, and all 12 new forgeries were caught.
-- SEEDED
+- The seeded simulation with goals, seeds 100 to 399: 2 schedules failed, since `explain` called a skipped shard with a late report
+  `skipped`. With that mended, none failed, and 103 jobs stopped. Seeds 0 to 99 are a test.
 - 600 random specs with odd reports: the replica's reading, the result, `verify` and `compare` agreed.
 
 ## Not done
