@@ -124,6 +124,7 @@ def test_workers_stop_at_the_look_and_carry_on_with_only_what_is_new(crew):
     result = job.result(TIMEOUT_S)
     assert {shard for shard, _, _ in crew.attempts()} == set(order_of(job.status().spec)[:100])
     assert (result.stop.shards, result.rollouts_run) == (100, 500)
+    assert verify(job.status(), job.reports()).matches
 
     grown = crew.client.submit(f"{job.id}-on", from_job=job.id, shards=450)
     crew.exact_reports(grown)
