@@ -50,7 +50,6 @@ shared and overloaded, so reports were slow to be saved and more work was in fli
 Each ten jobs had a new fleet, whose six liars had no record. [The manual](../docs/stopping.md#what-it-saves) has the figures.
 On no change, liars at a quarter of the usual time left 30.5% saved with 1 false verdict, and at the usual time 29.4% with 2.
 On a gain of 0.05, instant liars who report 0 take the saving under the 90% that an honest fleet reaches.
-These runs came before the estimator's last changes for this release.
 
 With 100 jobs a case, a true rate of 6% misses would often show as 3 or as 9. So the bound on misses rests on the simulation.
 Rare passes, groups and real models' results were not run on a cluster.
