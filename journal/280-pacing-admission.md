@@ -32,8 +32,18 @@ A one-core cluster (100 workers) ran beside each.
 | 2, step 0.55, one core | 5 x 35 for 120 s | 30 | 1.09 s | 0 |
 | 2, step 0.55 | 2 x 500 for 60 s, a node killed | 326 | queues of 16 s | 6,660 |
 | 2, step 0.55, one core | 2 x 35 for 60 s, a node killed | 27 | queues of 5 s | 936 |
+| 3 | 5 x 500 for 120 s | 476 | 0.79 s | 139 of 316,000 |
+| 3, one core | 5 x 35 for 120 s | 35 | 0.89 s | 2 of 22,120 |
+| 3 | 2 x 500 for 60 s, a node killed | 353 | 4.4 s | 210 |
+| 3, one core | 2 x 35 for 60 s, a node killed | 31 | infinite, as unanswered submits count | 103 |
 
-In the runs with over 900 unanswered submits, a process of the load's workers was also too busy, so their sizes are rough.
+A submit is unanswered after about 1.9 s. In the runs with over 900 of them, and in design 3's at 5 x 500, a process of the load's workers was
+too busy (97% for 5 s in the last), so those runs are not valid. Design 3 ran on a commit that also had cheaper reports, so not all of its
+gain is its own, and 500 and 35, held for only 50 s on the earlier commit, may be under its capacity.
+
+Without a fault, design 3 was normal 0.7 s after the surge (0.4 s on one core). With a node killed for 20 s it took 19.7 s (12.4 s). While the
+node was dead, twelve cores took about 330 jobs a second with queues of at most 0.1 s, and were 80% busy. Queues of up to 3.5 s came when it
+returned, since catching up competes with jobs that are already accepted.
 
 ## Wrong guesses
 
@@ -46,6 +56,8 @@ short queues now discount small messages less (by the square).
 
 ## What is left
 
+- No surge met every target: each left some submits unanswered, and a returning node breaks the p99 and the recovery time. Twice capacity with
+  no fault was not run.
 - A steady load a little over capacity but under the speed (560 against about 500) is refused only once queues have grown to seconds.
   That is the price of refusing nothing at capacity.
 - A refusal takes two requests between reducers, since a repeat of an existing job must not get 429. At 2,050 refusals a second the measured
