@@ -42,3 +42,11 @@ was `None` at the failure. With only `d797ae2`'s oracle applied to that commit, 
 ## Left
 
 An unreadable result still makes a replay skip its job's records. That takes a second fault on the same disk, within a second of the close.
+
+## What was run afterwards
+
+| Check | Result |
+|---|---|
+| Seeded schedules | 3400 of the 10,000 planned, on three successive commits: 750, 1,250 and 1400. A quarter of the last two sets had goals. One failed, seed 1228 with goals, where the checker did not know that a stopped job explains a late report as `skipped` |
+| The 24 large Spin instances | All hold, and each search was complete. The model is unchanged |
+| `simulate chaos --faults 43 --forge`, at `71ddc3f`, before these fixes | 24,075 jobs, 3 restores and 6 lone disks. None of 42 rules was broken, and no forgery was missed |
