@@ -388,7 +388,7 @@ A model that wrote none of them read each changed or deleted test, checker rule 
 | `test_operations.py` stops the reducer before it deletes its folder | Set-up only: the reducer could notice, and end before the kill. |
 | The Spin model | It gained two planted bugs. No instance or property changed. |
 
-## The tests that changed after `cc6684a`, up to `c985c4e`
+## The tests that changed after `cc6684a`, up to `1787820`
 
 The same model read them, and wrote none but the restored ones above. Changes that only rename were filtered out by a script, and not read.
 
