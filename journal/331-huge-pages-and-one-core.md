@@ -39,3 +39,16 @@ On 12 quiet cores with a real disk, `tenfold --rate 615 --jobs 6150 --map-s 1 --
 | Pinned | 204 ms | 412 ms | 302 ms | 0 | 8.1 |
 
 It is off where a reducer has two cores or more. We did not measure there, nor on separate machines, where the network's work also wants the core.
+
+## The hold of 300 s failed
+
+`tenfold --rate 615 --jobs 6150 --duration 300`, once, at 833bd51: **30% of the jobs were refused**, 301 submits had no answer, and about 430 jobs a
+second finished, for 11.3 CPU s a million. The largest reducer grew from 484 MB at 20 s to 596 MB. So 615 is not shown, and this run gives no capacity.
+
+It differs from the run above in three ways, which we did not separate:
+
+- The virtual machine waited 754 s for its host's processors, against 7 s. Its p50 rose to seconds in three spells.
+- It has ten times the open jobs, so more of its rows miss the cache.
+- Admission had gained a ceiling (c4f83db). About a sixth of the jobs were refused from the first seconds, also while p50 was 0.24 s.
+
+The next step is that hold on a quiet host, with and without the ceiling.
