@@ -38,3 +38,7 @@ def test_rollouts_with_no_score_are_counted_and_never_scored_as_zero(scores, hea
 def test_bad_scores_are_named(scores, message):
     with pytest.raises(Invalid, match=message):
         summarize_rollouts(scores)
+
+
+def test_a_first_rollout_that_lacks_the_first_metric_does_not_change_which_is_first():
+    assert summarize_rollouts([{"cost": 1}, {"pass": 1, "cost": 2}, None]).unscored == 2

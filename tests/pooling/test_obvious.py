@@ -91,9 +91,9 @@ class Obvious:
     def kept(self):
         deviations = {name: self.rank_deviations(own) for name, own in self.workers.items()}
         limit = max(4.2, 4 * top(list(deviations.values()), len(deviations) // 2 + 1))
-        kept, fence = [0] * self.k, self.fence()
+        kept, fence, enough = [0] * self.k, self.fence(), min(max(math.sqrt(self.k) / 3, 7), 14)
         for name, own in self.workers.items():
-            trust = fade(deviations[name], limit, 1.3) if len(own) >= 14 else 1
+            trust = fade(deviations[name], limit, 1.3) if len(own) >= enough else 1
             if self.workers_vote:
                 trust = min(trust, fade(self.nearest(own), self.level(len(own)), 1.3))
             for shard in set(own) - self.absurd:

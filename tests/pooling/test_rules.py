@@ -26,8 +26,11 @@ def test_the_rule_holds(rule):
 
 
 def no_proof_within_groups(patch):
-    absurd = trust.absurd
-    patch.setattr(trust, "absurd", lambda one: [None] * 3 if one.reports.groups.several else absurd(one))
+    def proof(survey, real=trust.proof):
+        absurd, sharp = real(survey)
+        return [None] * 3 if survey.reports.groups.several else absurd, sharp
+
+    patch.setattr(trust, "proof", proof)
 
 
 def proof_for_one_metric_only(patch):

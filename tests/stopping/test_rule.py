@@ -108,3 +108,9 @@ def test_compare_does_not_count_skipped_shards_as_missing():
     compared = compare_jobs(*old, *closed("new", SPEC))
     assert compared.pairs == 506 and 0.03 < compared.interval[0] < 0.05 < compared.interval[1] < 0.07
     assert "new stopped at 506 of 2,000" in str(compared)
+
+
+def test_a_look_leaves_room_for_unmet_shards_as_large_as_the_declared_cap():
+    spec, small = replace(SPEC, stop=Goal(0.08)), scores(ORDER[:100], X / 10)
+    assert Rule(spec).met_at(small) == 100
+    assert Rule(replace(spec, rollouts_per_shard=1000)).met_at(small) is None

@@ -21,7 +21,7 @@ class Summary(NamedTuple):
 def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> Summary | None:
     """None if no rollout has a score for any metric.
 
-    A rollout is unscored if it has no value for `headline`, by default the first key that a rollout has.
+    A rollout is unscored if it has no value for `headline`, by default the fullest dict's first key.
 
     >>> summarize_rollouts([{"pass": 1, "cost": 2}, None, {"pass": 0, "cost": None}])
     Summary(metrics=('cost', 'pass'), values=(2.0, inf, 1, 0.5, 4.0, 2), unscored=1)
@@ -40,7 +40,7 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     columns = _by_metric(scored)
     if not any(columns.values()):
         return None
-    headlines = columns.get(next(iter(columns)) if headline is None else headline, [])
+    headlines = columns.get(next(iter(max(scored, key=len))) if headline is None else headline, [])
     names = tuple(sorted(columns))
     values = [value for name in names for value in _summarize_metric(name, columns[name])]
     return Summary(names, tuple(values), len(rollouts) - len(headlines))

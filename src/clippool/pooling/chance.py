@@ -11,7 +11,6 @@ from clippool.pooling.reports import TINY, Floats, most
 from clippool.pooling.survey import HERE
 
 Z_975 = 1.959963984540054
-LEAST_TIE = 8
 UNSEEN_ROLLOUTS = 2.0  # where shards tie: 0 passes in 600 is not certainty
 
 
@@ -54,8 +53,6 @@ class Chance:
         for offset in (survey.offset, -survey.offset):
             ties = np.maximum(ties, groups.sum(1.0 * (offset == groups.each(groups.max(offset)))))
         is_tied = (4 * ties >= 3 * groups.counts) & (2 * groups.sum(1.0 * survey.has_claim) < groups.counts)
-        if survey.typical[HERE] > noise:  # a group of a few equal shards ties by chance
-            is_tied &= groups.counts >= LEAST_TIE
         odd = most(survey.root * survey.distance * (self.fit.kept > 0))
         unit = ends[1] - ends[0] if ends else abs(survey.centre) or 1.0
         return is_tied * (min(odd, unit) if odd > noise * survey.cap else unit)

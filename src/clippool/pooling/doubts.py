@@ -11,12 +11,13 @@ from clippool.pooling.proof import EXPLAINED_ERRORS
 from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, Reports, count, total
 from clippool.pooling.suites import ENOUGH_WITNESSES
 from clippool.pooling.survey import ABSURD_N, HERE, ordered
-from clippool.pooling.trust import NEAR
+from clippool.pooling.trust import FAR_MEDIANS, FENCE, NEAR
 
 CLEAR_DEVIATIONS = 4.0
 STANDS_OUT = 7.0  # times the median worker's distance from the median worker
 VAST_ERROR = 100.0  # times a report's distance: no wild rollout explains that
 FAR = 3.0  # typical distances
+GATHERED = 3.0  # times the pairs of far reports that chance gives to one worker
 LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
 
 
@@ -33,7 +34,7 @@ def interval_of(fit: Fit) -> Interval:
     _if_sole_sources_are_broken(interval)
     if fit.judge.survey.is_tested:
         _if_workers_differ(interval)
-        _if_far_set_lies(interval)
+        (_if_far_reports_gather if fit.judge.survey.workers_vote else _if_far_set_lies)(interval)
     return interval
 
 
@@ -170,13 +171,31 @@ def _margin_by_worker(reports: Reports, reading: Reading) -> Floats | None:
     return np.maximum(spread * unit * by_group + shift, reading.margin)
 
 
+def _if_far_reports_gather(interval: Interval) -> None:
+    """Workers that lie on only some shards get votes, and so raise the fence for their own lies.
+
+    Hard tasks scatter. Far reports that share a worker much more often than by chance may all be lies.
+    """
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    if survey.distances[-WITNESSES] <= (level := FENCE * survey.typical[HERE]):
+        return
+    level = max(level, survey.distances[-1 - int(LYING_SHARE * reports.count)])
+    far = (survey.distance > level) & (fit.kept > 0)
+    if reports.groups.several:  # a far group accounts for them, unless it is one worker's word
+        far &= interval.alone | (survey.distance > FAR_MEDIANS * reports.groups.each(fit.judge.medians(HERE)))
+    own, sent = reports.worker_sum(far), reports.sent
+    pairs, share = total(own * (own - 1)), total(own) / reports.count
+    if pairs > GATHERED * share * share * total(sent * (sent - 1)) + 2 * WITNESSES:
+        interval.consider("workers_counted", far, 0.0)
+
+
 def _if_far_set_lies(interval: Interval) -> None:
     """With no workers to test, counted reports past a gap on one side could be hard tasks or lies.
 
     A heavy tail has no gap: more of it lies from L/2 to L than beyond L.
     """
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
-    if survey.workers_vote or survey.distances[-1] <= FAR * survey.typical[HERE]:
+    if survey.distances[-1] <= FAR * survey.typical[HERE]:
         return
     distance = survey.distance
     far = (unexplained(fit) | (survey.error > VAST_ERROR * distance)) & (fit.kept > 0.5)

@@ -237,7 +237,10 @@ class Pairs:
             one_rollout = max(side.width for side in self._sides) or widest or 1
             stderr = math.hypot(stderr, TIE_ROLLOUTS * one_rollout * float((shares / sizes).mean()))
         degrees = 1 / float(shares @ shares) - max(len(np.unique(group[~alone])), 1)
-        return _Reading(mean, stderr, float(t_975(degrees)) * stderr, shares * residuals)
+        # As within a job: a sum that one pair dominates is skewed.
+        tails = 2 * max(float(terms.max() - 9 * terms.mean()), 0.0)
+        margin = float(t_975(degrees)) * math.sqrt(stderr * stderr + tails)
+        return _Reading(mean, stderr, margin, shares * residuals)
 
     def _with_missing(self, groups: Sequence[int]) -> tuple[float, float]:
         """The least and the most that the difference can be, whatever is missing would have scored."""

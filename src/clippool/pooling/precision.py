@@ -9,7 +9,7 @@ import math
 
 import numpy as np
 
-from clippool.pooling.reports import HUGE, TINY, WITNESSES, Floats, count, total
+from clippool.pooling.reports import HUGE, TINY, Floats, count, total
 from clippool.pooling.survey import Survey, fade, largest, ordered
 from clippool.pooling.trust import Judge
 
@@ -24,15 +24,8 @@ SKEW_CHANCE, SKEW_SLOPE, SKEW_CLEAR = 1.35, 1.75, 4.0
 MAX_STRIDE, PATTERN_CHANCE = 32, 0.3
 
 
-def _sharp(judge: Judge, side: int) -> float:
-    """The precision per rollout that 4% of the reports reach. Absurd ones go to the bottom."""
-    claimed, found = judge.survey.claimed, judge.absurd[side]
-    rank = min(WITNESSES + claimed // 24, claimed // 2 + 1) - 2 * side
-    return largest(judge.survey.claims, rank + (0 if found is None else count(found)))
-
-
 def precision_cap(judge: Judge, side: int) -> float:
-    return HEADROOM * min(_sharp(judge, side), 1e100)
+    return HEADROOM * min(judge.sharp[side], 1e100)
 
 
 def clipped(judge: Judge, side: int) -> Floats:
@@ -51,7 +44,7 @@ def may_help(judge: Judge, side: int) -> bool:
     if k < MIN_REPORTS or judge.reports.count - claimed - side > MAX_NO_SPREAD * k:
         return False
     noisy = largest(claims, claimed - claimed * NOISIEST // 100 + side)
-    return _sharp(judge, side) > CHANCE_SPREAD * noisy
+    return judge.sharp[side] > CHANCE_SPREAD * noisy
 
 
 def max_gap(judge: Judge, side: int) -> float:

@@ -3,7 +3,17 @@
 import numpy as np
 
 from clippool.pooling.reports import HUGE, WITNESSES, Mask, count, most
-from clippool.pooling.survey import ABSURD_N, HERE, LENIENT, SIDES, STRICT, Survey, largest, ordered
+from clippool.pooling.survey import (
+    ABSURD_N,
+    HERE,
+    LENIENT,
+    MIN_WORKERS,
+    SIDES,
+    STRICT,
+    Survey,
+    largest,
+    ordered,
+)
 
 ABSURD = 1e5  # times the usual precision per rollout, or the usual size of a score
 LUCK = np.array([1, 1, 1e5, 10, 1])  # by n: two or three rollouts can agree closely by chance
@@ -21,8 +31,8 @@ def _spread(survey: Survey, side: int) -> float:
     return max(typical, ends[1] - ends[0]) if ends and is_tied else typical
 
 
-def absurd_claims(survey: Survey) -> list[Mask | None]:
-    """For each side, the precisions far above the median that no ordinary workers share. None for none."""
+def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]:
+    """For each side, the precisions far above the median, and those that no ordinary workers share."""
     reports, changes = survey.reports, survey.changes
     claims = survey.claims if changes == 1 else ordered(survey.claim[survey.reference])
     claimed = survey.claimed if changes == 1 else count(claims)
@@ -36,7 +46,7 @@ def absurd_claims(survey: Survey) -> list[Mask | None]:
             if 2 * (singles - side) > reports.count + side:
                 limits[side] = min(limits[side], ABSURD / _spread(survey, -side) ** 2)
     if largest(survey.claims, 1) <= limits[STRICT]:
-        return [None] * 3
+        return [None] * 3, [None] * 3
     at = (survey.claim > limits[STRICT]).nonzero()[0]
     x, n, claim, worker = reports.x[at], reports.n[at], survey.claim[at], reports.worker[at]
     # A score that is nearly 0 or 1 may have a spread as tiny as its distance from there.
@@ -70,7 +80,7 @@ def absurd_claims(survey: Survey) -> list[Mask | None]:
     found = (
         [among(limits[HERE], limits[HERE])] * 3 if is_clear else [among(limits[s], limits[-s]) for s in SIDES]
     )
-    return [unless_shared(side) for side in SIDES]
+    return [own[0] for own in found], [unless_shared(side) for side in SIDES]
 
 
 def absurd_values(survey: Survey, side: int) -> Mask | None:
@@ -92,17 +102,39 @@ def absurd_sizes(survey: Survey) -> Mask | None:
     return rollouts > limit
 
 
-def absurd(survey: Survey) -> list[Mask | None]:
-    """For each side."""
+def proof(survey: Survey) -> tuple[list[Mask | None], list[float]]:
+    """For each side, the absurd reports (None for none), and the sharpest claim that is borne out."""
     if survey.settings.own_scores:
-        return [None] * 3
-    found = absurd_claims(survey)
+        return [None] * 3, _sharp(survey, [None] * 3)
+    vast, claims = absurd_claims(survey)
+    found = claims
     if absurd_values(survey, STRICT) is not None:  # no other side finds more
         found = [_either(found[side], absurd_values(survey, side)) for side in SIDES]
     if (sizes := absurd_sizes(survey)) is not None:
         is_shown = [survey.reports.count - side >= MIN_SIZES for side in SIDES]
         found = [_either(found[side], sizes if is_shown[side] else None) for side in SIDES]
-    return found
+    # A vast claim that is shared keeps its score, but says no more than a claim of no spread does.
+    return found, _sharp(survey, vast if found is claims else list(map(_either, found, vast)))
+
+
+def _sharp(survey: Survey, ignored: list[Mask | None]) -> list[float]:
+    """The precision per rollout that 4% of the reports reach, and three workers. At least the median."""
+    reports, middle = survey.reports, survey.claimed // 2 + 1
+    rank, sharp, shown, last = min(WITNESSES + survey.claimed // 24, middle), [], None, None
+    for side in SIDES:
+        own = ignored[side]
+        passed = (0 if own is None else count(own)) - 2 * side
+        level = largest(survey.claims, rank + passed)
+        # In the usual job no two workers have enough reports to fill that rank.
+        if rank <= 2 * (reports.most_sent + 2) and level and reports.senders - side >= MIN_WORKERS:
+            if shown is None or own is not last:
+                shown, last = (
+                    ordered(reports.worker_max(survey.claim if own is None else survey.claim * ~own)),
+                    own,
+                )
+            level = min(level, max(largest(shown, WITNESSES - side), largest(survey.claims, middle + passed)))
+        sharp += [level]
+    return sharp
 
 
 def _either(first: Mask | None, second: Mask | None) -> Mask | None:

@@ -9,7 +9,7 @@ from functools import cached_property
 
 import numpy as np
 
-from clippool.pooling.proof import EXPLAINED_ERRORS, absurd
+from clippool.pooling.proof import EXPLAINED_ERRORS, proof
 from clippool.pooling.reports import HUGE, WITNESSES, Floats, count, most
 from clippool.pooling.survey import SIDES, STRICT, Survey, fade, largest, ordered
 
@@ -19,7 +19,8 @@ FENCE_END, TRUST_END = 2.0, 1.3
 CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
 FAR_GROUP, FAR_MEDIANS = 20, 3.0  # its least size, and how far out a usual report of it lies
 TIED_ROLLOUTS, SMALL_JOB = 4.0, 1000
-LEAN_DEVIATIONS, LEAN_MEDIANS, LEAN_REPORTS = 4.2, 4.0, 14
+LEAN_DEVIATIONS, LEAN_MEDIANS = 4.2, 4.0
+LEAN_LEAST, LEAN_REPORTS = 7, 14  # the test has no power below the first, and always applies from the second
 
 
 class Judge:
@@ -27,7 +28,7 @@ class Judge:
 
     def __init__(self, survey: Survey) -> None:
         self.survey, self.reports = survey, survey.reports
-        self.absurd = absurd(survey)
+        self.absurd, self.sharp = proof(survey)
         self._farthest: dict[int, Floats] = {}
         self.liars = [0, 0, 0]
         if survey.workers_vote:
@@ -101,7 +102,7 @@ class Judge:
             # Two suffice where they are busy, or most of a declared group.
             common = largest(survey.distances, WITNESSES + self.reports.count // 100 - side)
             if groups.several:
-                common = max(common, most(self._medians(side)))
+                common = max(common, most(self.medians(side)))
             third = max(third, min(second, WITNESSES * (common + side * survey.drift)))
         return max(self.fence[side], VOTES * third)
 
@@ -111,7 +112,7 @@ class Judge:
         order, group = distance.argsort(), groups.present.astype(np.min_scalar_type(groups.present[-1]))
         return distance[order[groups.each(group)[order].argsort(kind="stable")]]
 
-    def _medians(self, side: int) -> Floats:
+    def medians(self, side: int) -> Floats:
         """Of each group's distances."""
         counts = self.reports.groups.counts
         ranks = counts // 2 + 1 - side
@@ -127,7 +128,7 @@ class Judge:
             or survey.settings.assignment == "random"
         ):
             return -HUGE
-        medians = self._medians(side) + side * survey.drift
+        medians = self.medians(side) + side * survey.drift
         is_far = (medians > NEAR * survey.typical[-side]) & (groups.counts + side >= FAR_GROUP)
         is_usual = survey.distance - side * survey.drift <= groups.each(
             np.where(is_far, FAR_MEDIANS * medians, -HUGE)
@@ -173,7 +174,10 @@ class Judge:
     def leaning(self, side: int, is_touched: bool) -> Floats:
         """A rank-sum test, which holds for any scores. With many reports, a small shift shows."""
         survey, sent, workers = self.survey, self.reports.sent, self.reports.senders
-        if not survey.is_tested or self.reports.most_sent + is_touched < LEAN_REPORTS:
+        # Ranking is dear, and fewer of k reports than a third of its root hardly move the mean.
+        most_sent, k = self.reports.most_sent + is_touched, self.reports.count + side
+        enough = LEAN_REPORTS if k > 9 * LEAN_REPORTS**2 else max(math.sqrt(k) / 3, LEAN_LEAST)
+        if not survey.is_tested or most_sent < enough:
             return 1.0
         reference = len(survey.ascending)
         slack = 2 * survey.changes / max(reference - survey.changes, 1)  # of any rank on a neighbour
@@ -183,7 +187,7 @@ class Judge:
             lean = self._lean + way * (slack + 2 * touched / np.maximum(sent, 1))
             return lean * np.sqrt(3 / (1 / own + 1 / max(reference + way * survey.changes, 1)))
 
-        z = deviations(-side, is_touched) * (sent - side * is_touched >= LEAN_REPORTS)
+        z = deviations(-side, is_touched) * (sent - side * is_touched >= enough)
         if most(z) <= LEAN_DEVIATIONS:
             return 1.0
         # Workers that all differ accuse nobody.

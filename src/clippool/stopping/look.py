@@ -153,6 +153,9 @@ class Look:
     def _widened(self, mean: float, stderr: float, interval: Ends, ends: Ends, side: Side, x: Floats) -> Ends:
         """`x` is each shard's score or difference."""
         shards = len(self.scores.shard) if len(self.shards) < self._spec.shards else math.inf
+        if self._spec.weighting != "shards":  # a task not yet met may weigh as much as any that is known of
+            sizes = [own.size.max() for own in (side, self._baseline) if own]
+            shards *= side.size[self.scores.shard].mean() / (self._spec.rollouts_per_shard or max(sizes))
         return widened(mean, stderr, interval, ends, self._z, shards, self._if_some_lie(side, x))
 
     def _if_some_lie(self, side: Side, x: Floats) -> Ends:
