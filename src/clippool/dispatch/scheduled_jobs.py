@@ -28,7 +28,7 @@ from clippool.reducer.process import Reducer
 STORE_PREFIX = "scheduling/"
 OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 MAX_ANNOUNCED_JOBS = 200  # in one call
-MAX_LOOKS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
+MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
 
@@ -178,7 +178,7 @@ class ScheduledJobs:
         be left out of the result.
         """
         key, shards = key_of(job), (await self._jobs.find(job)).spec.shards
-        for tries_left in reversed(range(MAX_LOOKS)):
+        for tries_left in reversed(range(MAX_READS)):
             if isinstance(found := await self._jobs.look(key, "reports"), Closed):
                 raise Conflict(f"job {job} is closed")
             answer = found

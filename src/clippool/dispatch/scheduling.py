@@ -28,7 +28,8 @@ RETRY_S = 0.02
 GATHER_S_PER_TELL, MAX_GATHER_S = 0.002, 0.01
 MAX_TURN_S = 0.005
 MAX_BATCH_TELLS = 100
-TELLS_TIMEOUT_S = 5.0  # a dead reducer is noticed sooner, and a repeat would be dealt shards twice
+# Long, because a repeated message would be dealt shards twice. Heartbeats find a dead reducer sooner.
+TELLS_TIMEOUT_S = 5.0
 MAX_QUEUED_BYTES = 8 * 2**20
 LOOK_BACK_MS = 7 * 86_400_000  # before a verdict, for closed jobs that counted the worker
 
@@ -206,7 +207,11 @@ class Scheduling:
         return answer
 
     async def _pass_on(self, reducer: str, body: bytes, team: str | None) -> bytes:
-        """This reducer's own workers queue too. Or, under load, all others would seem lost."""
+        """Queue a worker's message for its scheduler, even if that is in this process.
+
+        If local messages skipped the queue, under load they would crowd out the other reducers' workers,
+        which would then seem lost.
+        """
         if self._queued_bytes > MAX_QUEUED_BYTES:
             raise Overloaded("too many workers' messages are waiting for their scheduler")
         if reducer not in self._queues:

@@ -140,7 +140,10 @@ def _span(
     losing, regained = trust.low - trust.if_losing, trust.if_touched - trust.high
 
     def sure(weights: Floats, at_most: Floats) -> Floats:
-        """What remains in each group, whichever report changes. A gainer loses no more than a loser."""
+        """The least weight that each group keeps, whichever report changes.
+
+        The worker that gains the report can lose no more trust than the one that loses it.
+        """
         at_risk = 2 * most(losing * reports.worker_sum(at_most))
         if groups.several:
             at_risk = np.minimum(at_risk, groups.sum(reports.each(losing) * at_most))

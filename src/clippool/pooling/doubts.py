@@ -71,7 +71,11 @@ def _if_size_follows_score(interval: Interval) -> None:
 
 
 def _if_excused_are_broken(interval: Interval) -> None:
-    """Shard ids prove nothing. A group does, unless few workers bear it out or there are liars about."""
+    """Add the reading in which the workers that step 5 excused are broken after all.
+
+    It always applies to those that shard ids excused. It applies to those that a declared group excused
+    only if the group has few workers, or the job has liars.
+    """
     fit, judge, reports = interval.fit, interval.fit.judge, interval.fit.judge.reports
     if fit.kept is fit.kept_alone and not judge.liars[HERE]:
         return

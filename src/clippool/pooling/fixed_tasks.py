@@ -18,7 +18,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     errors = share * chance.parts * survey.error / survey.root
     variance, claims = total(errors * errors), survey.claimed
     if claims < reports.count:
-        # Several rollouts that all pass or all fail show no noise. Any other shard just does not say.
+        # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
         is_silent = ~survey.has_claim & ((reports.n < 2) | ((reports.x != 0) & (reports.x != 1)))
         terms = share * chance.terms * is_silent
         variance, claims = variance + total(terms * terms), claims + count(is_silent)

@@ -59,7 +59,7 @@ def accused(interval: Interval) -> Mask:
         is_clear = (sent > 2) | (sent == 2) & (distance > OUTLYING * survey.typical[HERE])
         if "workers_differ" in interval.doubts and survey.settings.assignment == "unknown":
             is_clear &= (sent >= FEW_REPORTS) | (distance > fit.judge.fence[HERE])
-    # A few of a suite's workers may have missed its pattern.
+    # If far more reports were excused than convicted, the rest may be of that suite too: ask for more.
     if fit.kept is not fit.kept_alone and count(fit.kept > fit.kept_alone) > 2 * len(at):
         is_clear &= (sent >= FEW_REPORTS) | (distance > fit.judge.suite_fence(HERE))
     convicted[at] = is_clear

@@ -64,7 +64,8 @@ def followed(survey: Survey, weights: Floats, claim: Floats, gap: float) -> floa
     precise = weights * claim
     precision, skew = total(precise), _skew(survey, kept)
     error_p = min(1 / math.sqrt(precision), error_n)
-    # Scatter that the claims do not account for lies between tasks. P pays for it, as it rests on fewer.
+    # Scatter that the claims do not account for is variance between tasks. It adds more to P's error than
+    # to N's, since P puts its weight on fewer shards.
     residual = survey.offset - total(precise * survey.offset) / precision
     noise = np.square(survey.error / survey.root) * (1 + 2 / np.maximum(survey.reports.n - 3, 1))
     scatter, expected = (

@@ -56,7 +56,10 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
     claims_made = reports.worker_sum(survey.has_claim | is_single)
 
     def among(limit: float, opposite: float) -> tuple[Mask, int, int, int]:
-        """With how many might be, how many ordinary workers share them, and how many are lone reports."""
+        """The claims past `limit`, and three counts of those past `opposite`.
+
+        The counts are of the claims, their ordinary workers, and those that are a worker's only report.
+        """
         is_absurd, possible = np.zeros(reports.count, bool), worker[excess > opposite]
         is_absurd[at] = excess > limit
         is_ordinary = 2 * np.bincount(worker, claim > limit)[possible] <= claims_made[possible]

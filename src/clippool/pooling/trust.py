@@ -99,7 +99,7 @@ class Judge:
         ascending = ordered(farthest if groups.several else farthest * self.reports.workers.named)
         second, third = (largest(ascending, rank - side) + side * survey.drift for rank in (2, WITNESSES))
         if VOTES * second > self.fence[side] and (groups.several or survey.changes > 1):
-            # Two suffice where they are busy, or most of a declared group.
+            # Two witnesses are enough if they sent many far reports, or most of a declared group.
             common = largest(survey.distances, WITNESSES + self.reports.count // 100 - side)
             if groups.several:
                 common = max(common, most(self.medians(side)))
@@ -174,7 +174,7 @@ class Judge:
     def leaning(self, side: int, is_touched: bool) -> Floats:
         """A rank-sum test, which holds for any scores. With many reports, a small shift shows."""
         survey, sent, workers = self.survey, self.reports.sent, self.reports.senders
-        # Ranking is dear, and fewer of k reports than a third of its root hardly move the mean.
+        # Ranking is slow, so skip it if every worker has too few of the k reports to move the mean much.
         most_sent, k = self.reports.most_sent + is_touched, self.reports.count + side
         enough = LEAN_REPORTS if k > 9 * LEAN_REPORTS**2 else max(math.sqrt(k) / 3, LEAN_LEAST)
         if not survey.is_tested or most_sent < enough:
@@ -190,6 +190,6 @@ class Judge:
         z = deviations(-side, is_touched) * (sent - side * is_touched >= enough)
         if most(z) <= LEAN_DEVIATIONS:
             return 1.0
-        # Workers that all differ accuse nobody.
+        # Raise the limit with the median deviation, so that nobody is cut when all workers differ.
         usual = largest(ordered(deviations(side, 0) * (sent > 0)), workers // 2 + 1 - 2 * side)
         return fade(z, max(LEAN_DEVIATIONS, LEAN_MEDIANS * usual), TRUST_END)

@@ -10,7 +10,7 @@ from clippool.model.spec import Spec, key_of
 from clippool.scheduler.outbox import ShardReport
 from clippool.stopping import Advice, Rule, Scores
 
-# Between two readings, which pool on the event loop.
+# The pause between two calls of the stopping rule, which blocks the event loop while it pools.
 MIN_REST_S, REST_S_PER_VALUE = 0.05, 2e-5
 
 

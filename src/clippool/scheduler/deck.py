@@ -22,7 +22,7 @@ class Deck:
         for look, shards in enumerate(np.split(order_of(spec), self._looks[:-1])):
             look_of[shards] = look
             pile = shards[undealt[shards]]
-            if is_taken_over:  # a shard that runs on a worker not yet heard from is among the first
+            if is_taken_over:  # start midway: the first shards may be running on workers not yet heard from
                 pile = np.roll(pile, len(pile) // 2)
             self._piles.append(array("I", pile[::-1].astype(np.uint32).tobytes()))
         self._look_of = look_of.tobytes()

@@ -27,7 +27,7 @@ class Lateness:
         self._mean_s = 0.0
 
     def note(self, attempt: Attempt, now: float) -> None:
-        """The cap keeps a few slow links from counting for much, and lifts once most news is late."""
+        """Average in how late this news is. A cap limits a few slow links, and rises with the average."""
         late_s = min(max(now - attempt.heard_at - attempt.beat_s, 0), max(MAX_BEAT_S / 2, 2 * self._mean_s))
         self._mean_s += (late_s - self._mean_s) / LATENESS_BEATS
 

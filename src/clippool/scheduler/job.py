@@ -129,7 +129,7 @@ class TaskJob:
             return True
         if any(attempt.worker is worker for attempt in shard.live):
             return False
-        if self._hedges:  # the reputation test never sees who ran a backup, so only trusted workers do
+        if self._hedges:  # backups escape the reputation test, so only trusted workers run them
             return not (worker.overtaken or worker.is_hasty or worker.is_suspect)
         if worker.is_slow and all(attempt.worker.is_slow for attempt in shard.live):
             return False  # slow workers lose their races together, and would come back to share a shard

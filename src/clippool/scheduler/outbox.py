@@ -86,7 +86,11 @@ class JobOutbox:
             self._failure_bytes += added_bytes
 
     def note_code(self, code: str, worker: str) -> None:
-        """While all agree only the first is noted, which a later scheduler's note can then differ from."""
+        """Record which version of the task's code a worker ran.
+
+        While all agree, only the first worker is noted. That is enough for a later scheduler's note to
+        show a difference.
+        """
         workers = self._code_of.get(code)
         if workers is None:
             self._code_of[code] = {worker: None}

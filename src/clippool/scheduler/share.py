@@ -103,7 +103,7 @@ class Shares:
         return 2 * self._as_fast(member, fleet) >= max(self._most_workers, fleet.workers, 2) - 1
 
     def _keeps_vouched_speed(self, worker: Worker, member: Member) -> bool:
-        """This lets it go on while the others are busy with other jobs, and under a new scheduler."""
+        """Whether it runs at the speed that was last vouched for, so that it need not wait for others."""
         if worker.vouched_s < INSTANT_S:
             return False
         if not member.shard_s:

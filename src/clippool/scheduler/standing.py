@@ -13,7 +13,8 @@ from clippool.scheduler.fleet import Eligibility, Fleet, Worker
 from clippool.scheduler.probation import Probation
 from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
 
-RECORD_SHARDS = 50  # by then a tenth of a fleet that is half a deviation off is alarming
+# Enough shards to raise the alarm if a tenth of the workers score half a standard deviation off.
+RECORD_SHARDS = 50
 MAX_STORED_WORKERS = 2_000
 
 _Records = dict[
@@ -102,7 +103,7 @@ class Standings:
     def restore(self, records: bytes) -> None:
         try:
             decoded = msgspec.msgpack.decode(records, type=_Records)
-        except msgspec.DecodeError:  # they only save time
+        except msgspec.DecodeError:  # safe to drop: the evidence builds up again
             return
         for name, (shards, failures, vouched_s, evidence) in decoded.items():
             worker = self._fleet.named(name)

@@ -27,7 +27,7 @@ _ROW = np.dtype(
 
 
 def check_baseline(spec: Spec, baseline: Job) -> Result:
-    """Gives its result, or refuses a job that could not be paired with it shard by shard."""
+    """Return the baseline's result. Raises if the job could not be paired with it shard by shard."""
     old, result = baseline.spec, baseline.result
     if not result or baseline.status != "final":
         why = f"is {baseline.status}, and a baseline must be final"

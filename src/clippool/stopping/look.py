@@ -15,7 +15,7 @@ from clippool.model.stop import Outcome
 from clippool.pooling import arguments_of, pool_counted
 from clippool.pooling.pairs import Paired, Pairs, Side, Strata
 from clippool.stopping.baseline import side_of
-from clippool.stopping.order import QUORUM, Z_95
+from clippool.stopping.order import MIN_LOOK_COVERAGE, Z_95
 
 Ints = NDArray[np.int64]
 Ends = tuple[float, float]
@@ -81,7 +81,7 @@ class Look:
     @property
     def is_met(self) -> bool:
         coverages = metric_coverages(self.scores.values[:, :, 2], self.scores.unscored, len(self.shards))
-        return min(coverages) >= max(self._spec.min_coverage, QUORUM) and self.outcome != "unmet"
+        return min(coverages) >= max(self._spec.min_coverage, MIN_LOOK_COVERAGE) and self.outcome != "unmet"
 
     @property
     def outcome(self) -> Outcome:
@@ -185,7 +185,7 @@ class Look:
 def widened(
     mean: float, stderr: float, interval: Ends, ends: Ends, z: float, shards: float, lies: Ends = (0.0, 0.0)
 ) -> Ends:
-    """From 1.96 errors to `z`, with room for a kind of task that so many shards have not met, or for lies.
+    """Widen an interval from 1.96 standard errors to `z`, and for a bias from unseen tasks or from lies.
 
     An interval of hypot(z * stderr, 1.96 * b) holds the truth as often in spite of a bias b.
     """

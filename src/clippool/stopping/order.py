@@ -7,7 +7,7 @@ from clippool.model.spec import Spec
 
 FIRST_LOOK, GROWTH = 100, 1.5
 MAX_LOOK = 20_000  # replicas read a look between their other work
-QUORUM = 0.9  # of a look. Nothing is read from less, whatever `min_coverage` allows
+MIN_LOOK_COVERAGE = 0.9  # no look is read from less, whatever `min_coverage` allows
 Z_95 = 1.96
 # Pocock's z for 1, 2, ... looks: with no true difference, some look passes it in 5% of jobs. From 400,000
 # random walks each. The last look comes 1.11 to 1.67 times after the one before.
@@ -53,5 +53,8 @@ def looks_of(spec: Spec) -> tuple[int, ...]:
 
 
 def z_of(spec: Spec) -> float:
-    """A width depends on the spread and hardly on the mean, so waiting for one adds no errors."""
+    """The standard errors that a look allows. Only a verdict needs more than 1.96, for its repeated tests.
+
+    A width depends on the spread and hardly on the mean, so stopping at one does not bias the interval.
+    """
     return _POCOCK[len(looks_of(spec)) - 1] if spec.stop and spec.stop.baseline else Z_95

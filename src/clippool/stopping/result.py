@@ -41,7 +41,7 @@ def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
 
 
 def earlier_results(spec: Spec, old: Job) -> int:
-    """For a job with `from_job`. Mending a result is no second look, but moving where it ends is."""
+    """How many answers were seen before this `from_job`. One counts if `shards` or `stop` then changed."""
     ends_elsewhere = spec.shards != old.spec.shards or bool(differences(spec, old.spec, ("stop",)))
     return old.spec.earlier_results + (old.status == "final" and ends_elsewhere)
 

@@ -11,9 +11,10 @@ from clippool.model.spec import Spec
 from clippool.pooling.pairs import Side
 from clippool.stopping.baseline import unpacked
 from clippool.stopping.look import Ints, Look, Scores
-from clippool.stopping.order import QUORUM, looks_of, order_of, z_of
+from clippool.stopping.order import MIN_LOOK_COVERAGE, looks_of, order_of, z_of
 
-HOPE = 0.75  # a look is waited for if its first reports meet the goal with this share of its z
+# Dealing pauses at an unfinished look if its reports so far meet the goal with z scaled by this.
+EARLY_Z_SCALE = 0.75
 
 
 class Advice(NamedTuple):
@@ -38,7 +39,9 @@ class Rule:
         is_settled[scores.shard] = is_settled[list(lost)] = True
         for size in self.looks[:-1]:
             settled = self.order[:size][is_settled[self.order[:size]]]
-            if len(settled) < QUORUM * size or (len(settled) < size and self._meets(size, settled, scores)):
+            if len(settled) < MIN_LOOK_COVERAGE * size or (
+                len(settled) < size and self._meets(size, settled, scores)
+            ):
                 return Advice(False, size)
         return Advice(False, self.spec.shards)
 
@@ -53,16 +56,17 @@ class Rule:
         """The looks, short of the whole job, that have enough reports, or would with `spare` more."""
         sizes = np.array(self.looks[:-1], np.int64)
         counts = np.bincount(sizes.searchsorted(places, "right"), minlength=len(self.looks)).cumsum()[:-1]
-        return list(sizes[(counts + spare) / sizes >= max(self.spec.min_coverage, QUORUM)].tolist())
+        needed = max(self.spec.min_coverage, MIN_LOOK_COVERAGE)
+        return list(sizes[(counts + spare) / sizes >= needed].tolist())
 
     def look(
-        self, shards: Ints, scores: Scores, name_of: Callable[[int], str] = str, hope: float = 1.0
+        self, shards: Ints, scores: Scores, name_of: Callable[[int], str] = str, z_scale: float = 1.0
     ) -> Look:
         """At these shards alone."""
         is_in = np.zeros(self.spec.shards, bool)
         is_in[shards] = True
         own = scores.where(is_in[scores.shard])
-        return Look(self.spec, is_in.nonzero()[0], own, self.z * hope, self._baseline, name_of)
+        return Look(self.spec, is_in.nonzero()[0], own, self.z * z_scale, self._baseline, name_of)
 
     @cached_property
     def _baseline(self) -> Side | None:
@@ -73,5 +77,6 @@ class Rule:
         own = scores.where(self.place[scores.shard] < size)
         key, state = (size, len(shards) < size), hash((shards.tobytes(), *(part.tobytes() for part in own)))
         if self._known.get(key, (None,))[0] != state:
-            self._known[key] = state, self.look(shards, own, hope=HOPE if len(shards) < size else 1.0).is_met
+            z_scale = EARLY_Z_SCALE if len(shards) < size else 1.0
+            self._known[key] = state, self.look(shards, own, z_scale=z_scale).is_met
         return self._known[key][1]
