@@ -61,6 +61,7 @@ the farthest tenth count. Letting any far group account for its reports left 87%
 ## Not mended
 
 - **G.** A stopped job's bound assumes that a later look is near this one. Only the range could be proved, and says nothing.
+  **Changed later:** a bound that can be passed breaks promise 4, so a job that stopped early now publishes the range's.
 - **I, J, K,** and B where the lone worker also shifts those scores. They are plausible lies, or follow from rule 4. Room for 1% of
   workers lying, as a look has, would take most of what `interval_these_tasks` gains. I did not measure how much.
 - **L.** No count of `unscored` is right for every choice of first metric, and a reporter never reads the spec. With another key

@@ -94,6 +94,17 @@ def test_the_bound_covers_a_report_that_changes_the_look():
     assert changed >= 15
 
 
+def test_the_bound_holds_when_one_report_makes_the_job_run_on_into_unlike_shards():
+    x = np.random.default_rng(0).beta(4, 4, 2000)
+    x[ORDER[150:]] = 1.0
+    width = np.ptp(Rule(SPEC).look(ORDER[:150], scores(ORDER, x)).interval)
+    spec = replace(SPEC, stop=Goal(width / 2 + 1e-9))
+    before = pool_to_goal(spec, scores(ORDER, x), str)
+    x[ORDER[0]] = 1.0
+    after = pool_to_goal(spec, scores(ORDER, x), str)
+    assert 2 * width < abs(after.estimate - before.estimate) <= before.clip_bound
+
+
 def test_verify_notices_a_stop_that_the_reports_do_not_give():
     job, reports = closed("new", SPEC)
     assert verify(job, reports).matches

@@ -18,10 +18,6 @@ from clippool.stopping.baseline import check_baseline, packed, side_of
 from clippool.stopping.look import Look, Scores
 from clippool.stopping.rule import Rule
 
-# A later look has shards that this one lacks. Its estimate is taken to lie within so many half-widths of
-# this one's, which is four standard errors or more.
-LATER_HALF_WIDTHS = 2.0
-
 Figures = TypeVar("Figures", Result, MetricResult)
 
 
@@ -64,15 +60,17 @@ def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> R
         stop = replace(stop, difference=paired.difference, stderr=paired.stderr, interval=paired.interval)
 
     result, earlier = _widened(look), [one.pooled for one in looks[:-1]]
+    ranges = {name: metric.value_range for name, metric in (spec.metrics or {}).items()}
     metrics = {
         name: _bounded(
             own if at else replace(own, interval=result.interval, doubts=result.doubts),
             [one.metrics[name] for one in earlier],
+            ranges.get(name),
             is_early,
         )
         for at, (name, own) in enumerate(result.metrics.items())
     }
-    result = replace(_bounded(result, earlier, is_early), stop=stop, metrics=metrics)
+    result = replace(_bounded(result, earlier, spec.first_range, is_early), stop=stop, metrics=metrics)
     if not is_early:
         return result
     is_past, has_report = rule.place >= size, np.zeros(spec.shards, bool)
@@ -98,12 +96,19 @@ def _widened(look: Look) -> Result:
     return replace(pooled, interval=interval, interval_with_missing=interval, doubts=doubts)
 
 
-def _bounded(own: Figures, earlier: list[Figures], is_early: bool) -> Figures:
-    """One report can also change the look at which a job stops, and so move its estimate to that look's."""
-    if own.estimate is None or own.interval is None or own.clip_bound is None:
+def _bounded(
+    own: Figures, earlier: list[Figures], value_range: tuple[float, float] | None, is_early: bool
+) -> Figures:
+    """One report can also change the look at which a job stops, and so move its estimate to that look's.
+
+    A later look has shards that never ran, so only the range limits its estimate.
+    """
+    if own.estimate is None or own.clip_bound is None:
         return own
-    reach = max(own.estimate - own.interval[0], own.interval[1] - own.estimate)
-    bound = own.clip_bound + LATER_HALF_WIDTHS * reach * is_early
+    if is_early:
+        reach = max(abs(end - own.estimate) for end in value_range) if value_range else None
+        return replace(own, clip_bound=reach)
+    bound = own.clip_bound
     for other in earlier:
         if other.estimate is not None:
             if other.clip_bound is None:
