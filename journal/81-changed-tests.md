@@ -405,3 +405,14 @@ The same model read them, and wrote none but the restored ones above. Changes th
 
 Running the checker for this reading found a fault: `verify` and the checker took a result's `rollouts_run` for a pooled figure, and so failed every
 job with a task. Both now leave it out, as they do the scheduler's other fields.
+
+## The tests that changed after `1787820`, up to `8c9cfbe`
+
+Another model read them, and wrote none. It also read again the changes to `test_so_far.py`, `test_stalled_clients...`, the dashboard's paging
+test, the seeded rule for explanations and the checker's `unused`, and agrees with the verdicts above.
+
+| Change | Verdict |
+|---|---|
+| The seeded oracle accepts a saved report as `unused` | **Weaker, and restored.** The checker ties `unused` to the stop, but the oracle did not: a saved report could be both `missing` and `unused`, even with no goal. `skipped` and `unused` must now be exactly the shards past the stop. 60 seeds pass with `--goals`, and 20 without. With counted shards planted in `unused`, 1 of 12 fails; the old oracle was not run on that plant. |
+| `test_obvious.py` starts the rank test at √k/3 reports, from 7 to 14 | The old expectation was outdated. It follows the rule in `docs/estimator.md`, with the same tolerances. |
+| `test_rules.py` plants its breach in `trust.proof` | As strict: the same breach in the function that replaced `trust.absurd`, and the rule must still fail. |

@@ -157,6 +157,9 @@ class Oracle:
         require(job.status == status, "wrong status", story, f"is {job.status} with {len(counted)} shards")
         require((result.estimate is None) == (status != "final"), "wrong status", story, "and estimate")
         require(set(result.missing) == wanted - counted, "wrong status", story, "missing")
+        past_stop = sorted(set(range(spec.shards)) - wanted)
+        is_split = sorted([*result.skipped, *result.unused]) == past_stop
+        require(is_split, "wrong status", story, "skipped and unused")
         listed = [(one.generation, set(one.shards)) for one in result.redone]
         require(
             listed == list(enumerate((one.shards for one in story.redone), 1)), "changed redo", story, listed
