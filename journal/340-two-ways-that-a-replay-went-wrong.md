@@ -50,3 +50,10 @@ An unreadable result still makes a replay skip its job's records. That takes a s
 | Seeded schedules | 3400 of the 10,000 planned, on three successive commits: 750, 1,250 and 1400. A quarter of the last two sets had goals. One failed, seed 1228 with goals, where the checker did not know that a stopped job explains a late report as `skipped` |
 | The 24 large Spin instances | All hold, and each search was complete. The model is unchanged |
 | `simulate chaos --faults 43 --forge`, at `71ddc3f`, before these fixes | 24,075 jobs, 3 restores and 6 lone disks. None of 42 rules was broken, and no forgery was missed |
+
+## Seed 897: a 410 before the replicas had recovered
+
+Of 10,000 schedules at `dd68bff`, a quarter of them with goals, this one failed. Two of three disks were emptied at once, and only they had had a
+job's reports. That loss is outside the promises. But the two replicas said that they lacked the reports while they still waited for an operator, who
+might have brought a disk back. So the client was told 410 too soon. A replica now says so only once it votes, and the answer until then is 503.
+The seed passes, with the checker unchanged. The other 9,999 were not run again.

@@ -122,7 +122,8 @@ class Answers:
                 if not self._state.closed(key):
                     return None
                 if not (reports := await self._counted(key)):
-                    return Fetched(None)
+                    # Until it has recovered, a disk that an operator brings back may still have them.
+                    return Fetched(None) if self._replica.votes_on(key, self._replica.map.version) else None
                 end = len(reports.rows) if sender == self._peers.name else fetch.start + values.SLICE_BYTES
                 part = Reports(
                     reports.rows[fetch.start : end], {} if fetch.start else reports.names, reports.metrics
