@@ -5,6 +5,8 @@ import asyncio
 from clippool.model.errors import Unavailable
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
+from clippool.protocol.messages import ReadJob
+from clippool.protocol.timing import TICK_S
 from clippool.protocol.values import Search
 from tests.reducer.staging import finish, report, run, submit
 
@@ -61,5 +63,27 @@ def test_an_ended_job_closes_soon_when_each_live_replica_lacks_another_report():
         await world.call(lambda reducer: reducer.jobs.end_map("job", 2), "n1/0")
         closed = await world.call(lambda reducer: reducer.jobs.wait("job", 0.5), "n1/0")
         assert list(closed.counted) == [0, 1]
+
+    run(scenario)
+
+
+def test_with_one_replica_down_a_call_waits_for_a_busy_one_and_asks_it_once():
+    async def scenario(world):
+        await submit(world, "job")
+        world.shut_down(world.machines["n2"])
+        await asyncio.sleep(2)
+        asker, busy = (world.processes[name].reducer.peers for name in ("n0/0", "n1/0"))
+        network, asked = world.processes["n0/0"].network, []
+        send, handle = network.send, busy._handlers[ReadJob]
+        network.send = lambda name, frame: name != "n2/0" and send(name, frame)  # as with no connection
+
+        def handle_late(*request):
+            asked.append(request)
+            asyncio.get_running_loop().call_later(3 * TICK_S, handle, *request)
+
+        busy.handle(ReadJob, handle_late)
+        states = await world.call(lambda reducer: reducer.jobs.look(key_of("job"), "count"), asker.name)
+        assert not isinstance(states, Unavailable)
+        assert (len(states), len(asked)) == (2, 1)
 
     run(scenario)

@@ -114,6 +114,7 @@ class Call:
         lag_s = max(map(self._peers.lag_s, reducers))
         self.silence_s = FAILURE_TIMEOUT_S + self._size_s + 3 * lag_s
         self._give_up_at = self._started_at + CALL_TIMEOUT_S + 2 * self._size_s + 8 * lag_s
+        self._patient_until = self._now() + self.tries * self.silence_s
         self._message = self._request(self.version)
         self.poll = self._peers.poll((), self._message, self._give_up_at - self._now())
         if self._in_turn:
@@ -125,6 +126,12 @@ class Call:
 
     def _must_give_up(self) -> bool:
         return self._now() >= self._give_up_at or has_lost_quorum(self._peers, self.placement.reducers)
+
+    def _is_stuck(self) -> bool:
+        """Whether this try is unlikely to succeed. A busy replica gets time to answer: a new try drops the
+        answers to this one and adds to its queue, so short tries would never end."""
+        is_busy = self._now() < self._patient_until and any(map(self._peers.is_live, self.poll.awaited))
+        return not self.poll.awaited or (self.is_split and not is_busy)
 
     def _has_new_epoch(self) -> bool:
         return self._quorum.maps.current.epoch(self._quorum.placement(self._key)) > self.version
@@ -141,9 +148,7 @@ class Call:
                 self.is_split |= not self._in_turn
             if self.unasked:
                 self.poll.ask(self.unasked.pop(0), self._message)
-            elif not is_answered and (
-                not self.poll.awaited or self.is_split or self._must_give_up() or self._has_new_epoch()
-            ):
+            elif not is_answered and (self._is_stuck() or self._must_give_up() or self._has_new_epoch()):
                 await self._try_again()
 
     async def _try_again(self) -> None:
