@@ -61,6 +61,10 @@ def test_rot_on_every_node_loses_no_job_that_has_a_good_copy(own, backup):
 
 
 def test_a_restore_mends_reports_that_every_node_has_lost(own, backup):
+    segments = [*own.dir.glob("data/*/reducer-0/*/??????????.log")]
+    own.stop(*own.names)
+    own.start(*own.names)
+    eventually(lambda: not any(map(Path.exists, segments)), "the end of the logs' copies of the reports")
     own.stop(*own.names)
     for folder in [*own.dir.glob("data/*/reducer-0/archive/counted")]:
         shutil.rmtree(folder)
