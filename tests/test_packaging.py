@@ -28,7 +28,7 @@ def source(tmp_path):
         ROOT / "src", source / "src", ignore=shutil.ignore_patterns("__pycache__", "*.egg-info", "*.so")
     )
     for path in ROOT.iterdir():
-        if path.is_file():
+        if path.is_file() and path.name != ".git":  # in a worktree, `commit` would follow it to the branch
             shutil.copy(path, source)
     (source / "client").mkdir()
     shutil.copy(ROOT / "client/pyproject.toml", source / "client")
