@@ -154,7 +154,7 @@ class Reducer:
         tasks.every(TICK_S, self._rejoin.recover_all)
         tasks.every(SLOW_TICK_S / 4, archiver.archive_if_due)
         tasks.every(SLOW_TICK_S, archiver.reclaim)
-        tasks.every(SLOW_TICK_S / 2, self._repair_archive)
+        tasks.every(SLOW_TICK_S / 2, self._mover.repair)
         tasks.every(SLOW_TICK_S / 2, self._mover.replan)
         tasks.every(SLOW_TICK_S / 2, self._mover.move)
         tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
@@ -254,10 +254,6 @@ class Reducer:
                 led.append((len(partitions) / PARTITIONS * len(able) / len(placement.reducers), paces))
         usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
         self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led)
-
-    async def _repair_archive(self) -> None:
-        if self._mover.lacks_copies or not self.admission.is_surge:  # a routine comparison can wait
-            await self._mover.repair()
 
     def _worst_delay_s(self) -> float:
         return max(map(self.peers.delay_s, [self.name, *self.peers.siblings]))
