@@ -416,3 +416,9 @@ test, the seeded rule for explanations and the checker's `unused`, and agrees wi
 | The seeded oracle accepts a saved report as `unused` | **Weaker, and restored.** The checker ties `unused` to the stop, but the oracle did not: a saved report could be both `missing` and `unused`, even with no goal. `skipped` and `unused` must now be exactly the shards past the stop. 60 seeds pass with `--goals`, and 20 without. With counted shards planted in `unused`, 1 of 12 fails; the old oracle was not run on that plant. |
 | `test_obvious.py` starts the rank test at √k/3 reports, from 7 to 14 | The old expectation was outdated. It follows the rule in `docs/estimator.md`, with the same tolerances. |
 | `test_rules.py` plants its breach in `trust.proof` | As strict: the same breach in the function that replaced `trust.absurd`, and the rule must still fail. |
+
+## A restore after every node has lost reports
+
+`test_a_restore_mends_reports_that_every_node_has_lost` now restarts once, and waits for the old log segments to go, before it deletes the
+archives. A second reader found it **as strict**. Only the set-up changed, and the test still requires all 299 jobs to lack their reports before the
+restore, so it cannot pass without the loss.
