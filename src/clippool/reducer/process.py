@@ -37,6 +37,7 @@ from clippool.storage.repair import Repair
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
 UPKEEP_S = 10 * SLOW_TICK_S
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
+REPAIR_REST, MAX_REPAIR_REST_S = 3, 1.0  # in a surge, a repair rests this many times as long as it worked
 
 logger = logging.getLogger(__name__)
 
@@ -204,7 +205,11 @@ class Reducer:
     async def _ask_for_repair(self, reducer: str, body: bytes) -> bytes:
         if self.peers.is_lost(reducer):
             raise Unavailable(f"reducer {reducer} is silent")
-        return await self.peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S)
+        asked_at = self._now()
+        answer = await self.peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S)
+        if self.admission.is_surge and not self.replica.abstains:  # getting its vote back cannot wait
+            await asyncio.sleep(min(REPAIR_REST * (self._now() - asked_at), MAX_REPAIR_REST_S))
+        return answer
 
     def _is_on_its_way(self, key: int) -> bool:
         """Whether the archive will get this job. A peer asks only for closed jobs, so pull any that is
