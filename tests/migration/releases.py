@@ -29,7 +29,8 @@ def prefix_of(release):
     folder = Path(tempfile.mkdtemp(prefix=f"clippool-{release}-"))
     atexit.register(shutil.rmtree, folder)
     with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as packed:
-        packed.extractall(folder, filter="data")
+        packed.extraction_filter = getattr(tarfile, "data_filter", None)  # Debian 12's Python has none
+        packed.extractall(folder)
     for source in folder.rglob("*.c"):
         include, module = sysconfig.get_path("include"), source.with_suffix(".so")
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-I", include, source, "-o", module], check=True)

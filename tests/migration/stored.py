@@ -31,7 +31,8 @@ def ledger_keys(cluster):
 
 def unpack(fixture, folder):
     with tarfile.open(Path(__file__).parent.parent / "fixtures" / fixture) as packed:
-        packed.extractall(folder, filter="data")
+        packed.extraction_filter = getattr(tarfile, "data_filter", None)  # Debian 12's Python has none
+        packed.extractall(folder)
 
 
 @contextlib.contextmanager
