@@ -92,12 +92,10 @@ class Operator:
                 partition_map = await read_map(self.ledger)
                 if not partition_map:
                     return "a reducer to start"
-                left = _partitions_on(partition_map, name)
-                return (
-                    f"{left} partitions to move off {name}{_waiting_for(await client.cluster(), name)}"
-                    if left
-                    else None
-                )
+                view = await client.cluster()
+                if left := _partitions_on(partition_map, name):
+                    return f"{left} partitions to move off {name}{_waiting_for(view, name)}"
+                return f"{name} to hear of the move" if view.open_jobs_by_node.get(name) else None
 
             await self._until(drained)
 

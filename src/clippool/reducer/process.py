@@ -302,7 +302,7 @@ class Reducer:
             delay_s=self._meter.lag_s + self.driver.delay_s,
             waiting_for=waiting_for,
             short_of=self.status.short_of() if to_everyone else last.short_of,
-            open_jobs=len(self.state.jobs),
+            open_jobs=len(self.state.jobs) if self.replica.held_partitions else 0,
             pace=self.admission.pace,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)
