@@ -58,4 +58,25 @@ No node logged a traceback. Three things looked like findings, and are not:
 - How many disks held a result when it was first read. It sees only that results outlast the faults.
 - Rare windows. Faults came at fixed times, and none was aimed at a look or a close. [The seeded simulation](171-simulating-the-partitioned-core.md) reaches more.
 - Whether intervals cover the truth, and any speed.
-- Rollback, backups, bit flips, clock skew, five replicas, and held or stopped jobs with a task were not tried.
+- Rollback, backups, bit flips, clock skew, five replicas, a held job that meets its goal, and held or stopped jobs with a task were not tried.
+
+## The repeat, on the frozen `5c81162`
+
+New clusters took four and a half minutes of faults, where eight were planned. Both recorders ran throughout.
+
+| Faults | A | B |
+|---|---|---|
+| Power loss of one node | 4, as before. The partition map changed while the node was away, and another then lost power | 6: as before, and one came back upgraded with an old disk from 0.4.0 |
+| Of two nodes | 1 | 1 |
+| Of all nodes | 4: one 6 s into a recovery, and one with disks at 100 operations a second | The same 4, two of them with mixed releases |
+| A cut one way | 2 | 1 |
+
+| | Jobs | Calls | Saved reports | Rules broken |
+|---|---|---|---|---|
+| A, the checker | 18,195 | 631,828 | 1,834,081 | none |
+| B, the checker | 8,512 | 298,970 | 825,247 | none |
+| A, the second recorder | 1,123 | 74,723 | 4,571,646 | none |
+| B, the second recorder | 1,581 | 63,077 | 3,207,252 | none |
+
+The second recorder had 303 stopped jobs, each verified and carried on, 285 held ones, and 51 of 100,000 shards. None of 12,694 submits
+that got 429 left a trace. No node logged a traceback or needed an operator. `--forge` caught all on A, and on B missed the same 14.
