@@ -45,7 +45,7 @@ A p99 is infinite when over 1% of the jobs not refused went unanswered.
 | C | yes | yes | 0.85 | 80% | infinite | 258 |
 | C | yes | no | 1 | 75% | infinite | 4,010 |
 
-In all but the first two, a process of the load was over 95% busy for some 5 s, so the load calls those runs not valid.
+In all but the first two (the first gave no summary), a process of the load was over 95% busy for some 5 s, so the load calls those runs not valid.
 
 The waiting call is the only change that was measured alone, once on each cluster. Resting and the early read were only run together, and
 never against a run that differed in nothing else. Resting was kept, as it is three lines and the profile points to it. The early read was not.
@@ -58,6 +58,28 @@ a job's work arrives 13 s after it is admitted. So the rule of two thirds stays:
 
 It costs more than a third. A reducer stays 90% busy at half the work, as small messages fill its time, so its measured speed falls with the
 work, and the cut compounds: the rate halved in 35 s, and was still under 0.8 of capacity 20 s after the surge.
+
+## Results
+
+The same clusters, with a surge of 120 s and a node killed for 40 s of it. One run each. The capacity of 260 was found on other machines.
+The first six ran just before 3ccab64, which lets routine repairs go on in a surge. The last two ran on 5c81162, which has it.
+
+| Cluster | Surge | Killed | Finished, of capacity | p99 | Unanswered | Normal after |
+|---|---|---|---|---|---|---|
+| C | 2x | no | 91% | 0.52 s | 1 | 3.7 s |
+| B† | 5x | no | 89.8% | 0.79 s | 62 | 2.6 s |
+| A | 2x | yes | 60% | 0.92 s | 7 | not in 20 s |
+| B | 2x | yes | 57% | 0.98 s | 35 | not in 20 s |
+| A | 5x | yes | 55% | 0.99 s | 24 | not in 20 s |
+| C† | 5x | yes | 59% | 1.19 s | 132 | not in 20 s |
+| B†, 5c81162 | 5x | no | 87% | 0.72 s | 43 | 10.2 s |
+| A, 5c81162 | 5x | yes | 53% | infinite | 771 | not in 20 s |
+
+† A process of the load was too busy, so the run is not valid.
+
+None collapsed, none met every target, and the only gate that failed was that every job is final. On 5c81162 the run with a kill was much worse
+than the same on A before, and B recovered later. The routine repairs may be the cause, but one run each cannot show it. Twice capacity was not
+run on that commit.
 
 ## Wrong guesses
 
