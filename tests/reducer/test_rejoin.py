@@ -310,24 +310,3 @@ def test_a_restart_keeps_the_reports_of_a_job_whose_result_alone_was_copied_to_t
         assert (await world.call(counted, "n0/0")).array["shard"].tolist() == [0]
 
     run(scenario)
-
-
-def test_in_a_surge_a_repair_rests_between_its_calls_and_still_ends():
-    async def scenario(world):
-        async def repair_s():
-            mover, started_at = world.processes["n0/0"].reducer._mover, world.now
-            await world.call(lambda _: repair(mover), "n0/0")
-            assert not mover.lacks_copies
-            return world.now - started_at
-
-        async def repair(mover):
-            mover.want_repair()
-            await mover.repair()
-
-        await finish(world, "job")
-        world.weather.latency_s = 0.01
-        calm_s = await repair_s()
-        world.processes["n0/0"].reducer.admission._surge_left_s = 60
-        assert await repair_s() > 2 * calm_s
-
-    run(scenario)

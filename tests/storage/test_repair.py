@@ -35,7 +35,10 @@ class Replicas:
         return Repair(self.archives[name], self.ask, self.on_their_way.__contains__)
 
     async def copy_reports(self, name, expired_before_ms=0):
-        return await self.repair(name).copy_reports(lambda _: sorted({*"abc"} - {name}), expired_before_ms)
+        mending, holders = self.repair(name), sorted({*"abc"} - {name})
+        waiting = await mending.copy_reports(lambda _: holders, expired_before_ms)
+        await mending.copy_all_late(lambda _: holders)
+        return waiting
 
 
 @pytest.mark.parametrize("ours", [0, 20, 190])
@@ -161,7 +164,7 @@ def test_routine_repairs_take_turns_over_late_reports_and_mend_only_what_lasts(m
         await b.put_late([LateRows.of(key_of(n), 2000 + n, reports_of(n, [9])) for n in range(40)])
         mended = []
         for _ in range(10):
-            await mending.copy_reports(lambda partition: ["b"], 0, is_routine=True)
+            await mending.copy_lasting_late(lambda partition: ["b"])
             mended.append(sum([len((await a.late(key_of(n))).array) == 2 for n in range(40)]))
         assert mended[0] == 0 and 0 < mended[1] <= 10 and mended[-1] == 40
 

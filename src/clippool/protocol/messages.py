@@ -316,6 +316,7 @@ class Heartbeat(Message, tag=26):
     short_of: str | None = None
     open_jobs: int = 0
     pace: Pace | None = None
+    archived: int | None = None  # how many results in this run. None before release 0.5.1
 
 
 class GetMap(Message, tag=27):

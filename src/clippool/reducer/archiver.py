@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from clippool.model.errors import Unavailable
 from clippool.protocol import values
@@ -35,6 +35,8 @@ class Archiver:
         self._writing_since = self._due_at = math.inf
         self.problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
+        # Gets the jobs that were archived without their reports.
+        self.on_bare: Callable[[Iterable[int]], None] = lambda keys: None
 
     def is_backed_up(self) -> bool:
         return self._waiting_bytes() > MAX_UNARCHIVED_BYTES
@@ -74,6 +76,7 @@ class Archiver:
             for keys in self._portions():
                 jobs = [(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys]
                 await self._write(self._archive.put(jobs))
+                self.on_bare(key for key, _, reports in jobs if reports is None)
                 for key in keys:
                     del state.unarchived[key]
             if late:

@@ -1,23 +1,18 @@
-"""Keeps every partition on the reducers that it should have, with its closed jobs and their reports."""
+"""Keeps every partition on the reducers that it should have."""
 
 import logging
-import math
 
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.protocol.layout import next_step, plan, reducers_of, replicas_for, settle
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, node_of
 from clippool.protocol.recovery import DiskHistory
-from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
+from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import Driver
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
-from clippool.storage.repair import Repair
-
-REPAIR_EVERY_S = 20 * SLOW_TICK_S  # a job may open and close while one of its replicas hears nothing
-REPAIR_AGAIN_S = 4 * SLOW_TICK_S  # after a repair that a silent peer cut short
 
 logger = logging.getLogger(__name__)
 
@@ -28,62 +23,23 @@ class Mover:
         driver: Driver,
         history: DiskHistory,
         archiver: Archiver,
-        repair: Repair,
+        catch_up: CatchUp,
         maps: Maps,
         peers: Peers,
         ports: Ports,
         tuning: Tuning,
     ) -> None:
         self._driver, self._replica, self._name, self._history = driver, driver.replica, peers.name, history
-        self._archiver, self._repair, self._maps, self._peers = archiver, repair, maps, peers
-        self._archive, self._clock, self._tuning = ports.archive, ports.clock, tuning
+        self._archiver, self._catch_up, self._maps, self._peers = archiver, catch_up, maps, peers
+        self._archive, self._tuning = ports.archive, tuning
         self._may_have = set(ports.archive.partitions())  # the partitions of which the archive may have jobs
-        self._repair_at, self._dropped_for = -math.inf, 0
-        self._repairs_wanted, self._repairs_done = 1, 0
-        self._archive.on_corrupt = self.want_repair
+        self._dropped_for = 0
 
-    # Closed jobs
-
-    def want_repair(self) -> None:
-        """`lacks_copies` holds until a repair that began after this call has finished."""
-        self._repairs_wanted += 1
-
-    @property
-    def lacks_copies(self) -> bool:
-        return self._repairs_done < self._repairs_wanted
-
-    def expired_before_ms(self) -> int:
-        return self._clock.wall_ns() // 10**6 - int(self._tuning.keep_reports_s * 1000)
-
-    def _holders_of(self, partition: int) -> list[str]:
-        partition_map = self._replica.map
-        placement = partition_map.placement(partition)
-        if self._name not in (*placement.reducers, *placement.target):
-            return []
-        names = [name for slot in placement.slots for name in (slot.reducer, slot.leaver)]
-        return [name for name in names if name not in ("", self._name, *partition_map.given_up)]
-
-    async def repair(self) -> None:
-        if not self.lacks_copies and self._clock.now() < self._repair_at:
-            return
-        wanted, self._repair_at = self._repairs_wanted, self._clock.now() + REPAIR_AGAIN_S
-        held = self._replica.held()
-        self._may_have.update(partition for _, some in held for partition in some)
-        if self._replica.abstains:
-            return  # recovery is copying them
-        shared: dict[str, list[int]] = {}
-        for placement, partitions in held:
-            for name in placement.reducers:
-                if name != self._name and self._peers.is_started(name):
-                    shared.setdefault(name, []).extend(partitions)
-        for name, partitions in shared.items():
-            await self._repair.copy_jobs(name, sorted(partitions))
-        await self._archiver.archive()
-        is_routine = not self.lacks_copies
-        if not await self._repair.copy_reports(
-            self._holders_of, self.expired_before_ms(), is_routine=is_routine
-        ):
-            self._repairs_done, self._repair_at = wanted, self._clock.now() + REPAIR_EVERY_S
+    def note_held(self) -> None:
+        """Call with each new map."""
+        for placement, partitions in self._replica.map.grouped:
+            if placement.kept_since(self._name) is not None:
+                self._may_have.update(partitions)
 
     # Moves
 
@@ -123,8 +79,8 @@ class Mover:
         self._may_have.update(partitions)
         donors = filter(self._peers.is_started, placement.reducers)
         for donor in sorted(donors, key=lambda name: not self._peers.is_able(name, partitions[0])):
-            await self._repair.copy_jobs(donor, partitions)
-            await self._repair.copy_reports(self._holders_of, self.expired_before_ms())
+            await self._catch_up.repair.copy_jobs(donor, partitions)
+            await self._catch_up.copy_reports(with_late=True)
             return
 
     def _stepped(self, latest: PartitionMap, copied: set[int]) -> PartitionMap | None:
@@ -138,7 +94,7 @@ class Mover:
     def _settled(self, latest: PartitionMap) -> PartitionMap | None:
         """The map with this reducer's new slots settled, once it votes in them and has their reports."""
         replica, changes = self._replica, dict[int, Placement]()
-        for placement, partitions in latest.grouped if not self.lacks_copies else ():
+        for placement, partitions in latest.grouped if not self._catch_up.lacks_copies else ():
             if (slot := placement.slot_of(self._name)) and not slot.settled:
                 settled, tenure = settle(placement, self._name), latest.tenure(slot)
                 changes |= {p: settled for p in partitions if replica.recovered.get(p) == tenure}

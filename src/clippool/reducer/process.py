@@ -15,10 +15,11 @@ from clippool.protocol.partitions import PARTITIONS, PartitionMap, partition_of
 from clippool.protocol.replay import replay
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
-from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S, SLOW_TICK_S, TICK_S
+from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.protocol.values import Entry, Reports
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
+from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
@@ -32,12 +33,9 @@ from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.rejoin import Rejoin
 from clippool.reducer.status import Status
 from clippool.reducer.tasks import Tasks
-from clippool.storage.repair import Repair
 
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
 UPKEEP_S = 10 * SLOW_TICK_S
-REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
-REPAIR_REST, MAX_REPAIR_REST_S = 3, 1.0  # in a surge, a repair rests this many times as long as it worked
 
 logger = logging.getLogger(__name__)
 
@@ -80,30 +78,20 @@ class Reducer:
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, peers, ports)
-        self._repair = Repair(ports.archive, self._ask_for_repair, self._is_on_its_way)
+        self._catch_up = catch_up = CatchUp(driver, archiver, peers, ports, tasks, tuning)
         self._rejoin = Rejoin(
-            driver,
-            history,
-            supervision_id,
-            archiver,
-            self._repair,
-            maps,
-            peers,
-            ports,
-            tasks,
-            self._on_recovered,
+            driver, history, supervision_id, archiver, catch_up, maps, peers, ports, tasks, self._on_recovered
         )
-        self._mover = Mover(driver, history, archiver, self._repair, maps, peers, ports, tuning)
+        self._mover = Mover(driver, history, archiver, catch_up, maps, peers, ports, tuning)
         self._meter, self._ticks = Meter(state, ports), 0
         self._heartbeat = Heartbeat(waiting_for="its own start")
         self._lost: set[str] = set()
         self._sweeps = 0
         self._has_peer_changed = False
         self._said_waiting: str | None = None
-        self.status = Status(self.replica, archiver, self._rejoin, self._mover, maps, peers, ports.log)
+        self.status = Status(self.replica, archiver, self._rejoin, catch_up, maps, peers, ports.log)
         self._judge_disk(is_log_whole, misfits)
         maps.on_map.append(self._on_map)
-        peers.handle_extension("repair", self._answer_repair)
 
     def _judge_disk(self, is_log_whole: bool, misfits: set[int]) -> None:
         """Distrust damaged data. A job that fails to replay may fail on every replica, so that blanks only
@@ -155,7 +143,7 @@ class Reducer:
         tasks.every(TICK_S, self._rejoin.recover_all)
         tasks.every(SLOW_TICK_S / 4, archiver.archive_if_due)
         tasks.every(SLOW_TICK_S, archiver.reclaim)
-        tasks.every(SLOW_TICK_S / 2, self._mover.repair)
+        self._catch_up.start(lambda: self.admission.is_surge)
         tasks.every(SLOW_TICK_S / 2, self._mover.replan)
         tasks.every(SLOW_TICK_S / 2, self._mover.move)
         tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
@@ -172,6 +160,7 @@ class Reducer:
     def _on_map(self, partition_map: PartitionMap) -> None:
         self.replica.adopt(partition_map)
         self.ingest.set_map(partition_map)
+        self._mover.note_held()
         shared = [
             p
             for p in partition_map.placements
@@ -199,31 +188,8 @@ class Reducer:
             self.driver.flush_soon()
 
     def _on_recovered(self) -> None:
-        self._mover.want_repair()
+        self._catch_up.on_recovered()
         self._beat(0, to_everyone=True)
-
-    async def _ask_for_repair(self, reducer: str, body: bytes) -> bytes:
-        if self.peers.is_lost(reducer):
-            raise Unavailable(f"reducer {reducer} is silent")
-        asked_at = self._now()
-        answer = await self.peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S)
-        if self.admission.is_surge and not self.replica.abstains:  # getting its vote back cannot wait
-            await asyncio.sleep(min(REPAIR_REST * (self._now() - asked_at), MAX_REPAIR_REST_S))
-        return answer
-
-    def _is_on_its_way(self, key: int) -> bool:
-        """Whether the archive will get this job. A peer asks only for closed jobs, so pull any that is
-        open."""
-        if key in self.state.jobs:
-            self.replica.out.wanted.add(key)
-            self.driver.flush_soon()
-        return key in self.state.jobs or key in self.state.unarchived
-
-    async def _answer_repair(self, body: bytes) -> bytes:
-        if not self.replica.has_claimed:
-            raise Unavailable("this reducer is starting")
-        await self.archiver.archive_unless_stuck()
-        return await self._repair.answer(body)
 
     # Periodic work
 
@@ -235,9 +201,7 @@ class Reducer:
         self._beat(lag_s, to_everyone=is_slow)
         self.ingest.tick()
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
-        # A peer is back, and this reducer may have missed whole jobs.
-        if self._lost - lost and self.replica.has_claimed:
-            self._mover.want_repair()
+        self._catch_up.tick(lost)
         is_cut_off = self.status.check_links()
         if lag_s > SLOW_TICK_S / 2 or lost - self._lost or (lost and is_cut_off):
             self.state.disturbance.at = now
@@ -286,7 +250,7 @@ class Reducer:
         await self.archiver.log_ages()
         self.status.check_disk(self.tuning.min_free_disk_bytes)
         with suppress(OSError):
-            await self.ports.archive.expire(self._mover.expired_before_ms())
+            await self.ports.archive.expire(self._catch_up.expired_before_ms())
 
     def _beat(self, lag_s: float, *, to_everyone: bool) -> None:
         replica, last = self.replica, self._heartbeat
@@ -304,5 +268,6 @@ class Reducer:
             short_of=self.status.short_of() if to_everyone else last.short_of,
             open_jobs=len(self.state.jobs) if self.replica.held_partitions else 0,
             pace=self.admission.pace,
+            archived=self.ports.archive.added,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

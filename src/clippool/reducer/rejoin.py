@@ -13,12 +13,12 @@ from clippool.protocol.recovery import Disk, DiskHistory, Readiness, donors, jud
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
 from clippool.protocol.values import Unreadable
 from clippool.reducer.archiver import Archiver
+from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import Driver
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
-from clippool.storage.repair import Repair
 
 DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
 
@@ -32,7 +32,7 @@ class Rejoin:
         history: DiskHistory,
         supervision_id: str,
         archiver: Archiver,
-        repair: Repair,
+        catch_up: CatchUp,
         maps: Maps,
         peers: Peers,
         ports: Ports,
@@ -40,12 +40,8 @@ class Rejoin:
         on_recovered: Callable[[], None],
     ) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
-        self._history, self._supervision_id, self._archiver, self._repair = (
-            history,
-            supervision_id,
-            archiver,
-            repair,
-        )
+        self._history, self._supervision_id, self._archiver = history, supervision_id, archiver
+        self._repair, self._pacer = catch_up.repair, catch_up.pacer
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
         self._failed_donors: set[str] = set()  # those whose last copy failed
@@ -139,6 +135,8 @@ class Rejoin:
             self._reasons[placement] = self._reason(placement, verdicts[0], probed)
             return
         self._reasons.pop(placement, None)
+        # A replay repeats late reports. Archive them first, and the copy from a donor drops the repeats.
+        await self._archiver.archive()
         probed = await self._copy_from_enough(placement, partitions, probed)
         # Probe again: a donor that restarted meanwhile may have sent data from another disk.
         again = await self._probe(probed, partitions)
@@ -193,6 +191,7 @@ class Rejoin:
                 raise Unavailable(f"reducer {donor} did not give its open jobs")
             receiver.take(donation, self._ports.clock.now())
             await self._driver.durable()
+            await self._pacer.rest(donor, 0 if receiver.is_done else 1)
 
     async def _finish(self, placement: Placement, partitions: list[int], epoch: int, tenure: int) -> None:
         replica, wanted, now = self._replica, set(partitions), self._ports.clock.now()

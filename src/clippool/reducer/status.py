@@ -7,9 +7,9 @@ from clippool.protocol.messages import Heartbeat
 from clippool.protocol.partitions import PARTITIONS, node_of
 from clippool.protocol.replica import Replica
 from clippool.reducer.archiver import Archiver
+from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES
 from clippool.reducer.maps import Maps
-from clippool.reducer.mover import Mover
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Log
 from clippool.reducer.rejoin import Rejoin
@@ -21,12 +21,12 @@ class Status:
         replica: Replica,
         archiver: Archiver,
         rejoin: Rejoin,
-        mover: Mover,
+        catch_up: CatchUp,
         maps: Maps,
         peers: Peers,
         log: Log,
     ) -> None:
-        self._replica, self._archiver, self._rejoin, self._mover = replica, archiver, rejoin, mover
+        self._replica, self._archiver, self._rejoin, self._catch_up = replica, archiver, rejoin, catch_up
         self._maps, self._peers, self._log = maps, peers, log
         self.preparing: str | None = None  # what the reducer's `prepare` waits for
         self._cut_off_from: str | None = "its own start"
@@ -77,7 +77,7 @@ class Status:
             return reason
         if self._log.oldest_segment < self._archiver.first_sound_segment:
             return "its damaged log to be rewritten"
-        if self._mover.lacks_copies:
+        if self._catch_up.lacks_copies:
             return "copies of the reports of closed jobs"
         return self._waiting_to_leave(self._replica.name)
 

@@ -227,6 +227,23 @@ class Archive:
             return self._late.digests
         return self._counted.store.index if kind == "counted" else self._results.store.index
 
+    def needs(self, kind: Kind, key: int) -> bool:
+        """Whether no good copy is known to be here."""
+        return self._results.needs(key) if kind == "results" else self.index(kind).get(key) is None
+
+    @property
+    def added(self) -> int:
+        """How many results were stored since the archive was opened."""
+        return self._results.added
+
+    def added_since(self, position: int) -> tuple[int, list[int] | None]:
+        """`added`, and the keys stored since it was `position`, or None if that is too long ago."""
+        return self._results.added_since(position)
+
+    async def lacking_among(self, keys: Sequence[int]) -> list[int]:
+        """Those of these jobs whose counted reports should be here and are not."""
+        return await self._read(lambda: list(filter(self._counted.lacks, keys)))
+
     async def is_lost_copy_of(self, key: int, closed: Closed) -> bool:
         """Whether `closed` is this job's corrupt result, so that a backup may repair it but not replace
         it."""

@@ -49,8 +49,9 @@ class Counted:
         try:
             table = self._results.store.table(number)
             table = table[table["closed_ms"] >= expired_before_ms]
+            places_by_key = self._results.store.index
             entries = zip(table["key"].tolist(), places(number, table).tolist(), strict=True)
-            keys = [key for key, place in entries if self._lacks(key, place)]
+            keys = [key for key, place in entries if self.lacks(key) and places_by_key.get(key) == place]
         except OSError:
             self.unchecked.add(number)
             raise
@@ -58,8 +59,8 @@ class Counted:
             self.unchecked.add(number)
         return keys
 
-    def _lacks(self, key: int, place: int) -> bool:
-        if self.store.index.get(key) is None and self._results.store.index.get(key) == place:
+    def lacks(self, key: int) -> bool:
+        if self.store.index.get(key) is None:
             with suppress(Unreadable):
                 record = self._results.record(key)
                 return record is not None and unpack_closed(record.payload).digest != NO_REPORTS

@@ -14,7 +14,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import accumulate
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import google_crc32c
 import msgspec
@@ -29,7 +29,8 @@ from clippool.storage.segment import Slice
 
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
-MAX_FETCHED_KEYS = 1024
+# A page takes about 10 ms to read. A job's late reports are many small records.
+MAX_FETCHED_KEYS: dict[Kind, int] = {"results": 1024, "counted": 1024, "late": 64}
 # A page ends with the value that passes this; larger counted reports come in slices.
 MAX_FETCHED_BYTES = 2**20
 MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair
@@ -81,6 +82,22 @@ class FetchedItems(msgspec.Struct):
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
 
 
+class AskNews(msgspec.Struct):
+    """Answered with `News`. It travels apart from a `Request`, which releases before 0.5.1 must decode."""
+
+    run_id: int
+    position: int
+    with_unarchived: bool
+
+
+class News(msgspec.Struct):
+    run_id: int
+    position: int
+    keys: list[int] | None  # of the results archived since the position asked for, if that is known
+    unarchived: list[int]
+
+
+Holders = Callable[[int], Sequence[str]]  # of a partition
 Request = ComparePartitions | Compare | FetchItems | FetchSlice
 
 
@@ -95,14 +112,18 @@ def _digests(index: Index, keys: Keys, values: Keys, starts: Keys) -> Keys:
     return digests
 
 
-def _seal(message: object) -> bytes:
+def seal(message: object) -> bytes:
     return with_checksum(msgspec.msgpack.encode(message))
 
 
-def _opened(body: bytes) -> bytes:
+def unseal(body: bytes, kind: Any) -> Any:
     if (data := verified(bytes(body))) is None:
         raise Unavailable("a message between replicas was damaged on its way")
-    return data
+    return msgspec.msgpack.decode(data, type=kind)
+
+
+async def _nothing(*_: object) -> None:
+    pass
 
 
 @contextmanager
@@ -121,7 +142,8 @@ class _LateTurn(NamedTuple):
 class Repair:
     """`ask` sends a message to the named reducer's `answer`, or raises `Unavailable`.
 
-    `is_on_its_way` says whether the archive may yet get a job from this reducer's own log.
+    `is_on_its_way` says whether the archive may yet get a job from this reducer's own log, and `flush` moves
+    such jobs there. `rest` is awaited after each page from a donor, with how full the page was.
     """
 
     def __init__(
@@ -129,23 +151,32 @@ class Repair:
         archive: Archive,
         ask: Callable[[str, bytes], Awaitable[bytes]],
         is_on_its_way: Callable[[int], bool] = lambda key: False,
+        flush: Callable[[], Awaitable[None]] = _nothing,
+        rest: Callable[[str, float], Awaitable[None]] = _nothing,
     ) -> None:
         self._archive, self._ask, self._is_on_its_way = archive, ask, is_on_its_way
+        self._flush, self._rest = flush, rest
         self._late_turns: dict[str, _LateTurn] = {}  # by holder
+        self._late_copied: dict[str, set[int]] = {}  # by holder, the partitions compared in full
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
-        request = msgspec.msgpack.decode(_opened(body), type=Request)
+        request = unseal(body, Request)
         if isinstance(request, FetchSlice):
             with _unless_disk_fails():
-                return _seal(await self._archive.export_slice(request.key, request.start))
+                return seal(await self._archive.export_slice(request.key, request.start))
         if isinstance(request, ComparePartitions):
+            if request.kind == "results":
+                await self._flush()
             own = self._archive.index(request.kind).digests(request.partitions)
-            return _seal(
+            return seal(
                 [p for p, a, b in zip(request.partitions, request.digests, own, strict=True) if a != b]
             )
         if isinstance(request, Compare):
-            return _seal(self._compare(request))
+            return seal(self._compare(request))
+        held = self._archive.index(request.kind)
+        if any(self._is_on_its_way(key) for key in request.keys if held.get(key) is None):
+            await self._flush()
         coming = set(filter(self._is_on_its_way, request.keys))
         with _unless_disk_fails():
             items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)
@@ -153,7 +184,7 @@ class Repair:
         most = MAX_FETCHED_BYTES if request.takes_slices and request.kind == "counted" else math.inf
         large = [(key, closed_ms, len(packed)) for key, closed_ms, packed in items if len(packed) > most]
         items = [item for item in items if len(item[2]) <= most]
-        return _seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large))
+        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -169,8 +200,8 @@ class Repair:
     ) -> AsyncIterator[tuple[Keys, Keys]]:
         """The entries of the donor's index that ours lacks."""
         index, start, wanted = self._archive.index(kind), 0, sorted(set(partitions))
-        survey = _seal(ComparePartitions(kind, wanted, index.digests(wanted)))
-        wanted = msgspec.msgpack.decode(_opened(await self._ask(donor, survey)), type=list[int])
+        survey = seal(ComparePartitions(kind, wanted, index.digests(wanted)))
+        wanted = unseal(await self._ask(donor, survey), list[int])
         while wanted and start <= LAST_KEY:
             keys, values = index.scan(wanted, start, MAX_COMPARED_KEYS)
             last = int(keys[-1]) if len(keys) == MAX_COMPARED_KEYS else LAST_KEY
@@ -178,7 +209,7 @@ class Repair:
             request = Compare(
                 kind, wanted, starts.tobytes(), last, _digests(index, keys, values, starts).tobytes()
             )
-            reply = msgspec.msgpack.decode(_opened(await self._ask(donor, _seal(request))), type=Differing)
+            reply = unseal(await self._ask(donor, seal(request)), Differing)
             theirs, their_values = _numbers(reply.keys), _numbers(reply.values)
             new = np.ones(len(theirs), bool)
             if len(keys):
@@ -186,6 +217,7 @@ class Repair:
                 new = (keys[at] != theirs) | ((values[at] != their_values) & index.shares_values)
             yield theirs[new], their_values[new]
             start = reply.last + 1
+            await self._rest(donor, len(keys) / MAX_COMPARED_KEYS / 4)
 
     async def _copy(self, donor: str, kind: Kind, keys: Sequence[int]) -> list[int]:
         """Returns the keys that the donor could not give. The next page travels while this one is written."""
@@ -193,9 +225,9 @@ class Repair:
         items: list[Item] = []
         at, has_more_later = 0, False
         while at < len(keys):
-            page = list(keys[at : at + MAX_FETCHED_KEYS])
+            page = list(keys[at : at + MAX_FETCHED_KEYS[kind]])
             body, stored = await asyncio.gather(
-                self._ask(donor, _seal(FetchItems(kind, page, takes_slices=True))),
+                self._ask(donor, seal(FetchItems(kind, page, takes_slices=True))),
                 self._absorb(kind, items),
                 return_exceptions=True,
             )
@@ -203,13 +235,14 @@ class Repair:
                 raise stored
             if isinstance(body, BaseException):
                 raise body
-            reply = msgspec.msgpack.decode(_opened(body), type=FetchedItems)
+            reply = unseal(body, FetchedItems)
             items = reply.items
             for key, closed_ms, size in reply.large:
                 items.append((key, closed_ms, await self._fetch_in_slices(donor, key, size)))
             given = {item[0] for item in items}
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
+            await self._rest(donor, max(len(body) / MAX_FETCHED_BYTES, len(items) / MAX_FETCHED_KEYS[kind]))
         await self._absorb(kind, items)
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
@@ -218,11 +251,12 @@ class Repair:
     async def _fetch_in_slices(self, donor: str, key: int, size: int) -> bytes:
         whole, checksum = io.BytesIO(bytes(size)), 0  # `getvalue` will not copy it
         while whole.tell() < size:
-            body = await self._ask(donor, _seal(FetchSlice(key, whole.tell())))
-            if not (part := msgspec.msgpack.decode(_opened(body), type=Slice | None)) or not part.data:
+            body = await self._ask(donor, seal(FetchSlice(key, whole.tell())))
+            if not (part := unseal(body, Slice | None)) or not part.data:
                 break
             whole.write(part.data)
             checksum = google_crc32c.extend(checksum, part.data)
+            await self._rest(donor, 1)
         if not part or part.checksum != checksum:
             raise Unavailable(f"the reports of job {key:016x} changed at {donor} while they were copied")
         return whole.getvalue()
@@ -249,6 +283,15 @@ class Repair:
         if refused:
             raise Unavailable(f"{donor} cannot read {refused} of its closed jobs")
 
+    async def missing_jobs(self, donor: str, partitions: Sequence[int]) -> AsyncIterator[list[int]]:
+        """The keys of the donor's jobs that we lack, in pages."""
+        async for keys, places in self._missing(donor, "results", partitions):
+            yield keys[places.argsort()].tolist()
+
+    async def copy_results(self, donor: str, keys: Sequence[int]) -> None:
+        if refused := sum(key not in self._archive for key in await self._copy(donor, "results", keys)):
+            raise Unavailable(f"{donor} cannot read {refused} of its closed jobs")
+
     async def _copy_in_order(self, donor: str, found: list[tuple[Keys, Keys]]) -> int:
         """Copy in the donor's order, so that its disk reads ahead and our segments span short times."""
         if not found:
@@ -261,8 +304,26 @@ class Repair:
         return refused
 
     async def copy_late(self, donor: str, partitions: Sequence[int]) -> None:
+        copied = self._late_copied.setdefault(donor, set())
         async for chunks, _ in self._missing(donor, "late", partitions):
             await self._copy(donor, "late", chunks.tolist())
+        copied.update(partitions)
+
+    def forget_late_copies(self) -> None:
+        """Make the next `copy_reports` compare all late reports. Any thread may call it."""
+        self._late_copied = {}
+
+    def _partitions_by_holder(self, holders_of: Holders) -> dict[str, list[int]]:
+        shared: dict[str, list[int]] = {}
+        for partition in self._archive.partitions():
+            for holder in holders_of(partition):
+                shared.setdefault(holder, []).append(partition)
+        return dict(sorted(shared.items()))
+
+    async def copy_lasting_late(self, holders_of: Holders) -> None:
+        for holder, partitions in self._partitions_by_holder(holders_of).items():
+            with suppress(Unavailable):
+                await self._copy_lasting_late(holder, partitions)
 
     async def _copy_lasting_late(self, donor: str, partitions: list[int]) -> None:
         """Copy the late reports that still differ at a second comparison.
@@ -282,39 +343,44 @@ class Repair:
             await self._copy(donor, "late", [key for key, mark in pairs if mark in lasting])
         self._late_turns[donor] = _LateTurn(turn[len(turn) // 2], np.concatenate(differing))
 
-    async def copy_reports(
-        self, holders_of: Callable[[int], Sequence[str]], expired_before_ms: int, *, is_routine: bool = False
-    ) -> int:
-        """Fetch corrupt results, missing reports and late ones from a partition's other replicas.
+    async def copy_reports(self, holders_of: Holders, expired_before_ms: int) -> int:
+        """Fetch corrupt results and missing reports from a partition's other replicas.
 
         Returns how many are still missing because a holder did not answer.
         """
         silent: set[str] = set()
-        waiting, lost = await self._copy_from_any("results", self._archive.corrupt_keys(), holders_of, silent)
+        rest, lost = await self._copy_from_any("results", self._archive.corrupt_keys(), holders_of, silent)
+        waiting = len(rest)
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
-                more_waiting, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
-                waiting, lost = waiting + more_waiting, lost + more_lost
+                rest, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
+                waiting, lost = waiting + len(rest), lost + more_lost
         if lost > self.lost:
             logger.error("no replica has a good copy of the result or the reports of %d closed jobs", lost)
         self.lost = lost
-        shared: dict[str, list[int]] = {}
-        for partition in self._archive.partitions():
-            for holder in holders_of(partition):
-                shared.setdefault(holder, []).append(partition)
-        for holder in sorted(shared.keys() - silent):
-            with suppress(Unavailable):  # best effort: recovery has already copied those that a quorum kept
-                await (self._copy_lasting_late if is_routine else self.copy_late)(holder, shared[holder])
         return waiting
 
+    async def copy_all_late(self, holders_of: Holders) -> None:
+        """Fetch late reports from each holder that `copy_late` has not yet compared with."""
+        for holder, partitions in self._partitions_by_holder(holders_of).items():
+            if rest := sorted(set(partitions) - self._late_copied.get(holder, set())):
+                with suppress(Unavailable):  # recovery has already copied those that a quorum kept
+                    await self.copy_late(holder, rest)
+
+    async def copy_counted(self, keys: list[int], holders_of: Holders) -> list[int]:
+        """Fetch these jobs' reports, if they lack them. Returns the jobs that wait for a holder."""
+        with _unless_disk_fails():
+            keys = await self._archive.lacking_among(keys)
+        return (await self._copy_from_any("counted", keys, holders_of, set()))[0]
+
     async def _copy_from_any(
-        self, kind: Kind, keys: list[int], holders_of: Callable[[int], Sequence[str]], silent: set[str]
-    ) -> tuple[int, int]:
-        """Returns how many wait for a silent holder, and how many no holder has."""
+        self, kind: Kind, keys: list[int], holders_of: Holders, silent: set[str]
+    ) -> tuple[list[int], int]:
+        """Returns the keys that wait for a silent holder, and how many no holder has."""
         groups: dict[tuple[str, ...], list[int]] = {}
         for key in keys:
             groups.setdefault(tuple(holders_of(key >> PARTITION_SHIFT)), []).append(key)
-        waiting = lost = 0
+        waiting, lost = list[int](), 0
         for holders, rest in groups.items():
             for holder in holders:
                 if rest and holder not in silent:
@@ -322,8 +388,9 @@ class Repair:
                         rest = await self._copy(holder, kind, rest)
                     except Unavailable:
                         silent.add(holder)
+                        rest = [key for key in rest if self._archive.needs(kind, key)]
             if silent.intersection(holders):
-                waiting += len(rest)
+                waiting += rest
             elif holders:
                 lost += len(rest)
         return waiting, lost

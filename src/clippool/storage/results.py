@@ -2,6 +2,7 @@
 
 import logging
 import threading
+from array import array
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -19,6 +20,8 @@ from clippool.storage.index import Keys
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore, file_name, places
 from clippool.storage.terms import Terms, TermsBuilder
+
+MAX_RECENT_KEYS = 2**16  # a sibling that falls further behind may have to compare whole archives
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +48,17 @@ class Results:
         self.corrupt_keys: set[int] = set()  # keys whose record is known to be bad
         self._terms_lock = threading.Lock()
         self._building = store.active, TermsBuilder()  # may lag behind its segment
+        self._recent = 0, array("Q")  # how many were added before these keys, and the keys
+
+    @property
+    def added(self) -> int:
+        before, keys = self._recent
+        return before + len(keys)
+
+    def added_since(self, position: int) -> tuple[int, list[int] | None]:
+        before, keys = self._recent
+        end = len(keys)
+        return before + end, keys[position - before : end].tolist() if position >= before else None
 
     def record(self, key: int) -> Record | None:
         if (place := self.store.index.get(key)) is None:
@@ -79,6 +93,10 @@ class Results:
             return
         self.store.append([Record(key, c.closed_ms, c.accepted_ms, packed) for key, c, packed in jobs])
         self.corrupt_keys.difference_update(key for key, _, _ in jobs)
+        before, recent = self._recent
+        recent.extend([key for key, _, _ in jobs])
+        if (extra := len(recent) - MAX_RECENT_KEYS) > MAX_RECENT_KEYS:
+            self._recent = before + extra, recent[extra:]
         with self._terms_lock:
             number, builder = self._building
             if number != self.store.active:
