@@ -69,6 +69,7 @@ class Arrivals:
         "_recent_s",
         "_retried_at",
         "_shards",
+        "_silent_since",
         "has_failures",
     )
 
@@ -80,6 +81,7 @@ class Arrivals:
         self._counted = 0
         self._before_gap = -math.inf, 0.0, 0.0, 0.0
         self._arrived_at = self._last_at = now
+        self._silent_since = math.inf  # before the latest shard, if that came alone
         self._idle_at = self._drained_at = self._retried_at = -math.inf
         self._patience_s = MIN_PATIENCE_S
         self._elapsed_s = self._lead_in_s = self._recent_s = self._pause_s = self._long_gap_s = 0.0
@@ -93,7 +95,7 @@ class Arrivals:
             self._note_extension(now)
         shards, patience_s = self._shards, self._patience_s
         worth = new_shards / (TRICKLE_SHARE * shards)
-        gap_s = now - self._last_at
+        gap_s, self._silent_since = now - self._last_at, self._last_at if new_shards == 1 else math.inf
         self._arrived_at = self._last_at = now
         self._elapsed_s += gap_s
         if gap_s > MIN_STALL_S:
@@ -184,6 +186,10 @@ class Arrivals:
         quiet_at = max(map_ended_at + DRAIN_QUIET_S, self._drained_at, self._retried_at + DRAIN_QUIET_S)
         return min(quiet_at, map_ended_at + MAX_DRAIN_S)
 
+    def came_after_drain(self, map_ended_at: float) -> bool:
+        """Whether the latest shard is a straggler: it came alone, when nothing was in flight any more."""
+        return self._arrived_at - max(self._silent_since, self._retried_at, map_ended_at) > DRAIN_QUIET_S
+
     def inferred_end_at(self) -> float:
         """When the end is inferred if nothing more arrives; inf before the first arrival."""
         quiet_at = self._quiet_at()
@@ -262,6 +268,8 @@ class Ending:
             if len(ids := self._lacking_ids):
                 self._lacking_ids = ids.compress(~seen().take(ids))
             has_all = not len(self._lacking_ids)
-        if has_all and self._expected_count >= self._spec.min_shards:
+        # A team that expects less than its minimum has not said what is still to come.
+        is_enough = self._expected_count >= self._spec.min_shards or arrivals.came_after_drain(self.ended_at)
+        if has_all and is_enough:
             return self.ended_at, "map_ended"
         return drained_at if has_all else max(drained_at, self.ended_at + EXPECT_S), "map_ended"

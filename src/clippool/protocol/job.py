@@ -178,6 +178,8 @@ class JobReplica:
         table = self.table
         deadline: tuple[float, Reason] = self.opened_at + self.spec.deadline_s, "deadline"
         if table.count < self.min_shards:
+            if self.ending.expect is not None:
+                self.arrivals()  # to tell a straggler from a stream of reports
             return deadline
         ending: tuple[float, Reason] = table.changed_at, "all_shards"
         if table.count < self.spec.shards:
@@ -194,7 +196,7 @@ class JobReplica:
         if self.looks:
             return count + 1
         if count < self.min_shards:
-            return self.min_shards
+            return self.min_shards if expect is None else max(count + 1, self.min_shards - 1)
         if count == self.spec.shards:
             return NEVER
         if isinstance(expect, int) and count < expect and self.is_covered():
