@@ -1,4 +1,5 @@
 import itertools
+import math
 import random
 from collections import Counter
 from types import SimpleNamespace
@@ -7,8 +8,9 @@ import numpy as np
 import pytest
 
 from clippool.model.cluster import Node
-from clippool.model.report import packed
+from clippool.model.report import packed, why_invalid
 from clippool.model.rows import report_dtype
+from clippool.model.spec import key_of
 from clippool.protocol.batch import REFUSALS, Batch, Routes
 from clippool.protocol.layout import plan
 from clippool.protocol.messages import Ack, Nothing, Vote
@@ -100,3 +102,37 @@ def test_each_row_goes_to_its_jobs_replicas_and_each_refusal_to_its_request(seed
         (name, at) for at, key in enumerate(keys) for name in partition_map.placement_of(key).reducers
     }
     assert codes(batch) == [[(at, "closed") for at, key in enumerate(some) if key % 2] for some in requests]
+
+
+def test_a_row_is_refused_just_where_its_values_are_invalid():
+    odd = [0, -1, 0.5, 1, 2.0**31, 2.0**53, 1e50, -1e50, 9e49, math.inf, -math.inf, math.nan]
+    for values, attempt in itertools.product(itertools.product(odd, repeat=3), [0, 2**31 - 1, 2**31]):
+        rows = packed().pack(1, 0, 0, 0, 0, 0, 0.5, 1, 1) + packed().pack(1, 1, attempt, 0, 0, 0, *values)
+        batch = Batch((), False, [rows], ["w"], 2, 0)
+        answer(batch, lambda *_: Vote.SAVED)
+        assert codes(batch) == [[(1, "invalid")] if why_invalid(*values) or attempt == 2**31 else []], values
+
+
+@pytest.mark.parametrize("rows_each", [1, 200])
+def test_each_row_keeps_its_worker_and_team_in_every_try(rows_each):
+    rng, names, teams = random.Random(1), ["", *(f"w{at}" for at in range(19))], list(range(20))
+    nodes = [Node(name=f"n{at}", host="h", port=1, reducers=4, ledger=True) for at in range(3)]
+    routes = Routes(PartitionMap.first(plan(nodes, 3)))
+    chunks = [
+        b"".join(packed().pack(rng.getrandbits(64), at, 0, 0, 0, 0, 0.5, 1, 1) for _ in range(rows_each))
+        for at in range(20)
+    ]
+    batch = Batch((), False, chunks, names, 2, 0, teams=teams)
+    for odd_rows in 1, 0:
+        frames = list(batch.frames(routes, 0))
+        assert sum(len(frame.workers) for _, _, frame in frames) == 3 * 8 * rows_each * (10 + 10 * odd_rows)
+        for name, parts, frame in frames:
+            shards = np.frombuffer(frame.rows, report_dtype(1))["shard"].tolist()
+            assert np.frombuffer(frame.teams, np.uint64).tolist() == shards
+            assert np.frombuffer(frame.workers, np.uint64).tolist() == [
+                at and key_of(names[at]) for at in shards
+            ]
+            assert {names[at] for at in shards} <= set(frame.names)
+            rows = [row for row, shard in enumerate(shards) if shard % 2]
+            batch.on_answer(name, parts, Ack(rows, [Vote.RETRY] * len(rows), [""] * len(rows)), HEALTHY)
+        batch.review(HEALTHY, 0)

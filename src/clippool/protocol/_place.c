@@ -1,9 +1,11 @@
-/* Copies a frame's rows into their cells, and a table's rows out. `tables.Tables.place` says what the arguments are.
+/* Copies a batch's rows into frames, a frame's rows into their cells, and a table's rows out.
 
-   It decides nothing: a row that does not match its job's gate, or might change a taken cell, goes back to Python. */
+   It decides nothing: a row that is unusual, does not match its job's gate, or might change a taken cell, goes back to
+   Python. `tables.Tables.place` and `batch.Routes.split` say what the arguments are. */
 
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <math.h>
 #include <stdint.h>
 #include <string.h>
 
@@ -173,7 +175,67 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     return rows;
 }
 
-static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL}, {"gather", gather, METH_VARARGS, NULL}, {NULL}};
+/* Whether every row has a score for every metric, and is well within the limits. */
+static PyObject *are_plain(PyObject *module, PyObject *args) {
+    const char *rows;
+    Py_ssize_t size, most_attempt;
+    double most_estimate;
+    int metrics, plain = 1;
+    if (!PyArg_ParseTuple(args, "y#idn", &rows, &size, &metrics, &most_estimate, &most_attempt))
+        return NULL;
+    for (Py_ssize_t step = sizeof(Row) + 24 * metrics, start = 0; plain && start + step <= size; start += step) {
+        const Row *row = (const Row *)(rows + start);
+        plain = row->attempt <= most_attempt;
+        for (int at = 0; plain && at < metrics; at++) {
+            double estimate = row->values[at].estimate, n = row->values[at].n;
+            plain = fabs(estimate) < most_estimate && row->values[at].precision > 0 && n >= 1 && n <= INT32_MAX &&
+                    n == (int32_t)n;
+        }
+    }
+    return PyBool_FromLong(plain);
+}
+
+/* A stable counting sort of the columns, by the number that a table has for the top bits of each row's job. */
+static PyObject *split(PyObject *module, PyObject *args) {
+    const uint16_t *numbers;
+    const char *rows;
+    Py_ssize_t table_size, shift, sets, size, count;
+    PyObject *columns;
+    if (!PyArg_ParseTuple(args, "y#nny#nO!", &numbers, &table_size, &shift, &sets, &rows, &size, &count, &PyTuple_Type, &columns))
+        return NULL;
+    if (count < 1 || size / count < 8 || shift < 48 || shift > 63 || table_size != 2 << (64 - shift))
+        return PyErr_Format(PyExc_ValueError, "a split needs some rows, and a number for each partition");
+    Py_ssize_t *goes_to = PyMem_Calloc(count + sets, sizeof *goes_to), *ends = goes_to + count;
+    PyObject *result = goes_to ? PyList_New(0) : PyErr_NoMemory();
+    int failed = !result;
+    for (Py_ssize_t at = 0, step = size / count; at < count && !failed; at++)
+        ends[goes_to[at] = numbers[((const Row *)(rows + at * step))->job >> shift]]++;
+    for (Py_ssize_t set = 0, start = 0; set < sets && !failed; set++) {
+        Py_ssize_t end = start + ends[set];
+        failed = end > start && (append(result, set) || append(result, end));
+        ends[set] = start, start = end;
+    }
+    for (Py_ssize_t at = 0; at < count && !failed; at++)
+        goes_to[at] = ends[goes_to[at]]++;
+    for (Py_ssize_t column = 0; column < PyTuple_GET_SIZE(columns) && !failed; column++) {
+        char *given;
+        PyObject *sorted = NULL;
+        failed = PyBytes_AsStringAndSize(PyTuple_GET_ITEM(columns, column), &given, &size) ||
+                 !(sorted = PyBytes_FromStringAndSize(NULL, size / count * count)) || PyList_Append(result, sorted);
+        for (Py_ssize_t at = 0, step = size / count; at < count && !failed; at++)
+            for (Py_ssize_t word = 0; word + 8 <= step; word += 8)
+                memcpy(PyBytes_AS_STRING(sorted) + goes_to[at] * step + word, given + at * step + word, 8);
+        Py_XDECREF(sorted);
+    }
+    PyMem_Free(goes_to);
+    if (failed)
+        Py_CLEAR(result);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL},         {"gather", gather, METH_VARARGS, NULL},
+                                {"are_plain", are_plain, METH_VARARGS, NULL}, {"split", split, METH_VARARGS, NULL},
+                                {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_place", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__place(void) { return PyModule_Create(&definition); }

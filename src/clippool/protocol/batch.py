@@ -7,9 +7,9 @@ since resending to a busy peer would only add to its load.
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import accumulate, chain, compress, repeat
-from operator import attrgetter, sub
+from operator import attrgetter, mul, sub
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +18,7 @@ from clippool.model import limits
 from clippool.model.report import Refusal, RefusalCode, why_invalid
 from clippool.model.rows import Rows, are_valid, report_dtype
 from clippool.model.spec import key_of
+from clippool.protocol._place import are_plain, split
 from clippool.protocol.health import PeerHealth, has_lost_quorum
 from clippool.protocol.messages import Ack, Append, Forward, Reconcile, Vote
 from clippool.protocol.names import distinct
@@ -65,14 +66,23 @@ class Routes:
         by_placement = [numbers.setdefault(reducers, len(numbers)) for reducers in sets]
         self.sets = list(numbers)
         self.reducer_count = len(set(chain(*sets)))
-        self._set_of_partition = np.array(by_placement, np.uint16)[partition_map.index]
-        self._edges = np.arange(len(self.sets) + 1, dtype=np.uint16)
+        self._set_of_partition = np.array(by_placement, np.uint16)[partition_map.index].tobytes()
 
-    def split(self, keys: NDArray[np.uint64]) -> tuple[Places, list[int]]:
-        """The order that brings each set's rows together, and where each set's begin in it."""
-        numbers = self._set_of_partition.take((keys >> PARTITION_SHIFT).view(np.int64))
-        order = numbers.argsort(kind="stable")
-        return order, numbers.take(order).searchsorted(self._edges).tolist()
+    def split(self, count: int, *columns: bytes) -> tuple[list[tuple[int, int]], Sequence[bytes]]:
+        """Bring each set's rows together. The first column is the rows, and the others have a word for each.
+
+        Gives the number of each set that has some and where they end, and the columns in that order.
+        """
+        if len(self.sets) == 1:
+            return [(0, count)], columns
+        found = split(self._set_of_partition, PARTITION_SHIFT, len(self.sets), columns[0], count, columns)
+        ends = found[: -len(columns)]
+        return list(zip(ends[::2], ends[1::2], strict=True)), found[-len(columns) :]
+
+
+@lru_cache(maxsize=16_384)
+def _packed_key(name: str) -> bytes:
+    return (key_of(name) if name else 0).to_bytes(8, "little")
 
 
 class Batch:
@@ -121,24 +131,37 @@ class Batch:
         self.unsent, self.tries = [], self.tries + 1
         if not routes.are_relayed and not self._is_checked:  # a relay checks for itself
             places = self._well_formed(places)
-        cuts, rows, is_whole = [0, len(places)], self._bytes, len(places) == len(self.rows)
-        if len(routes.sets) > 1:
-            order, cuts = routes.split(self.rows["job"] if is_whole else self.rows["job"][places])
-            places, is_whole = order if is_whole else places.take(order), False
-        if not is_whole:
-            rows = np.frombuffer(rows, (np.void, self.rows.itemsize)).take(places).tobytes()
-        runs = []
-        for reducers, start, end in zip(routes.sets, cuts, cuts[1:], strict=False):
-            if start < end:
-                self._parts[part := Part(reducers, places[start:end], now, routes.are_relayed)] = None
-                runs.append((part, start, end))
+        if not len(places):
+            return iter(())
+        rows, keys, teams = self._columns(places, routes.are_relayed)
+        ends, (rows, order, keys, teams) = routes.split(len(places), rows, places.tobytes(), keys, teams)
+        places, runs, start = np.frombuffer(order, np.int64) if len(ends) > 1 else places, [], 0
+        for number, end in ends:
+            self._parts[part := Part(routes.sets[number], places[start:end], now, routes.are_relayed)] = None
+            runs.append((part, start, start := end))
         if routes.are_relayed:
             return self._forwards(rows, runs)
-        return self._appends(routes.version, rows, self._name_numbers.take(places), runs)
+        return self._appends(routes.version, rows, keys, teams, runs)
+
+    def _columns(self, places: Places, is_relayed: bool) -> list[bytes]:
+        """Those rows, and for a replica the keys of their workers, and of their teams if any has one."""
+        columns, counts = [self._bytes, b"", b""], self._name_counts
+        if not is_relayed:
+            columns[1] = b"".join(map(mul, map(_packed_key, self._names), counts))
+            if self._teams:
+                columns[2] = np.array(self._teams, np.uint64).repeat(counts).tobytes()
+        if len(places) == len(self.rows):
+            return columns
+        return [
+            one and np.frombuffer(one, (np.void, len(one) // len(self.rows))).take(places).tobytes()
+            for one in columns
+        ]
 
     def _well_formed(self, places: Places) -> Places:
-        self._is_checked, valid = True, _are_well_formed(self.rows, self._metrics)
-        if valid.all():
+        self._is_checked = True
+        if are_plain(self._bytes, len(self._metrics) or 1, limits.MAX_ESTIMATE, limits.MAX_ATTEMPT):
+            return places
+        if (valid := _are_well_formed(self.rows, self._metrics)).all():
             return places
         malformed = places[~valid[places]].tolist()
         details = [_why_malformed(self.rows[place], self._metrics) for place in malformed[:MAX_EXPLAINED]]
@@ -147,27 +170,33 @@ class Batch:
         return places[valid[places]]
 
     def _appends(
-        self, version: int, rows: bytes, numbers: Places, runs: list[tuple[Part, int, int]]
+        self, version: int, rows: bytes, keys: bytes, teams: bytes, runs: list[tuple[Part, int, int]]
     ) -> Iterator[Frame]:
-        size, names = self.rows.itemsize, self._names
-        keys = np.array([(name and key_of(name)) or 0 for name in names], np.uint64).take(numbers).tobytes()
-        teams = np.array(self._teams, np.uint64).take(numbers).tobytes() if self._teams else b""
+        head, names = (version, self._stamp, self._metrics, self._assigned), self._names
+        if len(runs) == 1:
+            part, frame = runs[0][0], Append(*head, rows, keys, names, False, teams)
+            yield from ((reducer, [part], frame) for reducer in part.reducers)
+            return
         # Each frame lists all of the batch's worker names, unless that list would be larger than its rows.
-        is_thin = len(runs) > 1 and len(names) * len(runs) > 4 * len(numbers)
-        named = list(map(names.__getitem__, numbers.tolist())) if is_thin else []
-        shares: dict[str, list[tuple[Part, memoryview, bytes, bytes, list[str]]]] = defaultdict(list)
-        view = memoryview(rows)
+        is_thin = len(names) * len(runs) > 4 * (len(keys) // 8)
+        by_key = {key_of(name) if name else 0: name for name in names} if is_thin else {}
+        shares: dict[str, list[tuple[Part, memoryview, bytes, bytes]]] = defaultdict(list)
+        size, view = self.rows.itemsize, memoryview(rows)
         for part, start, end in runs:
-            words = slice(start * 8, end * 8)
-            share = part, view[start * size : end * size], keys[words], teams[words], named[start:end]
+            share = (
+                part,
+                view[start * size : end * size],
+                keys[start * 8 : end * 8],
+                teams[start * 8 : end * 8],
+            )
             for reducer in part.reducers:
                 shares[reducer].append(share)
-        head = version, self._stamp, self._metrics, self._assigned
         for reducer, some in shares.items():
-            parts, row_runs, key_runs, team_runs, name_runs = zip(*some, strict=True)
+            parts, row_runs, key_runs, team_runs = zip(*some, strict=True)
             own = (rows, keys) if len(some) == len(runs) else (b"".join(row_runs), b"".join(key_runs))
-            own_names = list(dict.fromkeys(chain(*name_runs))) if is_thin else names
-            yield reducer, list(parts), Append(*head, *own, own_names, False, b"".join(team_runs))
+            if is_thin:
+                names = list(map(by_key.__getitem__, dict.fromkeys(memoryview(own[1]).cast("Q"))))
+            yield reducer, list(parts), Append(*head, *own, names, False, b"".join(team_runs))
 
     def _forwards(self, rows: bytes, runs: list[tuple[Part, int, int]]) -> Iterator[Frame]:
         size = self.rows.itemsize
