@@ -39,12 +39,13 @@ class Tasks(NamedTuple):
     old: np.ndarray | None = None
     n: int = ROLLOUTS
     groups: dict | None = None
+    equal_groups: bool = False
 
 
 class Fleet(NamedTuple):
     spread: float = 0.5  # of the logarithm of a shard's time
     lie: float | None = None  # what the first `LIARS` workers report
-    instant: bool = False
+    pace: float = 1  # a liar's time, as a share of an honest worker's
     assignment: str = "random"
     workers: int = WORKERS
     is_capped: bool = True  # each worker gets only its share of a look
@@ -93,6 +94,13 @@ def grouped(rng, count, against_baseline=False):
     return tasks._replace(groups=groups)
 
 
+def small_group(rng):
+    """A suite of 100 tasks counts as much as the other 1,900, and a fifth of its tasks pass."""
+    rates = np.where(np.arange(SHARDS) < 100, rng.random(SHARDS) < 0.2, 0.02)
+    groups = {"small": [[0, 99]], "large": [[100, SHARDS - 1]]}
+    return Tasks(passes(rng, rates), 0.11, Goal(0.08), groups=groups, equal_groups=True)
+
+
 @cache
 def models_in(folder):
     """By benchmark, each model's score for each task."""
@@ -138,12 +146,12 @@ def cases(public):
     yield "very slow failures, to ±0.03", differing, (), slow
     yield "very slow failures, no change", paired, (0.0,), slow
     yield "own scheduler, no change", paired, (0.0,), unknown
-    for name, liars in ("1% lie", Fleet(lie=1.0)), ("1% lie at once", Fleet(lie=1.0, instant=True)):
+    for name, liars in ("1% lie", Fleet(lie=1.0)), ("1% lie at once", Fleet(lie=1.0, pace=0)):
         yield f"{name}, to ±0.03", differing, (), liars
         yield f"{name}, no change", paired, (0.0,), liars
-    yield "1% lie at once, gain of 0.05", paired, (0.05,), Fleet(lie=0.0, instant=True)
-    yield "1% lie at once, 1% of tasks pass", rare, (0.01, 0.01), Fleet(lie=1.0, instant=True)
-    uncapped, few = Fleet(lie=1.0, instant=True, is_capped=False), Fleet(workers=20, is_capped=False)
+    yield "1% lie at once, gain of 0.05", paired, (0.05,), Fleet(lie=0.0, pace=0)
+    yield "1% lie at once, 1% of tasks pass", rare, (0.01, 0.01), Fleet(lie=1.0, pace=0)
+    uncapped, few = Fleet(lie=1.0, pace=0, is_capped=False), Fleet(workers=20, is_capped=False)
     yield "1% lie at once, no cap, to ±0.03", differing, (), uncapped
     yield "1% lie at once, no cap, no change", paired, (0.0,), uncapped
     yield "20 workers, to ±0.03", differing, (), few
@@ -153,6 +161,8 @@ def cases(public):
         yield f"pairs of models, {benchmark}", real_pair, (public, benchmark), honest
     if public:
         yield "pairs within 0.02, SWE-bench", real_pair, (public, "SWE-bench", 0.02), honest
+    yield "1% lie quickly, no change", paired, (0.0,), Fleet(lie=1.0, pace=0.25)
+    yield "a small group weighs half, to ±0.08", small_group, (), honest
 
 
 def as_scores(shards, x, worker, n):
@@ -163,9 +173,24 @@ def as_scores(shards, x, worker, n):
     return Scores(shards, values, worker[shards].astype(np.uint64) + 1, np.zeros(len(x), np.int64))
 
 
+def fields_of(tasks):
+    groups = {"groups": tasks.groups, "equal_groups": tasks.equal_groups}
+    return {"shards": SHARDS, "value_range": (0, 1), "rollouts_per_shard": tasks.n, **groups}
+
+
+def times_of(rng, tasks, fleet):
+    """Each shard's, on an honest worker."""
+    return (3 - 2 * tasks.scores) * rng.lognormal(0, fleet.spread, SHARDS)
+
+
+def is_missed(tasks, result):
+    low, high = result.stop.interval or result.interval
+    return not low <= tasks.truth <= high
+
+
 def spec_of(rng, tasks, fleet):
-    fields = {"value_range": (0, 1), "rollouts_per_shard": tasks.n, "groups": tasks.groups}
-    plain = Spec(SHARDS, 1e6, assignment=fleet.assignment, seed=int(rng.integers(2**53)), **fields)
+    seed = int(rng.integers(2**53))
+    plain = Spec(deadline_s=1e6, assignment=fleet.assignment, seed=seed, **fields_of(tasks))
     if tasks.old is None:
         return replace(plain, stop=tasks.goal)
     old = as_scores(np.arange(SHARDS), tasks.old, rng.integers(WORKERS, size=SHARDS), tasks.n)
@@ -176,13 +201,13 @@ def spec_of(rng, tasks, fleet):
 
 def run(rng, rule, tasks, fleet):
     """Gives which shards reported, every score and worker, the shards started, and the time."""
-    x, took = tasks.scores.copy(), (3 - 2 * tasks.scores) * rng.lognormal(0, fleet.spread, SHARDS)
+    x, took = tasks.scores.copy(), times_of(rng, tasks, fleet)
     worker, is_in, held = (
         rng.integers(LIARS, fleet.workers, SHARDS),
         np.zeros(SHARDS, bool),
         np.zeros(WORKERS, int),
     )
-    idle = deque(range(WORKERS) if fleet.instant else rng.permutation(fleet.workers).tolist())
+    idle = deque(range(WORKERS) if not fleet.pace else rng.permutation(fleet.workers).tolist())
     running, order, now, dealt, deal_to = [], rule.order.tolist(), 0.0, 0, rule.looks[0]
     have = dict.fromkeys(rule.looks, 0)
     marks = {(size, math.ceil(share * size)) for size in rule.looks[:-1] for share in READ_AT}
@@ -195,7 +220,7 @@ def run(rng, rule, tasks, fleet):
             shard, dealt = order[dealt], dealt + 1
             worker[shard], held[one] = one, held[one] + 1
             if fleet.lie is not None and one < LIARS:
-                x[shard], took[shard] = fleet.lie, took[shard] * (not fleet.instant)
+                x[shard], took[shard] = fleet.lie, took[shard] * fleet.pace
             heapq.heappush(running, (now + took[shard], shard))
             if dealt == deal_to:
                 break
@@ -203,7 +228,7 @@ def run(rng, rule, tasks, fleet):
             break
         now, shard = heapq.heappop(running)
         is_in[shard], is_marked = True, False
-        (idle.appendleft if fleet.instant and worker[shard] < LIARS else idle.append)(worker[shard])
+        (idle.appendleft if not fleet.pace and worker[shard] < LIARS else idle.append)(worker[shard])
         for size in rule.looks[np.searchsorted(rule.looks, rule.place[shard], "right") :]:
             have[size] += 1
             is_marked |= (size, have[size]) in marks
@@ -221,14 +246,13 @@ def trial(arguments):
     rule = Rule(spec_of(rng, tasks, fleet))
     is_in, x, worker, dealt, stretch = run(rng, rule, tasks, fleet)
     result = pool_to_goal(rule.spec, as_scores(is_in.nonzero()[0], x, worker, tasks.n), str)
-    low, high = result.stop.interval or result.interval
-    is_missed, is_met, is_past_bound = not low <= tasks.truth <= high, result.stop.outcome != "unmet", False
+    is_met, is_past_bound = result.stop.outcome != "unmet", False
     if not seed[-1] % 4 and not result.missing:  # the same job, with one report at the far end of the range
         shard = rule.order[rng.integers(result.stop.shards)]
         x[shard] = x[shard] < 0.5
         other = pool_to_goal(rule.spec, as_scores(np.arange(SHARDS), x, worker, tasks.n), str)
         is_past_bound = abs(other.estimate - result.estimate) > result.clip_bound
-    return is_missed, 1 - dealt / SHARDS, is_met, stretch, is_past_bound
+    return is_missed(tasks, result), 1 - dealt / SHARDS, is_met, stretch, is_past_bound
 
 
 def main():

@@ -1,24 +1,27 @@
 """What stopping saves, and how often it errs, on a running three-node cluster with 600 real workers.
 
-    python -m benchmarks.stopping_cluster [--waves 10] [--only TEXT]
+    python -m benchmarks.stopping_cluster [--waves 5] [--jobs 20] [--only REGEX] [--public FOLDER]
 
-Only the shard function is a stand-in: it sleeps, and gives the scores of `stopping.py`. Each wave is ten jobs
-at once on a new fleet, so that its six liars have no record. The workers count every rollout that they begin.
+The cases are those of `stopping.py`. Only the shard function is a stand-in: it sleeps, and gives their
+scores. Each wave is `--jobs` at once on a new fleet, so that its liars have no record. The workers count
+every rollout that they begin. Each result is also recomputed with `verify`.
 """
 
 import argparse
 import asyncio
 import math
-import random
+import re
 import tempfile
 import time
 from collections import Counter
-from functools import lru_cache
+from functools import lru_cache, partial
+from pathlib import Path
 
 import numpy as np
 
-from benchmarks.stopping import LIARS, ROLLOUTS, SHARDS, WORKERS, differing, paired
+from benchmarks.stopping import LIARS, SHARDS, WORKERS, cases, fields_of, is_missed, times_of
 from clippool.client import Client
+from clippool.client.audit import verify
 from clippool.model.report import summarize
 from clippool.node.local import LocalCluster
 from clippool.simulate.processes import allow_many_connections
@@ -27,110 +30,123 @@ from clippool.simulate.stragglers_fleet import Part, SleepingSlot, Troupe
 from clippool.wire.work import Record
 from clippool.worker.slots import Outcome
 
-JOBS, SHARD_S = 10, 0.8
-SPEC = {"shards": SHARDS, "rollouts_per_shard": ROLLOUTS, "value_range": (0, 1), "deadline_s": 900}
-# The gain over the baseline (None: stop at a width), what liars report, and their share of an honest time.
-CASES = {
-    "honest, to ±0.03": (None, None, 1),
-    "honest, gain of 0.05": (0.05, None, 1),
-    "honest, no change": (0.0, None, 1),
-    "instant liars, to ±0.03": (None, 1, 0),
-    "instant liars, gain of 0.05": (0.05, 0, 0),
-    "instant liars, no change": (0.0, 1, 0),
-    "quick liars, no change": (0.0, 1, 0.25),
-    "liars at the usual speed, no change": (0.0, 1, 1),
-}
+PASS_S = 0.4  # the median time of a shard whose rollouts all pass
+DRAIN_S = 3  # after the last result, so that the work in flight is counted
 
 
-@lru_cache(maxsize=4 * JOBS)
-def tasks_of(case, seed):
-    rng, gain = np.random.default_rng(seed), CASES[case][0]
-    return differing(rng) if gain is None else paired(rng, gain)
+@lru_cache(maxsize=200)
+def drawn(case, seed):
+    """A job's tasks, and their seconds. The team and each process of workers draw the same."""
+    _, make, given, fleet = case
+    tasks = make(rng := np.random.default_rng(seed), *given)
+    return tasks, PASS_S * times_of(rng, tasks, fleet)
 
 
-def record_of(score):
-    passes = round(score * ROLLOUTS)
-    estimate, precision, n = summarize([1] * passes + [0] * (ROLLOUTS - passes))
+def record_of(score, rollouts):
+    passes = round(score * rollouts)
+    estimate, precision, n = summarize([1] * passes + [0] * (rollouts - passes))
     return Record(estimate, precision if precision < math.inf else None, n)
 
 
 class Slot(SleepingSlot):
-    def __init__(self, troupe, part, spent):
+    def __init__(self, case, troupe, part, spent):
         super().__init__(troupe, part, spent)
-        self._case = troupe.task.partition(":")[0]
-        self._is_liar = part.name.startswith("liar")
+        self._case, self._is_liar = case, part.name.startswith("liar")
+        drawn(case, 0)  # reads any files before the work starts
 
     async def run(self, task, assignment):
-        score = tasks_of(self._case, assignment.seed).scores[assignment.shard]
-        length_s = (
-            SHARD_S * (1.5 - score) * random.lognormvariate(0, 0.3)
-        )  # failing takes three times as long
+        tasks, seconds = drawn(self._case, assignment.seed)
+        score, length_s, fleet = tasks.scores[assignment.shard], seconds[assignment.shard], self._case[-1]
         if self._is_liar:
-            _, score, share = CASES[self._case]
-            length_s *= share
+            score, length_s = fleet.lie, length_s * fleet.pace
         start = time.monotonic()
-        self._ends = [start + length_s * (at + 1) / ROLLOUTS for at in range(ROLLOUTS)]
+        self._ends = [start + length_s * (at + 1) / tasks.n for at in range(tasks.n)]
         try:
             await asyncio.sleep(length_s)
-            self._ends = [0] * ROLLOUTS
+            self._ends = [0] * tasks.n
         finally:
-            self._spent.rollouts += min(self.steps + 1, ROLLOUTS)
-        return Outcome(record_of(score))
+            self._spent.rollouts += min(self.steps + 1, tasks.n)
+        return Outcome(record_of(score, tasks.n))
 
 
-def submit(client, case, task, seed):
-    tasks, name = tasks_of(case, seed), f"job-{seed}"
+def goal_of(client, tasks, seed):
     if tasks.old is None:
-        return client.submit(name, task=task, seed=seed, stop={"half_width": tasks.goal.half_width}, **SPEC)
-    old = client.submit(f"{name}-old", own_scores=True, **SPEC)
+        return {"half_width": tasks.goal.half_width}
+    old = client.submit(f"old-{seed}", deadline_s=900, own_scores=True, **fields_of(tasks))
     with client.reporter() as reporter:
-        reporter.report_many(old.id, np.arange(SHARDS), tasks.old, None, ROLLOUTS)
+        reporter.report_many(old.id, np.arange(SHARDS), tasks.old, None, tasks.n)
     old.result()
-    stop = {"baseline": old.id, "margin": tasks.goal.margin}
-    return client.submit(name, task=task, seed=seed, stop=stop, **SPEC)
+    return {"baseline": old.id, "margin": tasks.goal.margin}
 
 
-def run_wave(cluster, client, case, wave):
-    liars, task = LIARS * (CASES[case][1] is not None), f"{case}:{wave}"
-    parts = [Part(f"{'liar' if at < liars else 'w'}{at}-{wave}", f"z{at}") for at in range(WORKERS)]
-    seeds, counts = range(wave * JOBS, (wave + 1) * JOBS), Counter()
-    with running(Troupe(cluster.urls, cluster.token, task, parts, 0, 0, True, Slot), WORKERS // 2) as spent:
-        results = [job.result() for job in [submit(client, case, task, seed) for seed in seeds]]
-        time.sleep(4 * SHARD_S)  # so that the work in flight is counted
-    for seed, result in zip(seeds, results, strict=True):
-        truth, stop = tasks_of(case, seed).truth, result.stop
-        low, high = stop.interval or result.interval
-        is_true = {"better": truth > 0, "worse": truth < 0, "within": abs(truth) < 0.02}
-        counts["misses"] += not low <= truth <= high
-        counts["false verdicts"] += not is_true.get(stop.outcome, True)
-        counts["unmet"] += stop.outcome == "unmet"
-        counts["rollouts_run"] += result.rollouts_run
+def run_wave(cluster, client, case, seeds):
+    fleet, task, counts = case[-1], f"wave:{seeds[0]}", Counter()
+    liars = LIARS * (fleet.lie is not None)
+    parts = [Part(f"{'liar' if at < liars else 'w'}{at}-{seeds[0]}", f"z{at}") for at in range(fleet.workers)]
+    of_seed = {seed: drawn(case, seed)[0] for seed in seeds}
+    specs = [
+        {"task": task, "seed": seed, "stop": goal_of(client, tasks, seed), **fields_of(tasks)}
+        for seed, tasks in of_seed.items()
+    ]
+    troupe = Troupe(cluster.urls, cluster.token, task, parts, 0, 0, True, partial(Slot, case))
+    with running(troupe, WORKERS // 2) as spent:
+        jobs = [client.submit(f"job-{spec['seed']}", deadline_s=3600, **spec) for spec in specs]
+        results = [job.result() for job in jobs]
+        time.sleep(DRAIN_S)
+    for tasks, job, result in zip(of_seed.values(), jobs, results, strict=True):
+        truth, margin = tasks.truth, tasks.goal.margin
+        is_true = {"better": truth > 0, "worse": truth < 0, "within": abs(truth) < margin}
+        counts["missed"] += is_missed(tasks, result)
+        counts["false"] += not is_true.get(result.stop.outcome, True)
+        counts["met"] += result.stop.outcome != "unmet"
+        counts["unverified"] += not verify(job.status(), job.reports()).matches
+        counts["told"] += result.rollouts_run
+        counts["planned"] += SHARDS * tasks.n
     counts["paid"] = spent.rollouts
     return counts
 
 
+def wilson(count, of, z=1.96):
+    """A 95% interval for a binomial rate."""
+    middle, half = count + z * z / 2, z * math.sqrt(count * (of - count) / of + z * z / 4)
+    return max(middle - half, 0) / (of + z * z), (middle + half) / (of + z * z)
+
+
+def row_of(counts, jobs):
+    low, high = wilson(counts["missed"], jobs)
+    return (
+        f"{jobs} | {counts['missed']}: {counts['missed'] / jobs:.1%} ({low:.1%} to {high:.1%}) | "
+        f"{counts['false']} | {1 - counts['paid'] / counts['planned']:.1%} | {counts['met'] / jobs:.0%} | "
+        f"{counts['told'] / counts['paid']:.1%} | {counts['unverified']}"
+    )
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--waves", type=int, default=10)
+    parser.add_argument("--waves", type=int, default=5)
+    parser.add_argument("--jobs", type=int, default=20)
+    parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--only", default="")
-    arguments = parser.parse_args()
+    parser.add_argument("--public", type=Path)
+    options = parser.parse_args()
     allow_many_connections()
-    for case in (case for case in CASES if arguments.only in case):
+    jobs = options.waves * options.jobs
+    print("| Case | Jobs | Intervals missed | False verdicts | Rollouts saved | Goal met |", end="")
+    print(" `rollouts_run` of those paid | Failed `verify` |\n" + "|---" * 8 + "|")
+    for at, case in enumerate(cases(options.public)):
+        name, *_, fleet = case
+        # The others model a team's own scheduler.
+        if not (fleet.assignment == "random" and fleet.is_capped and re.search(options.only, name)):
+            continue
+        seeds, counts = range((options.seed * 1000 + at) * 10**6, 2**53)[:jobs], Counter()
         with (
             tempfile.TemporaryDirectory() as folder,
             LocalCluster(folder, reducers=1) as cluster,
             Client(cluster.urls, cluster.token) as client,
         ):
-            counts = sum(
-                (run_wave(cluster, client, case, wave) for wave in range(arguments.waves)), Counter()
-            )
-        jobs = arguments.waves * JOBS
-        print(
-            f"{case}: {jobs} jobs saved {1 - counts['paid'] / (jobs * SHARDS * ROLLOUTS):.1%}, with",
-            ", ".join(f"{counts[name]} {name}" for name in ("misses", "false verdicts", "unmet")),
-            f"(rollouts_run had {counts['rollouts_run'] / counts['paid']:.2%} of what was paid)",
-            flush=True,
-        )
+            for wave in range(options.waves):
+                counts += run_wave(cluster, client, case, seeds[wave :: options.waves])
+        print(f"| {name} | {row_of(counts, jobs)} |", flush=True)
 
 
 if __name__ == "__main__":
