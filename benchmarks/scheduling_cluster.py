@@ -1,6 +1,7 @@
 """The scheduler's figures on a running three-node cluster, with real workers whose rollouts are timed sleeps.
 
-Run from the repository's root: python -m benchmarks.scheduling_cluster cost|idle|failover|wave [ARGUMENTS]
+Run from the repository's root: python -m benchmarks.scheduling_cluster CASE [ARGUMENTS]
+CASE is cost, idle, failover, wave or turnaround.
 """
 
 import asyncio
@@ -27,13 +28,13 @@ def fleet(cluster, parts, shard_s):
     return running(troupe, workers_per_process=250)
 
 
-def submit(cluster, jobs, shards, wait=False, task=lambda number: TASK):
+def submit(cluster, jobs, shards, wait=False, task=lambda number: TASK, name="job"):
     """With `wait`, returns each closed job and its time."""
 
     async def one(client, number):
         start = time.monotonic()
         spec = {"shards": shards, "rollouts_per_shard": ROLLOUTS, "value_range": (0, 1), "min_coverage": 1.0}
-        job = await client.submit(f"job-{number}", deadline_s=7200, task=task(number), **spec)
+        job = await client.submit(f"{name}-{number}", deadline_s=7200, task=task(number), **spec)
         return wait and (await job.status(wait=7200), time.monotonic() - start)
 
     async def every():
@@ -108,8 +109,24 @@ def wave(cluster, broken=60, jobs=200, shard_s=0.5):
     print(f"slots {len(spent.starts) * shard_s / (600 * max(took_s)):.1%} busy")
 
 
+def turnaround(cluster, jobs=8, small_jobs=100):
+    """From submit to result. Small jobs with instant shards, one at a time, show the fixed cost."""
+    with fleet(cluster, [Part(f"w{n}", f"z{n}") for n in range(600)], 0.5):
+        meter = Meter(cluster)
+        took_s = [one for _, one in submit(cluster, jobs, 2000, wait=True)]
+        meter.sample()
+    cpu_ms = 1000 * meter.cpu_s(reducers_only=True) / (jobs * 2000)
+    print(
+        f"{jobs} jobs: mean {statistics.fmean(took_s):.2f} s, last {max(took_s):.2f} s, {cpu_ms:.3f} ms a shard"
+    )
+    with fleet(cluster, [Part(f"quick{n}", f"z{n}") for n in range(20)], 0):
+        took_s = [submit(cluster, 1, 20, wait=True, name=f"small{at}")[0][1] for at in range(small_jobs)]
+    print(f"{small_jobs} small jobs: median {1000 * statistics.median(took_s):.1f} ms")
+
+
 if __name__ == "__main__":
     allow_many_connections()
     numbers = [float(word) if "." in word else int(word) for word in sys.argv[2:]]
     with tempfile.TemporaryDirectory() as folder, LocalCluster(folder, reducers=1) as cluster:
-        {"cost": cost, "idle": idle, "failover": failover, "wave": wave}[sys.argv[1]](cluster, *numbers)
+        cases = {case.__name__: case for case in (cost, idle, failover, wave, turnaround)}
+        cases[sys.argv[1]](cluster, *numbers)
