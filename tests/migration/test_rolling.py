@@ -104,7 +104,9 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old_
             ("n2", False, cluster.stop),
         ]:
             assert not takes_format_3(cluster)
-            assert not takes_format_3(cluster, value_range=[0, 1], stop={"half_width": 0.1})
+            assert not takes_format_3(
+                cluster, value_range=[0, 1], rollouts_per_shard=1, stop={"half_width": 0.1}
+            )
             assert not takes_format_3(cluster, close="hold")
             restart(cluster, name, old=old, end=end)
             cluster.wait_healthy()

@@ -137,7 +137,8 @@ def test_many_far_lies_leave_the_funnel_its_scale_and_times_have_a_zone(browser,
 
 
 def test_a_stopped_job_says_where_and_why(page, cluster, client, name):
-    job = client.submit(name, shards=2000, deadline_s=600, value_range=(0, 1), stop={"half_width": 0.1})
+    goal = {"value_range": (0, 1), "weighting": "shards", "stop": {"half_width": 0.1}}
+    job = client.submit(name, shards=2000, deadline_s=600, **goal)
     with client.reporter() as reporter:
         first = order_of(job.status().spec)[:110]
         reporter.report_many(name, first, np.random.default_rng(0).random(110), 100, 20)

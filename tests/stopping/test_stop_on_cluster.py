@@ -111,6 +111,7 @@ def test_carrying_on_counts_the_earlier_result(client, name):
     ("fields", "why"),
     [
         ({"value_range": None}, "needs a value_range"),
+        ({"rollouts_per_shard": None}, "needs rollouts_per_shard"),
         ({"weighting": "precision"}, "precision"),
         ({"task": "a:b", "redundancy": "parity:2+1"}, "parity"),
         ({"stop": {}}, "one goal"),
@@ -135,6 +136,8 @@ def test_an_unfit_baseline_or_heir_is_refused(client, name):
         submit(client, f"{name}-2", shards=500, stop=baseline(client, name))
     with pytest.raises(clippool.Invalid, match="needs a value_range"):
         client.submit(f"{name}-2", from_job=name, value_range=None, stop={"half_width": 0.1})
+    with pytest.raises(clippool.Invalid, match="needs rollouts_per_shard"):
+        client.submit(f"{name}-2", from_job=name, rollouts_per_shard=None, stop={"half_width": 0.1})
 
 
 def test_a_nodes_death_during_a_look_changes_no_verdict(tmp_path):

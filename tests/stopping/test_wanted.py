@@ -43,7 +43,7 @@ def test_wanted_follows_the_order_to_the_stop_and_an_heir_runs_the_rest(client, 
 def test_wanted_on_asyncio_goes_past_failed_shards_and_ends(cluster, name):
     async def main():
         async with clippool.AsyncClient(cluster.urls, cluster.token) as client:
-            spec = {"value_range": (0, 1), "stop": {"half_width": 0.2}}
+            spec = {"value_range": (0, 1), "weighting": "shards", "stop": {"half_width": 0.2}}
             job, ran = await client.submit(name, shards=300, deadline_s=600, **spec), []
             async with client.reporter() as reporter:
                 async for shards in job.wanted():

@@ -15,8 +15,8 @@ from clippool.model.result import Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
-from clippool.stopping import Scores, pool_to_goal
+from clippool.pooling import arguments_of, pool_counted
+from clippool.stopping import Scores, estimator_version_of, pool_to_goal
 
 # Another processor or numpy build may round the last digits differently.
 RELATIVE_TOLERANCE = 1e-9
@@ -36,7 +36,8 @@ _HISTORY = {
 # A job that is not final publishes no figure but these.
 _COUNTS = ("coverage", "counted", "missing")
 _FIGURES = ("estimate", "stderr", "interval")
-_RELEASES: dict[int | None, str] = {1: "clippool 0.3", 2: "clippool 0.4"}  # by estimator version
+# By estimator version. Version 3 is still current for jobs with no goal.
+_RELEASES: dict[int | None, str] = {1: "clippool 0.3", 2: "clippool 0.4", 3: "clippool 0.5.0"}
 
 
 class Mismatch(msgspec.Struct, frozen=True):
@@ -61,8 +62,8 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
     if job.result is None:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
     version = job.result.estimator_version
-    is_current = version in (None, ESTIMATOR_VERSION)
-    pooled = pool_reports(job.spec, reports, to_goal=job.status != "cancelled")
+    is_current = version in (None, estimator_version_of(job.spec))
+    pooled = pool_reports(job.spec, reports, to_goal=is_current and job.status != "cancelled")
     pooled = with_unused(pooled, job.result.unused)
     if job.status == "final" and is_current:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))

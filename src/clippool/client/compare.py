@@ -20,7 +20,7 @@ from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.pooling import ESTIMATOR_VERSION
 from clippool.pooling.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
-from clippool.stopping import widened
+from clippool.stopping import unmet_share, widened
 
 Z_975 = 1.96
 MAX_CHANGED, PRINTED_CHANGES = 20, 5
@@ -148,6 +148,7 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
     }
     why = "as asked, or because the counted reports have expired"
     pairing: dict[str, Any] = {}
+    unmet = 0.0
     if a_reports is not None and b_reports is not None:
         x, y = _Counted.of(a, a_reports), _Counted.of(b, b_reports)
         matched = match(Tasks(a.spec, x.shards, x.samples), Tasks(b.spec, y.shards, y.samples))
@@ -159,10 +160,12 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
                 if unpaired := found[name]:
                     pairs = Pairs(x.side(own[0]), y.side(own[1]), matched.at, strata, by_shard)
                     found[name] = _paired(unpaired, pairs, groups)
-                    pairing = pairing if name else _pairing(x, y, own, matched, pairs.left_out)
+                    if not name:
+                        pairing = _pairing(x, y, own, matched, pairs.left_out)
+                        unmet = _unmet_share(x, y, pairs, strata, by_shard)
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
-    headline = _after_looks(headline, a, b)
+    headline = _after_looks(headline, a, b, unmet)
     if headlines(a, b)[0] in found:
         found[headlines(a, b)[0]] = headline
     return Comparison(
@@ -175,7 +178,20 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
     )
 
 
-def _after_looks(found: Difference, a: Job, b: Job) -> Difference:
+def _unmet_share(a: _Counted, b: _Counted, pairs: Pairs, strata: Strata, by_shard: bool) -> float:
+    """A pair weighs the smaller of its sizes. Past a stop, only the spec limits a shard's."""
+    stopped = [_final(one.job).closed_by == "stopped" for one in (a, b)]
+    if not any(stopped):
+        return 0.0
+    largest = min(
+        min(one.job.spec.rollouts_per_shard or math.inf, math.inf if is_stopped else float(one.ran.max()))
+        for one, is_stopped in zip((a, b), stopped, strict=True)
+    )
+    kept, shares = pairs.scored, strata.shares / strata.shares.sum()
+    return unmet_share(strata.of_pair[kept], shares, pairs.weights[kept], 1 if by_shard else largest)
+
+
+def _after_looks(found: Difference, a: Job, b: Job, unmet: float) -> Difference:
     """Widen the interval for jobs that could stop early. A verdict against a job's own baseline stands."""
     stops = [(job, stop) for job in (a, b) if (stop := _final(job).stop)]
     for job, stop in stops:
@@ -194,12 +210,11 @@ def _after_looks(found: Difference, a: Job, b: Job) -> Difference:
     if not stops or not found.paired:  # each job's own interval allows for its looks
         return found
     width = max(ends[1] - ends[0] for job, _ in stops if (ends := job.spec.first_range))
-    shards = found.pairs if any(stop.shards < job.spec.shards for job, stop in stops) else math.inf
     z, ends = (
         max(stop.z for _, stop in stops),
         (min(-width, found.interval[0]), max(width, found.interval[1])),
     )
-    return replace(found, interval=widened(found.difference, found.stderr, found.interval, ends, z, shards))
+    return replace(found, interval=widened(found.difference, found.stderr, found.interval, ends, z, unmet))
 
 
 def _how_it_stopped(job: Job) -> str | None:

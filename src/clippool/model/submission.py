@@ -171,6 +171,11 @@ def check_goal(spec: Spec) -> None:
             "stop needs a value_range for the first metric: with none, one task that has not run could "
             "outweigh all that have"
         )
+    if goal.half_width and not spec.rollouts_per_shard and spec.weighting == "auto":
+        raise Invalid(
+            "stop at a half_width needs rollouts_per_shard, the most rollouts that any shard has, or "
+            'weighting "shards": with neither, one shard that has not run could outweigh all that have'
+        )
     if spec.weighting == "precision":
         raise Invalid(
             'stop cannot go with weighting "precision", whose interval does not allow for tasks that differ'

@@ -130,15 +130,15 @@ class Pairs:
         self._sides, self._at, self._strata = (a, b), at, strata
         i, j = at
         self._differences = b.estimate[j] - a.estimate[i]
-        self._scored = ~np.isnan(self._differences)
+        self.scored = ~np.isnan(self._differences)
         self._sizes = np.minimum(a.size[i], b.size[j])  # so that one inflated claim gains nothing
-        self._weights = np.ones(len(i)) if by_shard else self._sizes
+        self.weights = np.ones(len(i)) if by_shard else self._sizes
         self._lows, self._highs = b.low[j] - a.high[i], b.high[j] - a.low[i]
         self.trusted = a.trusted[i] & b.trusted[j]
-        self.left_out = i[self._scored & ~self.trusted]
+        self.left_out = i[self.scored & ~self.trusted]
         # Either job may have judged its undecided shards wrongly, and so may both.
         ways = [[kept[own] for kept in side.readings()] for side, own in ((a, i), (b, j))]
-        others = [first & second & self._scored for first in ways[0] for second in ways[1]]
+        others = [first & second & self.scored for first in ways[0] for second in ways[1]]
         self._other_readings = [kept for kept in others if (kept != self.trusted).any()]
         self._settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
         self._by_workers = [found for found in map(self._judge_workers, (a, b), at) if found]
@@ -213,7 +213,7 @@ class Pairs:
 
     def _shares(self, kept: Mask, alike: bool = False) -> Floats:
         """Each kept pair's weight: its part of its group's planned share."""
-        group, weights = self._strata.of_pair[kept], np.ones(kept.sum()) if alike else self._weights[kept]
+        group, weights = self._strata.of_pair[kept], np.ones(kept.sum()) if alike else self.weights[kept]
         shares: Floats = weights / np.bincount(group, weights)[group] * self._strata.shares[group]
         return shares / float(shares.sum())
 
@@ -246,7 +246,7 @@ class Pairs:
         """The least and the most that the difference can be, whatever is missing would have scored."""
         unpaired = [np.ones(len(side.estimate), bool) for side in self._sides]
         for mask, own in zip(unpaired, self._at, strict=True):
-            mask[own[self._scored]] = False
+            mask[own[self.scored]] = False
         ends, strata = np.zeros(2), self._strata
         for group in groups:
             members = [(of_shard == group) | (of_shard < 0) for of_shard in strata.of_shard]
@@ -257,7 +257,7 @@ class Pairs:
             bounds = np.array([b_low - a_high, b_high - a_low])
             if (kept := self.trusted & (strata.of_pair == group)).any():
                 planned = max(int((of_shard == group).sum()) for of_shard in strata.of_shard)
-                part = int((self._scored & (strata.of_pair == group)).sum()) / planned
+                part = int((self.scored & (strata.of_pair == group)).sum()) / planned
                 shares = self._shares(kept)
                 bounds = (
                     part * np.array([shares @ self._lows[kept], shares @ self._highs[kept]])

@@ -1,9 +1,9 @@
 """Stop a job at the first planned look that meets its goal. `docs/stopping.md` has the method. No I/O."""
 
 from clippool.stopping.baseline import check_baseline
-from clippool.stopping.look import Scores, widened
+from clippool.stopping.look import Scores, unmet_share, widened
 from clippool.stopping.order import looks_of, order_of
-from clippool.stopping.result import earlier_results, pool_to_goal, with_baseline
+from clippool.stopping.result import earlier_results, estimator_version_of, pool_to_goal, with_baseline
 from clippool.stopping.rule import Advice, Rule
 
 __all__ = [
@@ -12,9 +12,11 @@ __all__ = [
     "Scores",
     "check_baseline",
     "earlier_results",
+    "estimator_version_of",
     "looks_of",
     "order_of",
     "pool_to_goal",
+    "unmet_share",
     "widened",
     "with_baseline",
 ]

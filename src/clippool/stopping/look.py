@@ -23,7 +23,7 @@ Floats = NDArray[np.float64]
 
 LYING_SHARE = 0.01  # of the workers
 BUSY = 1.5  # times the median worker's reports
-UNSEEN_SHARDS = 4.0  # n shards cannot rule out that about 4 in n tasks lie at the far end of the range
+UNMET_SHARDS = 4  # n shards cannot rule out that about 4 in n tasks lie at the far end of the range
 
 
 class Scores(NamedTuple):
@@ -107,8 +107,9 @@ class Look:
             if group.estimate is not None
         )
         held = pooled.interval[0] + min(shift, 0), pooled.interval[1] + max(shift, 0)
+        side, largest = self._side, self._spec.rollouts_per_shard or math.inf
         return self._widened(
-            pooled.estimate, pooled.stderr or 0.0, held, self._range, self._side, self._side.estimate
+            pooled.estimate, pooled.stderr or 0.0, held, self._range, side.estimate, side.size, largest
         )
 
     @cached_property
@@ -131,8 +132,9 @@ class Look:
             found.stderr,
             found.interval,
             (-width, width),
-            after,
             after.estimate - before.estimate,
+            pairs.weights,
+            min(self._spec.rollouts_per_shard or math.inf, float(whole.size.max())),
         )
         return found._replace(interval=interval)
 
@@ -150,26 +152,29 @@ class Look:
             shares /= np.maximum(self.sampled, 1e-9)
         return shares / float(shares.sum())
 
-    def _widened(self, mean: float, stderr: float, interval: Ends, ends: Ends, side: Side, x: Floats) -> Ends:
-        """`x` is each shard's score or difference."""
-        shards = len(self.scores.shard) if len(self.shards) < self._spec.shards else math.inf
-        if self._spec.weighting != "shards":  # a task not yet met may weigh as much as any that is known of
-            sizes = [own.size.max() for own in (side, self._baseline) if own]
-            shards *= side.size[self.scores.shard].mean() / (self._spec.rollouts_per_shard or max(sizes))
-        return widened(mean, stderr, interval, ends, self._z, shards, self._if_some_lie(side, x))
+    def _widened(
+        self, mean: float, stderr: float, interval: Ends, ends: Ends, x: Floats, size: Floats, largest: float
+    ) -> Ends:
+        """`x` is each shard's score or difference, and `size` its rollouts, which are `largest` at most."""
+        if self._spec.weighting == "shards":
+            size, largest = np.ones(len(size)), 1.0
+        unmet, scored = 0.0, ~np.isnan(x)
+        if len(self.shards) < self._spec.shards:
+            unmet = unmet_share(self._group[scored], self._shares, size[scored], largest)
+        lies = self._if_some_lie(x, size, self._side.trusted & scored)
+        return widened(mean, stderr, interval, ends, self._z, unmet, lies)
 
-    def _if_some_lie(self, side: Side, x: Floats) -> Ends:
+    def _if_some_lie(self, x: Floats, size: Floats, kept: NDArray[np.bool_]) -> Ends:
         """How far up, and how far down, the workers that pull hardest that way have moved the mean.
 
         In a look most workers have a report or two, which no test can tell from an honest worker's.
         A lie takes no time, so the busy workers may also be lying together.
         """
-        kept = side.trusted & ~np.isnan(x)
         if self._spec.own_scores or not kept.any():
             return 0.0, 0.0
-        group, x, worker = self._group[kept], x[kept], side.worker[kept]
-        counts = np.bincount(group)[group]
-        terms = (x - np.bincount(group, x)[group] / counts) * self._shares[group] / counts
+        group, x, size, worker = self._group[kept], x[kept], size[kept], self._side.worker[kept]
+        parts = size / np.bincount(group, size)[group]
+        terms = (x - np.bincount(group, parts * x)[group]) * self._shares[group] * parts
         # Each report with no worker counts as a worker's only one.
         author = np.unique(np.where(worker, worker, np.arange(len(x), dtype=np.uint64)), return_inverse=True)[
             1
@@ -182,15 +187,32 @@ class Look:
         )
 
 
+def unmet_share(group: Ints, shares: Floats, size: Floats, largest: float) -> float:
+    """How much of a mean may rest on tasks unlike any in its sample.
+
+    `group` and `size` are the sample's. Such tasks may have the `largest` size, and be in the groups where
+    a shard counts for most.
+
+    >>> unmet_share(np.zeros(100, int), np.ones(1), np.full(100, 20.0), 20)
+    0.04
+    >>> unmet_share(np.repeat([0, 1], [90, 10]), np.array([0.5, 0.5]), np.full(100, 20.0), 20)
+    0.2
+    """
+    if largest == math.inf:
+        return 1.0
+    weights = shares[group] * largest / np.bincount(group, size)[group]
+    return min(math.fsum(np.sort(weights)[-UNMET_SHARDS:]), 1.0)
+
+
 def widened(
-    mean: float, stderr: float, interval: Ends, ends: Ends, z: float, shards: float, lies: Ends = (0.0, 0.0)
+    mean: float, stderr: float, interval: Ends, ends: Ends, z: float, unmet: float, lies: Ends = (0.0, 0.0)
 ) -> Ends:
-    """Widen an interval from 1.96 standard errors to `z`, and for a bias from unseen tasks or from lies.
+    """Widen an interval from 1.96 standard errors to `z`, and for a bias from unmet tasks or from lies.
 
     An interval of hypot(z * stderr, 1.96 * b) holds the truth as often in spite of a bias b.
     """
     below, above = (
-        math.hypot(z * stderr, max(room * UNSEEN_SHARDS / shards, Z_95 * bias)) - Z_95 * stderr
+        math.hypot(z * stderr, max(room * unmet, Z_95 * bias)) - Z_95 * stderr
         for room, bias in zip((mean - ends[0], ends[1] - mean), lies, strict=True)
     )
     return max(interval[0] - below, ends[0]), min(interval[1] + above, ends[1])

@@ -20,6 +20,15 @@ from clippool.stopping.rule import Rule
 
 Figures = TypeVar("Figures", Result, MetricResult)
 
+# The `estimator_version` of a result with a goal. Raise it with any change to the bits of a look. The two
+# share one sequence, so the next change to pooling takes the number after this.
+LOOKS_VERSION = 4
+
+
+def estimator_version_of(spec: Spec) -> int:
+    """Of the results that this release makes for such a job."""
+    return max(ESTIMATOR_VERSION, LOOKS_VERSION if spec.stop else 0)
+
 
 def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
     """`scores` are the reports that the baseline counted."""
@@ -60,17 +69,21 @@ def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> R
         stop = replace(stop, difference=paired.difference, stderr=paired.stderr, interval=paired.interval)
 
     result, earlier = _widened(look), [one.pooled for one in looks[:-1]]
-    ranges = {name: metric.value_range for name, metric in (spec.metrics or {}).items()}
     metrics = {
         name: _bounded(
             own if at else replace(own, interval=result.interval, doubts=result.doubts),
             [one.metrics[name] for one in earlier],
-            ranges.get(name),
+            (spec.metric_ranges or {})[name],
             is_early,
         )
         for at, (name, own) in enumerate(result.metrics.items())
     }
-    result = replace(_bounded(result, earlier, spec.first_range, is_early), stop=stop, metrics=metrics)
+    result = replace(
+        _bounded(result, earlier, spec.first_range, is_early),
+        stop=stop,
+        metrics=metrics,
+        estimator_version=result.estimator_version and estimator_version_of(spec),
+    )
     if not is_early:
         return result
     is_past, has_report = rule.place >= size, np.zeros(spec.shards, bool)

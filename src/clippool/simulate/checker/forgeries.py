@@ -6,7 +6,7 @@ from dataclasses import replace
 from typing import Any
 
 from clippool.simulate.checker import rules
-from clippool.simulate.checker.history import NO_ANSWER, Call, History, JobHistory, Json, ranges_of, shards_of
+from clippool.simulate.checker.history import NO_ANSWER, Call, History, JobHistory, Json, runs_of, shards_of
 
 LATER_S = 10**6
 CANDIDATES = 60
@@ -42,7 +42,7 @@ def _unflag(name: str) -> Forge:
 
 
 def _drop(shards: range) -> Forge:
-    return lambda calls, job: _result(counted=ranges_of(job.counted.difference(shards)))(calls, job)
+    return lambda calls, job: _result(counted=runs_of(job.counted.difference(shards)))(calls, job)
 
 
 def _counted(**fields: Any) -> Forge:

@@ -197,7 +197,7 @@ def shards_of(ranges: Ranges) -> list[int]:
     return [shard for low, high in ranges for shard in range(low, high + 1)]
 
 
-def ranges_of(shards: Iterable[int]) -> Ranges:
+def runs_of(shards: Iterable[int]) -> Ranges:
     ranges: Ranges = []
     for shard in sorted(set(shards)):
         if ranges and ranges[-1][1] == shard - 1:

@@ -3,7 +3,7 @@
 import asyncio
 import random
 
-from clippool.simulate.checker.history import Json, ranges_of, shards_of
+from clippool.simulate.checker.history import Json, runs_of, shards_of
 from clippool.simulate.checker.samples import PLANNED_N, figures, honest, new_spec
 from clippool.simulate.checker.team import Team
 
@@ -41,7 +41,7 @@ async def redone(team: Team) -> None:
     await team.send(bad, worker="broken")
     await team.send_all(job, [shard for shard in shards if shard % 5], 0.5)
     for number in range(random.randint(1, 3)):
-        named = {"shards": ranges_of(random.sample(shards, 3)), "request": f"redo-{number}"}
+        named = {"shards": runs_of(random.sample(shards, 3)), "request": f"redo-{number}"}
         request = named | ({} if number else {"workers": ["broken"]})
         answer, *_ = await asyncio.gather(
             team.later(0.02, "redo", job, request),
@@ -68,7 +68,7 @@ async def redone_in_a_race(team: Team) -> None:
     await team.send(_reports(job, range(19)))
 
     async def redo(shards: list[int]) -> None:
-        request = {"shards": ranges_of(shards), "request": f"redo-{shards[0]}"}
+        request = {"shards": runs_of(shards), "request": f"redo-{shards[0]}"}
         answer = await team.later(random.random() * 0.02, "redo", job, request)
         if answer.status == 200:
             await team.send(_reports(job, shards[1:], answer.json["generation"]))
