@@ -286,7 +286,7 @@ async def test_a_torn_or_damaged_spool_loses_only_the_record_that_was_hit(nodes,
 
 @on_fakes(1)
 async def test_a_spool_of_a_later_version_is_left_alone(nodes, tmp_path, caplog):
-    (tmp_path / "a.spool").write_bytes(b"clippool spool 3\nwho knows")
+    (tmp_path / "a.spool").write_bytes(b"clippool spool 9\nwho knows")
     assert await resend(nodes[0], tmp_path) == []
     assert (tmp_path / "a.spool").exists()
     assert "left unsent" in caplog.text

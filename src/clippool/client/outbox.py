@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from clippool.client.names import job_key
-from clippool.client.records import Metrics, Source, record_bytes
+from clippool.client.records import Source, record_bytes
 from clippool.model.errors import ClippoolError, Invalid, Overloaded
 
 if TYPE_CHECKING:
@@ -105,7 +105,7 @@ class Outbox:
         for entry in self.spool.adopt(_MAX_PENDING_BYTES // 2):
             if entry.job:
                 job_key(entry.job)
-            self._queue(Source(entry.worker, entry.metrics), entry.records)
+            self._queue(entry.source, entry.records)
         self.spool.release(0)
 
     def _queue(self, source: Source, records: bytes) -> None:
@@ -113,15 +113,15 @@ class Outbox:
         self.added += len(records) // record_bytes(source.metrics)
         self._bytes += len(records)
 
-    def add(self, job: str, records: bytes, metrics: Metrics = (), worker: str | None = None) -> bool:
-        """True if the sender was idle, so that the caller must start it."""
-        plain = not metrics and worker is None
-        source = self._plain if plain else Source(self.worker if worker is None else worker, metrics)
+    def add(self, job: str, records: bytes, source: Source | None = None) -> bool:
+        """True if the sender was idle, so that the caller must start it. No `source` is this worker's, with
+        the one unnamed metric."""
+        source = source or self._plain
         with self.lock:
             if self.closed:
                 raise ClippoolError("the reporter is closed, and did not take this report")
             if self._bytes + len(records) > _MAX_PENDING_BYTES:
-                most = _MAX_PENDING_BYTES // record_bytes(metrics)
+                most = _MAX_PENDING_BYTES // record_bytes(source.metrics)
                 raise Overloaded(
                     f"a reporter holds at most {most:,} unsaved reports, and did not take these: "
                     "call flush() first"

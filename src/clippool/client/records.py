@@ -18,6 +18,7 @@ class Source(NamedTuple):
 
     worker: str
     metrics: Metrics
+    unscored_of: str = ""  # as in `wire.stream.Records`
 
 
 def record_bytes(metrics: Metrics) -> int:

@@ -13,7 +13,7 @@ from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.errors import Unsaved
 from clippool.client.names import job_key
 from clippool.client.outbox import Outbox
-from clippool.client.records import Metrics, for_job, record_bytes, records_of_rows
+from clippool.client.records import Metrics, Source, for_job, record_bytes, records_of_rows
 from clippool.client.sender import Sender, log
 from clippool.model import limits
 from clippool.model.errors import Invalid
@@ -105,7 +105,7 @@ class Reporting:
 
     _sender: Sender
 
-    def _queue(self, job: str, records: bytes, metrics: Metrics = (), worker: str | None = None) -> None:
+    def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
         raise NotImplementedError
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
@@ -168,14 +168,15 @@ class Reporting:
                 )
         except Invalid as error:
             raise Invalid(f"{job} shard {shard}: {error}") from None
-        self._queue(job, record, names)
+        self._queue(job, record, Source(self.worker, names) if names else None)
 
     def report_scores(
         self, job: str, shard: int, scores: Iterable[Score], attempt: int = 0, *, generation: int = 0
     ) -> None:
         """Queue the report that summarizes the rollouts: each a score, a dict of scores by metric, or None.
 
-        None, or a dict with no score for the first key, is `unscored`. If all are, the shard has failed.
+        None, or a dict with no score for the job's first metric, is `unscored`. With no score at all, the
+        shard has failed.
         """
         key = job_key(job)
         summary = summarize_rollouts(scores)
@@ -184,7 +185,8 @@ class Reporting:
             return
         names = _checked_names(summary.metrics)
         ids = _ids(shard, attempt, generation, summary.unscored)
-        self._queue(job, packed(len(names) or 1).pack(key, *ids, 0, *summary.values), names)
+        record = packed(len(names) or 1).pack(key, *ids, 0, *summary.values)
+        self._queue(job, record, Source(self.worker, names, summary.unscored_of) if names else None)
 
     def report_many(
         self,
@@ -234,7 +236,7 @@ class Reporting:
                 records = bytes_of_records(records, len(names) or 1)
         if len(records) % (size := record_bytes(names)):
             raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
-        self._queue("", records, names)
+        self._queue("", records, Source(self.worker, names) if names else None)
 
     def resend(self, job: str | None = None, *, to: str | None = None) -> int:
         """Queue the refused reports that the spool kept, or only one job's, and return how many.
@@ -256,9 +258,7 @@ class Reporting:
                 for entry in entries:
                     name, records, metrics = to or entry.job, entry.records, entry.metrics
                     key = job_key(name) if name else 0  # which also lets an error name the job
-                    self._queue(
-                        name, for_job(records, metrics, key) if to else records, metrics, entry.worker
-                    )
+                    self._queue(name, for_job(records, metrics, key) if to else records, entry.source)
                     count += len(records) // record_bytes(metrics)
                 with outbox.lock:
                     outbox.spool.sync()
@@ -296,9 +296,9 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
         self._sender = sender
         weakref.finalize(sender, _log_if_abandoned, sender.outbox, os.getpid())
 
-    def _queue(self, job: str, records: bytes, metrics: Metrics = (), worker: str | None = None) -> None:
+    def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
         get_running_loop()  # off the loop, raise before the report is taken
-        if self._sender.outbox.add(job, records, metrics, worker):
+        if self._sender.outbox.add(job, records, source):
             self._sender.send_next()
 
     def _queue_failure(self, job: str, failure: Failure) -> None:

@@ -2,6 +2,7 @@
 
 A file is `MAGIC`, then entries: the length and CRC-32 of a payload, as two little-endian 32-bit numbers, then
 the payload, a msgpack `Entry`. Version 1 had no `metrics`, and held reports as `model.report.PACKED`.
+Version 2 had no `unscored_of`.
 """
 
 import logging
@@ -16,11 +17,11 @@ import msgspec
 
 from clippool.client.records import Metrics, Source, records_of_rows
 
-MAGIC = b"clippool spool 2\n"
-MAGIC_1 = b"clippool spool 1\n"
+MAGIC = b"clippool spool 3\n"
+OLDER_MAGICS = b"clippool spool 1\n", b"clippool spool 2\n"
 
 _HEAD = struct.Struct("<II")
-_ARRAY_OF_3_OR_4 = (b"\x93", b"\x94")  # how a payload starts, in msgpack
+_STARTS = (b"\x93", b"\x94", b"\x95")  # of each version's payload: in msgpack, an array of 3, 4 or 5
 
 log = logging.getLogger("clippool.reporter")
 
@@ -32,10 +33,15 @@ class Entry(msgspec.Struct, array_like=True, gc=False):
     job: str
     records: bytes
     metrics: Metrics = ()
+    unscored_of: str = ""
+
+    @property
+    def source(self) -> Source:
+        return Source(self.worker, self.metrics, self.unscored_of)
 
 
 def pack_entry(source: Source, job: str, records: bytes) -> bytes:
-    payload = msgspec.msgpack.encode(Entry(source.worker, job, records, source.metrics))
+    payload = msgspec.msgpack.encode(Entry(source.worker, job, records, source.metrics, source.unscored_of))
     return _HEAD.pack(len(payload), zlib.crc32(payload)) + payload
 
 
@@ -45,7 +51,7 @@ def write_all(fd: int, data: bytes) -> None:
 
 
 def is_readable(data: bytes) -> bool:
-    return any(magic.startswith(data[: len(magic)]) for magic in (MAGIC, MAGIC_1))
+    return any(magic.startswith(data[: len(magic)]) for magic in (MAGIC, *OLDER_MAGICS))
 
 
 def read_entries(data: bytes, path: Path) -> Iterator[Entry]:
@@ -58,7 +64,7 @@ def read_entries(data: bytes, path: Path) -> Iterator[Entry]:
             continue
         entry = msgspec.msgpack.decode(payload, type=Entry)
         # Tell the version by the payload, since no checksum covers `MAGIC`.
-        if payload[:1] == _ARRAY_OF_3_OR_4[0]:
+        if payload[:1] == _STARTS[0]:
             entry.records = records_of_rows(entry.records)
         yield entry
         at += _HEAD.size + len(payload)
@@ -73,7 +79,7 @@ def read_entries(data: bytes, path: Path) -> Iterator[Entry]:
 
 def _payload_at(data: bytes, at: int) -> memoryview | None:
     start = at + _HEAD.size
-    if data[start : start + 1] not in _ARRAY_OF_3_OR_4:
+    if data[start : start + 1] not in _STARTS:
         return None
     length, crc = _HEAD.unpack_from(data, at)
     payload = memoryview(data)[start : start + length]

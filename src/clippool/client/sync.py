@@ -17,7 +17,7 @@ from clippool.client.arguments import Moment, Shards
 from clippool.client.background import background, keep_untouched
 from clippool.client.blocks import ClosesOnExit
 from clippool.client.errors import Undelivered
-from clippool.client.records import Metrics
+from clippool.client.records import Source
 from clippool.client.reporter import Reporting
 from clippool.client.sender import OnRecords, Sender
 from clippool.client.tables import ReportList
@@ -242,9 +242,9 @@ class Reporter(Reporting, ClosesOnExit):
     def _sender(self) -> Sender:  # type: ignore[override]
         return self._started or self._start()
 
-    def _queue(self, job: str, records: bytes, metrics: Metrics = (), worker: str | None = None) -> None:
+    def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
         sender = self._sender
-        if sender.outbox.add(job, records, metrics, worker):
+        if sender.outbox.add(job, records, source):
             self._loop.call_soon_threadsafe(sender.send_next)
 
     def _queue_failure(self, job: str, failure: Failure) -> None:

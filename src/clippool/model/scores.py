@@ -16,6 +16,7 @@ class Summary(NamedTuple):
     metrics: tuple[str, ...]  # sorted, or empty for the one unnamed metric
     values: tuple[float, ...]  # estimate, precision and n of each metric in turn
     unscored: int
+    unscored_of: str = ""  # the metric that those rollouts lack
 
 
 def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> Summary | None:
@@ -24,7 +25,7 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     A rollout is unscored if it has no value for `headline`, by default the fullest dict's first key.
 
     >>> summarize_rollouts([{"pass": 1, "cost": 2}, None, {"pass": 0, "cost": None}])
-    Summary(metrics=('cost', 'pass'), values=(2.0, inf, 1, 0.5, 4.0, 2), unscored=1)
+    Summary(metrics=('cost', 'pass'), values=(2.0, inf, 1, 0.5, 4.0, 2), unscored=1, unscored_of='pass')
     """
     try:
         rollouts = list(scores)
@@ -40,10 +41,10 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     columns = _by_metric(scored)
     if not any(columns.values()):
         return None
-    headlines = columns.get(next(iter(max(scored, key=len))) if headline is None else headline, [])
+    headline = next(iter(max(scored, key=len))) if headline is None else headline
     names = tuple(sorted(columns))
     values = [value for name in names for value in _summarize_metric(name, columns[name])]
-    return Summary(names, tuple(values), len(rollouts) - len(headlines))
+    return Summary(names, tuple(values), len(rollouts) - len(columns.get(headline, [])), headline)
 
 
 def _by_metric(rollouts: list[Any]) -> dict[str, list[float]]:

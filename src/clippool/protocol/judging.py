@@ -45,7 +45,8 @@ class Verdict(msgspec.Struct, frozen=True, gc=False):
 
 
 ABSTAIN, _RETRY, _COUNTED = Verdict(Vote.RETRY), Verdict(Vote.RETRY), Verdict(Vote.COUNTED)
-_UNKNOWN = Verdict(Vote.UNKNOWN, "job: no job has this id")
+NO_SUCH_JOB = "job: no job has this id"
+_UNKNOWN = Verdict(Vote.UNKNOWN, NO_SUCH_JOB)
 
 
 class Judge:

@@ -81,7 +81,7 @@ def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) ->
 
 def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     router, scheduled = Router(Auth(settings.tokens)), ScheduledJobs(reducer)
-    router.add(reports.routes(reducer.ingest, settings.secret))
+    router.add(reports.routes(reducer, settings.secret))
     router.add(jobs.routes(reducer, JobReader(reducer, scheduled.fleet)))
     router.add(health.routes(reducer, Path(settings.data_dir).parent))
     router.add(workers.routes(Scheduling(scheduled, settings.secret)))

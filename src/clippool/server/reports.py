@@ -17,9 +17,11 @@ from clippool.model.errors import ClippoolError, Invalid, Malformed, TooLarge
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.model.spec import Name, key_of
 from clippool.reducer.ingest import Ingest
+from clippool.reducer.process import Reducer
 from clippool.scheduler.tickets import is_genuine
+from clippool.server.recounting import save_recounted
 from clippool.server.routing import Problem, Request, Response, Route
-from clippool.wire.stream import Records, Saved, encode
+from clippool.wire.stream import Records, encode
 
 R = TypeVar("R")
 
@@ -79,6 +81,8 @@ def check_records(records: Records) -> None:
     names = records.metrics
     if names and (len(names) > limits.MAX_METRICS or list(names) != sorted(set(names))):
         raise Invalid(f"metrics must be up to {limits.MAX_METRICS} different names, sorted")
+    if records.unscored_of and records.unscored_of not in names:
+        raise Invalid("unscored_of must be one of the metrics")
     check_packed(records.worker, records.rows, packed(len(names) or 1).size)
 
 
@@ -169,7 +173,9 @@ def submit_plain(ingest: Ingest, body: bytes, team: int, respond: Callable[[Resp
     return bool(rows)
 
 
-def routes(ingest: Ingest, secret: str) -> list[Route]:
+def routes(reducer: Reducer, secret: str) -> list[Route]:
+    ingest = reducer.ingest
+
     async def save(request: Request) -> Response:
         batch, team = _decode(request.body), request.caller.team_key
         check_count(len(batch.reports))
@@ -213,9 +219,7 @@ def routes(ingest: Ingest, secret: str) -> list[Route]:
         except (ValueError, RecursionError) as error:
             raise Malformed(f"the body is not a Records message: {error}") from None
         check_records(records)
-        team = request.caller.team_key
-        receipt = await ingest.save(records.worker, records.rows, records.metrics, team=team)
-        saved = Saved(records.id, receipt.refused, receipt.conflicting)
+        saved = await save_recounted(reducer, records, request.caller.team_key)
         return Response(encode(saved), content_type="application/msgpack")
 
     return [

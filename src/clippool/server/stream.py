@@ -2,9 +2,10 @@
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager
 from functools import partial
+from typing import Any
 
 import msgspec
 
@@ -14,6 +15,7 @@ from clippool.model.report import Refusal
 from clippool.reducer.process import Reducer
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.polling import READ_BYTES, Poller
+from clippool.server.recounting import save_recounted
 from clippool.server.reports import check_records
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
@@ -151,22 +153,34 @@ class Stream(Framed):
             if isinstance(request, Records):
                 team = self._router.auth.require(self._credential, "report").team_key
                 check_records(request)
+                if request.unscored_of:
+                    self._start_call(self._save_recounted, request, team)
+                    return
                 done = partial(self._saved, request.id)
                 self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done, False, team)
                 if not self._is_polled and len(frame) < READ_BYTES and self._writable.is_set():
                     self._set_polled(True)
             elif isinstance(request, Call):
                 self._set_polled(False)
-                if len(self._calls) >= MAX_CALLS_PER_STREAM:
-                    raise Overloaded(f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
-                self._calls.add(task := asyncio.create_task(self._serve(request)))
-                task.add_done_callback(self._calls.discard)
+                self._start_call(self._serve, request)
             elif reason := self._reducer.status.cut_off_from():
                 raise Unavailable(f"this node is waiting for {reason}")
             else:
                 self._answer(request.id, Response(b""))
         except ClippoolError as error:
             self._answer(request.id, problem(error))
+
+    def _start_call(self, serve: Callable[..., Coroutine[Any, Any, None]], *arguments: object) -> None:
+        if len(self._calls) >= MAX_CALLS_PER_STREAM:
+            raise Overloaded(f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
+        self._calls.add(task := asyncio.create_task(serve(*arguments)))
+        task.add_done_callback(self._calls.discard)
+
+    async def _save_recounted(self, records: Records, team: int) -> None:
+        try:
+            self.send_frame(encode(await save_recounted(self._reducer, records, team)))
+        except ClippoolError as error:
+            self._answer(records.id, problem(error))
 
     def _saved(self, request_id: int, refused: list[Refusal], conflicting: list[int]) -> None:
         self.send_frame(encode(Saved(request_id, refused, conflicting)))

@@ -24,12 +24,16 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
 
     `metrics` is the sorted names of the rows' columns: any of a job's metrics that include its first.
     It is empty for the one unnamed metric.
+
+    A reporter does not know which metric a job has first. With `unscored_of`, each row's `unscored` is of
+    that metric, and the node recounts it for the job's first. Nodes before 0.5.1 ignore it.
     """
 
     id: int
     worker: str
     rows: bytes
     metrics: tuple[str, ...] = ()
+    unscored_of: str = ""
 
 
 NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP

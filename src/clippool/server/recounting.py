@@ -1,0 +1,53 @@
+"""Reports whose `unscored` is of a metric that the reporter chose, since it does not know the job's first."""
+
+import asyncio
+
+import numpy as np
+
+from clippool.model import limits
+from clippool.model.errors import ClippoolError
+from clippool.model.report import Refusal, RefusalCode
+from clippool.model.rows import report_dtype
+from clippool.model.spec import Spec
+from clippool.protocol.judging import NO_SUCH_JOB
+from clippool.reducer.process import Reducer
+from clippool.wire.stream import Records, Saved
+
+
+async def save_recounted(reducer: Reducer, records: Records, team: int) -> Saved:
+    """Save the reports, each with the `unscored` of its job's first metric."""
+    rows = np.frombuffer(records.rows, report_dtype(len(records.metrics) or 1)).copy()
+    keys = np.unique(rows["job"]).tolist() if records.unscored_of else []
+    specs = await asyncio.gather(*(_spec_or_refusal(reducer, key) for key in keys))
+    n = dict(zip(records.metrics, rows["values"][:, :, 2].T, strict=False))
+    refused, is_passed_on = list[Refusal](), np.ones(len(rows), bool)
+    for key, spec in zip(keys, specs, strict=True):
+        own = (rows["job"] == np.uint64(key)).nonzero()[0]
+        if not isinstance(
+            spec, Spec
+        ):  # if they went on, the job might be found in time to save a wrong count
+            refused += (Refusal(index, *spec) for index in own.tolist())
+            is_passed_on[own] = False
+        elif (first := next(iter(spec.metrics or ()), None)) != records.unscored_of:
+            with np.errstate(all="ignore"):  # replicas refuse a bad n
+                lacking = (
+                    rows["unscored"][own] + n[records.unscored_of][own] - (n[first][own] if first in n else 0)
+                )
+            rows["unscored"][own] = np.nan_to_num(lacking).clip(0, limits.MAX_UNSCORED)
+    if not (indexes := is_passed_on.nonzero()[0].tolist()):
+        return Saved(records.id, sorted(refused, key=lambda one: one.index))
+    receipt = await reducer.ingest.save(
+        records.worker, rows[is_passed_on].tobytes(), records.metrics, team=team
+    )
+    refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
+    return Saved(
+        records.id, sorted(refused, key=lambda one: one.index), [indexes[at] for at in receipt.conflicting]
+    )
+
+
+async def _spec_or_refusal(reducer: Reducer, key: int) -> Spec | tuple[RefusalCode, str]:
+    try:
+        found = await reducer.jobs.with_key(key)
+    except ClippoolError as error:
+        return "unavailable", str(error)
+    return found.spec if found else ("unknown_job", NO_SUCH_JOB)
