@@ -116,9 +116,8 @@ def turnaround(cluster, jobs=8, small_jobs=100):
         took_s = [one for _, one in submit(cluster, jobs, 2000, wait=True)]
         meter.sample()
     cpu_ms = 1000 * meter.cpu_s(reducers_only=True) / (jobs * 2000)
-    print(
-        f"{jobs} jobs: mean {statistics.fmean(took_s):.2f} s, last {max(took_s):.2f} s, {cpu_ms:.3f} ms a shard"
-    )
+    print(f"{jobs} jobs: mean {statistics.fmean(took_s):.2f} s, last {max(took_s):.2f} s")
+    print(f"all reducers: {cpu_ms:.3f} ms a shard")
     with fleet(cluster, [Part(f"quick{n}", f"z{n}") for n in range(20)], 0):
         took_s = [submit(cluster, 1, 20, wait=True, name=f"small{at}")[0][1] for at in range(small_jobs)]
     print(f"{small_jobs} small jobs: median {1000 * statistics.median(took_s):.1f} ms")

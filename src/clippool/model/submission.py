@@ -156,12 +156,10 @@ def _check(spec: Spec) -> None:
         raise Invalid("without_workers and without_shards need from_job; an open job has redo")
     if spec.without_shards:
         shard_set(spec.without_shards, spec.shards, "without_shards")
-    if not spec.from_job:  # otherwise it is checked later, since from_job may supply the metrics
-        check_goal(spec)
 
 
 def check_goal(spec: Spec) -> None:
-    """Refuses a job that could not stop safely."""
+    """Refuses a new job that could not stop safely. `from_job` must have supplied its metrics by now."""
     if not (goal := spec.stop):
         return
     if (goal.half_width is None) == (goal.baseline is None) or (goal.margin and goal.baseline is None):

@@ -86,10 +86,12 @@ class Jobs:
 
     async def find(self, job_id: str) -> Entry | Closed:
         """The job's result, or else its `Entry`. An `Entry` does not prove that the job is still open."""
-        key = key_of(check_job_id(job_id))
-        if not (found := self._known(key) or await self._look_up(key)) or id_of(found) != job_id:
+        if not (found := await self.with_key(key_of(check_job_id(job_id)))) or id_of(found) != job_id:
             raise NotFound(f"no job has the id {job_id}")
         return found
+
+    async def with_key(self, key: int) -> Entry | Closed | None:
+        return self._known(key) or await self._look_up(key)
 
     def _known(self, key: int) -> Entry | Closed | None:
         if job := self._state.jobs.get(key):
@@ -163,8 +165,8 @@ class Jobs:
         )
         if spec.seed is None:
             spec = replace(spec, seed=self._random.getrandbits(53))
+        check_goal(spec)
         if spec.from_job:
-            check_goal(spec)
             spec = replace(
                 spec,
                 earlier_results=earlier_results(spec, (await self._closed(spec.from_job, "from_job")).job),
