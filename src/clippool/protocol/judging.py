@@ -22,7 +22,7 @@ from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import Append, Vote
 from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
-from clippool.protocol.state import ranges_of
+from clippool.protocol.state import column_ranges
 from clippool.protocol.values import Unreadable
 
 GROUP_FROM_ROWS, GROUP_FROM_ROWS_A_JOB = 32, 3  # for fewer rows, judging one by one is quicker
@@ -225,7 +225,7 @@ def _why_unfit(job: Job, metrics: tuple[str, ...], row: Row) -> str:
     if unknown := [name for name in metrics if name not in spec.metrics]:
         return f"metrics: the job has {', '.join(map(repr, names))}, and no {unknown[0]!r}"
     values = {name: row[_FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(metrics)}
-    for column, (name, value_range) in enumerate(zip(names, ranges_of(spec), strict=True)):
+    for column, (name, value_range) in enumerate(zip(names, column_ranges(spec), strict=True)):
         estimate, precision, n = values.get(name, NO_SCORE)
         if not n and column == required:
             return f"metrics: a report needs a score for the job's first metric, {name!r}"

@@ -28,7 +28,7 @@ def kind_of(metrics: tuple[str, ...], has_task: bool) -> int:
     return key_of("\0".join(metrics)) >> 3 << 1 | has_task
 
 
-def ranges_of(spec: Spec) -> list[tuple[float, float] | None]:
+def column_ranges(spec: Spec) -> list[tuple[float, float] | None]:
     """Each metric's value range, in column order."""
     return (
         [spec.metrics[name].value_range for name in spec.metric_names] if spec.metrics else [spec.value_range]
@@ -144,7 +144,7 @@ class State:
     def _open(self, job: JobReplica, entry: Entry, now: float) -> None:
         spec, metrics = entry.spec, len(entry.spec.metrics or ()) or 1
         tables = self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
-        ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in ranges_of(spec)]
+        ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in column_ranges(spec)]
         kind = kind_of(spec.metric_names, bool(spec.task))
         table = tables.open(
             job.key,

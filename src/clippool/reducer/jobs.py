@@ -36,7 +36,7 @@ from clippool.protocol.messages import (
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.register import Proposal
-from clippool.protocol.state import State, ranges_of
+from clippool.protocol.state import State, column_ranges
 from clippool.protocol.tables import merged, reports_of
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
@@ -217,7 +217,7 @@ class Jobs:
         rows = np.concatenate(taken)
         rows = rows.take(np.unique(rows["shard"], return_index=True)[1])
         rows["generation"] = 0
-        for column, value_range in enumerate(ranges_of(spec)):
+        for column, value_range in enumerate(column_ranges(spec)):
             estimate, _, n = rows["values"][:, column].T
             if value_range:
                 rows = rows.compress(((estimate >= value_range[0]) & (estimate <= value_range[1])) | (n == 0))
