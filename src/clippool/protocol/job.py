@@ -122,7 +122,7 @@ class JobReplica:
         return [failures[shard] for shard in sorted(failures) if not self.table.has(shard)]
 
     def note(self) -> Note:
-        total, ending = self.notes.total(self.failures()), self.ending
+        total, ending = self.notes.total(self.failures() if self.notes.failures else []), self.ending
         if ending.ended_at is None:
             return total
         return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
@@ -155,7 +155,7 @@ class JobReplica:
         return self._covered[1]
 
     def _rollout_coverage(self) -> float:
-        if not self.table.short().any():
+        if not self.table.has_short():
             return self.table.count / self.spec.shards
         n, unscored = self.table.column("values")[:, :, 2], self.table.column("unscored")
         return min(metric_coverages(n, unscored, self.spec.shards, headline_column(self.spec)))

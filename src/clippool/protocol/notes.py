@@ -10,6 +10,7 @@ from clippool.model.note import Note, RedoRequest, keep_end
 MAX_FAILED_SHARDS = 100_000
 MAX_FAILURE_TEXT_CHARS = 2**20  # of distinct texts in one job; past it, each new one keeps only its end
 SHORT_FAILURE_CHARS = 120
+_NO_NOTE = Note()
 
 
 class Notes:
@@ -54,6 +55,9 @@ class Notes:
         self.failures[failure.shard] = replace(failure, error=text)
 
     def total(self, failures: list[Failure]) -> Note:
+        workers = self._task_code or self._convicted or self._unvouched
+        if not (failures or self.cancelled or self.redos or workers or self._rollouts_run):
+            return _NO_NOTE
         return Note(
             cancelled=self.cancelled,
             redos=[self.redos[request] for request in sorted(self.redos)],

@@ -240,12 +240,24 @@ def _doubled(array: NDArray[Any]) -> NDArray[Any]:
 class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
-    __slots__ = ("_snapshot", "_summed", "base", "generation", "handle", "key", "shards", "tables")
+    __slots__ = (
+        "_open_from",
+        "_packed",
+        "_snapshot",
+        "_summed",
+        "base",
+        "generation",
+        "handle",
+        "key",
+        "shards",
+        "tables",
+    )
 
     def __init__(self, tables: Tables, key: int, handle: int, base: int, shards: int) -> None:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
-        self.generation = 0
-        self._snapshot, self._summed = _NO_SNAPSHOT, (-1, b"")  # caches, each tagged with its `edit`
+        self.generation, self._open_from = 0, NEVER
+        # Caches, each tagged with its `edit`.
+        self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), (-1, b"")
 
     @property
     def count(self) -> int:
@@ -263,7 +275,8 @@ class Table:
         self.tables.wake_at_count[self.handle] = count
 
     def open_from(self, version: int) -> None:
-        self.tables.gate(self.key)["open_from"] = version
+        if version != self._open_from:
+            self._open_from = self.tables.gate(self.key)["open_from"] = version
 
     @property
     def required_column(self) -> int:
@@ -282,6 +295,15 @@ class Table:
         short = are_short(rows["values"][:, :, 2], rows["unscored"])
         short &= self._own(self.tables._seen)
         return short
+
+    def has_short(self) -> bool:
+        """For a job that is about to close if it has none."""
+        if self._is_small:
+            rows = np.frombuffer(self._all_rows(), self.tables.dtype)
+            if not np.count_nonzero(are_short(rows["values"][:, :, 2], rows["unscored"])):
+                return False
+            self._packed = -1, b""
+        return bool(self.short().any())
 
     def has(self, shard: int) -> bool:
         return bool(self.tables._seen.array.item(self.base + shard))
@@ -351,6 +373,17 @@ class Table:
             gather(cells, seen if wanted is None else seen & wanted[part]), self.tables.dtype
         )
 
+    @property
+    def _is_small(self) -> bool:
+        return self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
+
+    def _all_rows(self) -> bytes:
+        """One copy serves a close's coverage, checksum and snapshot."""
+        if self._packed[0] != self.edit:
+            self._settle()
+            self._packed = self.edit, gather(self._own(self.tables._cells), self._own(self.tables._seen))
+        return self._packed[1]
+
     def slices(self) -> list[slice]:
         """Its shards, in slices of about `SLICE_BYTES`."""
         step = max(values.SLICE_BYTES // self.tables.dtype.itemsize, 1)
@@ -373,20 +406,23 @@ class Table:
         if wanted is None and self._summed[0] == self.edit:
             return self._summed[1]
         total = xxhash.xxh3_128()
-        for part in self.slices():
-            total.update(self._rows(wanted, part).view(np.uint8).data)
+        if wanted is None and self._packed[0] == self.edit:
+            total.update(self._packed[1])
+        else:
+            for part in self.slices():
+                total.update(self._rows(wanted, part).view(np.uint8).data)
         if wanted is None:
             self._summed = self.edit, total.digest()
         return total.digest()
 
     @property
     def has_quick_snapshot(self) -> bool:
-        return self._snapshot[0] == self.edit or self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
+        return self._snapshot[0] == self.edit or self._is_small
 
     def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
         """The reports that a result would count now, and their digest, which the caller may supply."""
         if self._snapshot[0] != self.edit:
-            reports = reports_of(self._rows(), names)
+            reports = reports_of(np.frombuffer(self._all_rows(), self.tables.dtype), names)
             self._snapshot = self.edit, reports, digest or reports.digest()
         return self._snapshot[1:]
 
@@ -396,7 +432,7 @@ class Table:
 
     def snapshot_in_slices(self, names: Names) -> Iterator[None]:
         """Compute `snapshot` ahead, yielding after each slice. Gives up if the table changes."""
-        self._snapshot = _NO_SNAPSHOT
+        self._snapshot, self._packed = _NO_SNAPSHOT, (-1, b"")
         edit, digest, workers = self.edit, hashlib.sha256(), []
         packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
         for part in self.slices():
