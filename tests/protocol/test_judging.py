@@ -13,7 +13,9 @@ from clippool.model.rows import report_dtype
 from clippool.model.spec import Metric, key_of
 from clippool.protocol.batch import Batch, Routes
 from clippool.protocol.intake import take_frames
+from clippool.protocol.late import grouped
 from clippool.protocol.messages import Append, Nothing, Vote
+from clippool.protocol.outlines import Outlines
 from clippool.protocol.partitions import partition_of
 from tests.protocol.cluster import KEY, NAMES, A, Cluster, entry_of
 
@@ -30,15 +32,15 @@ def frame_of(cluster, metrics, rows):
     return replace(frame, teams=teams.tobytes()) if teams.any() else frame
 
 
-def job_with_a_past(is_closed, metrics):
-    """It has an owner, some reports, and two redos."""
+def job_with_a_past(is_closed, metrics, redos=((2, 5), (5, 7))):
+    """It has an owner, some reports, and perhaps redos."""
     cluster, spec = Cluster(), {"metrics": METRICS} if metrics else {"value_range": (0, 1)}
     cluster.submit(A, replace(entry_of(shards=12, **spec), owner="red"))
     cluster.run()
-    for generation, redone in enumerate([(2, 5), (5, 7)]):
+    for generation, redone in enumerate(redos):
         cluster.note(NAMES, Note(redos=[RedoRequest(f"redo-{generation}", [redone])]))
         cluster.run()
-    rows = [(KEY, shard, 2, 0, (0.5, 1, 1)) for shard in (0, 3, 4, 6, 9)]
+    rows = [(KEY, shard, len(redos), 0, (0.5, 1, 1)) for shard in (0, 3, 4, 6, 9)]
     for replica in cluster.replicas.values():
         assert not take_frames(replica, [frame_of(cluster, ("pass",) if metrics else (), rows)], 0)[0].rows
     if is_closed:
@@ -58,9 +60,7 @@ def votes_and_kept(cluster, frames):
     return [(vote, vote != Vote.INVALID and detail) for vote, detail in votes], late, table
 
 
-@pytest.mark.parametrize("is_closed", [False, True])
-@pytest.mark.parametrize("metrics", [(), ("pass",), ("cost", "pass"), ("other", "pass")])
-def test_rows_in_bulk_get_the_votes_that_each_would_get_alone(is_closed, metrics):
+def random_rows(metrics):
     rng = random.Random(repr(metrics))
 
     def row():
@@ -69,11 +69,59 @@ def test_rows_in_bulk_get_the_votes_that_each_would_get_alone(is_closed, metrics
         team = rng.choice([0, 0, key_of("red"), key_of("blue")])
         return rng.choice([KEY] * 9 + [7, 8]), rng.randrange(14), rng.randrange(4), team, values
 
-    rows = [row() for _ in range(3000)]
+    return [row() for _ in range(3000)]
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize("metrics", [(), ("pass",), ("cost", "pass"), ("other", "pass")])
+def test_rows_in_bulk_get_the_votes_that_each_would_get_alone(is_closed, metrics):
+    rows = random_rows(metrics)
     together, alone = job_with_a_past(is_closed, metrics), job_with_a_past(is_closed, metrics)
     in_bulk = votes_and_kept(together, [frame_of(together, metrics, rows)])
     assert in_bulk == votes_and_kept(alone, [frame_of(alone, metrics, [one]) for one in rows])
     assert len({vote for vote, _ in in_bulk[0]}) >= (3 if "other" in metrics else 6)
+
+
+@pytest.mark.parametrize("rows_a_frame", [1, 7, 3000])
+@pytest.mark.parametrize("metrics", [(), ("pass",), ("cost", "pass")])
+def test_a_closed_jobs_gate_takes_only_rows_that_the_rules_call_late(monkeypatch, metrics, rows_a_frame):
+    def outcome():
+        cluster, rows = job_with_a_past(True, metrics, redos=()), random_rows(metrics)
+        frames = [
+            frame_of(cluster, metrics, rows[at : at + rows_a_frame]) for at in range(0, 3000, rows_a_frame)
+        ]
+        votes = votes_and_kept(cluster, frames)[0]
+        kept = [
+            (key, closed_ms, row.tobytes(), group.names)
+            for group in grouped(cluster.replicas[A].state.late)
+            for key, closed_ms in zip(group.keys, group.closed_ms, strict=True)
+            for row in group.rows
+        ]
+        return votes, sorted(kept)
+
+    with_gates = outcome()
+    monkeypatch.setattr(
+        Outlines, "take_late", lambda _, __, places, *___: ([None] * len(places), b"", b"", b"")
+    )
+    assert with_gates == outcome()
+    assert len(with_gates[1]) > 300
+
+
+def test_a_closed_jobs_gate_is_shut_where_the_replica_cannot_vote():
+    cluster = job_with_a_past(True, (), redos=())
+    frame = frame_of(cluster, (), [(KEY, 1, 0, 0, (0.5, 1, 1))])
+    assert take_frames(cluster.replicas[A], [frame], 0)[0].votes == [Vote.LATE]
+    recover_all_but_the_job(cluster, A)
+    assert take_frames(cluster.replicas[A], [frame], 0) == [Nothing()]
+
+
+def test_a_few_late_rows_among_others_take_no_python_step_each():
+    def calls(late):
+        cluster = job_with_a_past(True, (), redos=())
+        frame = frame_of(cluster, (), [(KEY, 1, 0, 0, (0.5, 1, 1))] * late)
+        return calls_while(lambda: take_frames(cluster.replicas[A], [frame], 0))
+
+    assert calls(20) <= calls(1)
 
 
 def calls_while(work):

@@ -95,7 +95,11 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
 
 @pytest.mark.parametrize(
     ("module", "tests"),
-    [("protocol._place", "protocol/test_intake.py"), ("storage._sparse", "storage/test_sparse.py")],
+    [
+        ("protocol._place", "protocol/test_intake.py"),
+        ("protocol._place", "protocol/test_judging.py"),
+        ("storage._sparse", "storage/test_sparse.py"),
+    ],
 )
 def test_a_native_module_stays_within_its_memory(tmp_path, module, tests):
     """Under AddressSanitizer. That cannot see into CPython, whose parser overflows on nested formats."""

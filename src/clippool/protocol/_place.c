@@ -156,6 +156,88 @@ static PyObject *place(PyObject *module, PyObject *args) {
     return result;
 }
 
+/* A closed job's gate has its closing time for a base. After it come the edges of its runs of missing shards. */
+static int is_missing(const char *edges, Py_ssize_t count, uint32_t shard) {
+    Py_ssize_t low = 0;
+    while (low < count) {
+        Py_ssize_t middle = (low + count) / 2;
+        if (((const uint32_t *)edges)[middle] <= shard)
+            low = middle + 1;
+        else
+            count = middle;
+    }
+    return low & 1;
+}
+
+/* Copies out the rows that match a closed job's gate. `outlines.Outlines.take_late` says what the arguments are. */
+static PyObject *take_late(PyObject *module, PyObject *args) {
+    Py_buffer rows, workers, teams;
+    PyObject *by_key, *epochs, *places, *result = NULL, *found;
+    long long kind, spare, version;
+    int metrics, shift;
+    if (!PyArg_ParseTuple(args, "iO!O!iO!y*y*y*LLL", &metrics, &PyDict_Type, &by_key, &PyList_Type, &epochs, &shift,
+                          &PyList_Type, &places, &rows, &workers, &teams, &kind, &spare, &version))
+        return NULL;
+    Py_ssize_t size = sizeof(Row) + 24 * metrics, gate_size = sizeof(Gate) + 16 * metrics;
+    Py_ssize_t count = PyList_GET_SIZE(places), late = 0;
+    PyObject *details = PyList_New(count);
+    char *jobs = PyMem_Malloc(count * (16 + size)), *times = jobs + count * 8, *kept = times + count * 8;
+    for (Py_ssize_t at = 0; details && jobs && at < count && !PyErr_Occurred(); at++) {
+        size_t place = PyLong_AsSize_t(PyList_GET_ITEM(places, at));
+        if (place >= (size_t)Py_MIN(rows.len / size, Py_MIN(workers.len, teams.len ? teams.len : workers.len) / 8)) {
+            PyErr_SetString(PyExc_ValueError, "a place is outside the frame");
+            break;
+        }
+        const Row *row = (const Row *)((char *)rows.buf + place * size);
+        PyObject *key = PyLong_FromUnsignedLongLong(row->job), *detail = Py_None, *epoch;
+        const char *gate;
+        if (key && (found = PyDict_GetItem(by_key, key)) && (gate = PyBytes_AsString(PyTuple_GetItem(found, 0))) &&
+            (epoch = PyList_GetItem(epochs, row->job >> shift)) && PyLong_AsLongLong(epoch) <= version) {
+            Py_ssize_t edges = (PyBytes_GET_SIZE(PyTuple_GET_ITEM(found, 0)) - gate_size) / 4;
+            if (edges > 0 && matches(row, (const Gate *)gate, metrics, kind, spare, version) &&
+                is_allowed((const Gate *)gate, &teams, place) && is_missing(gate + gate_size, edges, row->shard)) {
+                memcpy(jobs + late * 8, row, 8);
+                memcpy(times + late * 8, &((const Gate *)gate)->base, 8);
+                memcpy(kept + late * size, row, size);
+                memcpy(kept + late++ * size, (char *)workers.buf + place * 8, 8);
+                detail = PyTuple_GET_ITEM(found, 1);
+            }
+        }
+        Py_XDECREF(key);
+        PyList_SET_ITEM(details, at, Py_NewRef(detail));
+    }
+    if (!PyErr_Occurred())
+        result = jobs ? Py_BuildValue("Oy#y#y#", details, jobs, late * 8, times, late * 8, kept, late * size)
+                      : PyErr_NoMemory();
+    PyMem_Free(jobs);
+    Py_XDECREF(details);
+    PyBuffer_Release(&rows);
+    PyBuffer_Release(&workers);
+    PyBuffer_Release(&teams);
+    return result;
+}
+
+/* A column of `count` items, less those at the ascending places. */
+static PyObject *without(PyObject *module, PyObject *args) {
+    const char *column;
+    Py_ssize_t size, count, from = 0, done = 0;
+    PyObject *places;
+    if (!PyArg_ParseTuple(args, "y#nO!", &column, &size, &count, &PyList_Type, &places))
+        return NULL;
+    Py_ssize_t gone = PyList_GET_SIZE(places), item = count > 0 ? size / count : 0;
+    PyObject *rest = PyBytes_FromStringAndSize(NULL, (count - gone) * item);
+    for (Py_ssize_t at = 0; rest && at <= gone; at++) {
+        Py_ssize_t to = at < gone ? PyLong_AsSsize_t(PyList_GET_ITEM(places, at)) : count;
+        if (to < from || to > count - gone + at) {
+            Py_DECREF(rest);
+            return PyErr_Format(PyExc_ValueError, "places must ascend, and be inside the column");
+        }
+        memcpy(PyBytes_AS_STRING(rest) + done * item, column + from * item, (to - from) * item);
+        done += to - from, from = to + 1;
+    }
+    return rest;
+}
+
 /* The rows of the wanted cells, without their stamps. */
 static PyObject *gather(PyObject *module, PyObject *args) {
     Py_buffer cells, wanted;
@@ -235,6 +317,7 @@ static PyObject *split(PyObject *module, PyObject *args) {
 
 static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL},         {"gather", gather, METH_VARARGS, NULL},
                                 {"are_plain", are_plain, METH_VARARGS, NULL}, {"split", split, METH_VARARGS, NULL},
+                                {"take_late", take_late, METH_VARARGS, NULL}, {"without", without, METH_VARARGS, NULL},
                                 {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_place", NULL, 0, methods};
 

@@ -1,26 +1,27 @@
-"""How a replica takes frames of reports: nearly all in one native call, and the rest by `judging`."""
+"""How a replica takes frames of reports: by native calls if they fit a gate, and else by `judging`."""
 
 from array import array
 from collections import defaultdict
 from collections.abc import Sequence
 from itertools import compress
+from typing import Any
 
 import numpy as np
 from msgspec.structs import astuple, replace
 
 from clippool.model.rows import Rows, report_dtype
+from clippool.protocol._place import without
 from clippool.protocol.job import JobReplica
-from clippool.protocol.judging import ABSTAIN, FEW_ROWS, NO_SCORE, Job, Judge, Numbers, take_rows
+from clippool.protocol.judging import ABSTAIN, NO_SCORE, Job, Judge, Numbers, Verdict, take_rows
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
-from clippool.protocol.names import distinct
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of
 from clippool.protocol.tables import NEVER
 
 Places = list[int] | Numbers  # of rows in their frame
 
-_ALL_SAVED = Ack()
+_ALL_SAVED, _LATE = Ack(), int(Vote.LATE)
 
 
 def merge_frame(state: State, frame: Append, now: float, *, replaying: bool) -> tuple[list[int], list[int]]:
@@ -51,11 +52,48 @@ def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
         replica.out.records.append(_without(taken, left) if left else taken)
     if not left:
         return Ack([], [], [], conflicting) if conflicting else _ALL_SAVED
-    verdicts, numbers = Judge(replica, frame).verdicts(left)
-    if not has_taken and all(verdict is ABSTAIN for verdict in verdicts):
+    details, late = _take_late(replica, frame, left)
+    if late == len(left):
+        return Ack(left, [_LATE] * late, details, conflicting)
+    rest = [at for at, detail in enumerate(details) if not detail] if late else None
+    verdicts, numbers = Judge(replica, frame).verdicts(judged := [left[at] for at in rest] if rest else left)
+    if not has_taken and not late and all(verdict is ABSTAIN for verdict in verdicts):
         return Nothing()
+    votes, said = _carry_out(replica, frame, judged, verdicts, numbers, conflicting, now)
+    if rest:
+        rest_votes, votes = votes, [_LATE] * len(left)
+        for at, vote, detail in zip(rest, rest_votes, said, strict=True):
+            votes[at], details[at] = vote, detail
+        said = details
+    if any(verdict.vote == Vote.SAVED for verdict in verdicts):
+        left, said, votes = (
+            list(compress(left, votes)),
+            list(compress(said, votes)),
+            list(filter(None, votes)),
+        )
+    return Ack(left, votes, said, conflicting)
+
+
+def _take_late(replica: Replica, frame: Append, places: list[int]) -> tuple[list[Any], int]:
+    """Keep the rows that are plainly late. Returns each one's detail, or None for the rest, and how many."""
+    kind = kind_of(frame.metrics, frame.assigned)
+    details, jobs, closed_ms, rows = replica.state.outlines.take_late(frame, places, kind, replica.epochs)
+    if rows:
+        _keep_late(replica, jobs, closed_ms, rows, len(frame.metrics) or 1)
+    return details, len(jobs) // 8
+
+
+def _carry_out(
+    replica: Replica,
+    frame: Append,
+    left: list[int],
+    verdicts: list[Verdict],
+    numbers: Numbers | None,
+    conflicting: list[int],
+    now: float,
+) -> tuple[list[int], list[str]]:
+    """Keep the rows whose verdicts say so, and add to `conflicting`. Returns each row's vote and detail."""
     votes, details, jobs = map(list, zip(*map(astuple, verdicts), strict=True))
-    saves_some = Vote.SAVED in votes
     for (metrics, is_open), wanted in _kept(jobs).items():
         closed_ms = [] if is_open else [jobs[number].closed_ms for number in wanted]
         places: Places
@@ -70,36 +108,21 @@ def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
         if is_open:
             conflicting += _merge_widened(replica, frame, places, metrics, now)
         else:
-            _keep_late(replica, frame, places, metrics, times)
-    if numbers is not None:
-        votes, details = (
-            np.array(votes).take(numbers).tolist(),
-            np.array(details, object).take(numbers).tolist(),
-        )
-    if saves_some:
-        left, details, votes = (list(compress(column, votes)) for column in (left, details, votes))
-    return Ack(left, votes, details, conflicting)
+            wide = _widened(take_rows(frame, places), frame.metrics, metrics)
+            keys = wide["job"].tobytes()
+            wide["job"] = np.frombuffer(frame.workers, np.uint64).take(places)
+            _keep_late(replica, keys, times, wide.tobytes(), len(metrics) or 1)
+    if numbers is None:
+        return votes, details
+    return np.array(votes).take(numbers).tolist(), np.array(details, object).take(numbers).tolist()
 
 
 def _without(frame: Append, places: list[int]) -> Append:
     """The frame less those rows. Only accepted rows are logged, so a replay rebuilds the same tables."""
     count = len(frame.workers) // 8
-    if len(places) < FEW_ROWS:
-        runs = list(zip([0, *[place + 1 for place in places]], [*places, count], strict=True))
-        rows, workers = (
-            _joined(column, len(column) // count, runs) for column in (frame.rows, frame.workers)
-        )
-        return replace(frame, rows=rows, workers=workers)
-    is_taken = np.ones(count, bool)
-    is_taken[places] = False
-    taken = is_taken.nonzero()[0]
-    workers = np.frombuffer(frame.workers, np.uint64).take(taken).tobytes()
-    return replace(frame, rows=take_rows(frame, taken).tobytes(), workers=workers)
-
-
-def _joined(column: bytes, size: int, runs: list[tuple[int, int]]) -> bytes:
-    view = memoryview(column)
-    return b"".join([view[start * size : end * size] for start, end in runs])
+    return replace(
+        frame, rows=without(frame.rows, count, places), workers=without(frame.workers, count, places)
+    )
 
 
 def _kept(jobs: list[Job | None]) -> dict[tuple[tuple[str, ...], bool], list[int]]:
@@ -126,26 +149,10 @@ def _merge_widened(
     return [int(places[at]) for at in differing]
 
 
-def _keep_late(
-    replica: Replica, frame: Append, places: Places, metrics: tuple[str, ...], closed_ms: bytes
-) -> None:
-    """Keep these rows as late reports. A kept row has its worker's key in place of its job's."""
-    if isinstance(places, list) and metrics == frame.metrics:
-        given, size = frame.rows, len(frame.rows) * 8 // len(frame.workers)
-        starts, workers = (
-            [place * size for place in places],
-            [frame.workers[at * 8 : at * 8 + 8] for at in places],
-        )
-        jobs = b"".join([given[start : start + 8] for start in starts])
-        rows = b"".join([key + given[at + 8 : at + size] for key, at in zip(workers, starts, strict=True)])
-        keys = sorted(set(memoryview(b"".join(workers)).cast("Q")))
-    else:
-        wide = _widened(take_rows(frame, places), frame.metrics, metrics)
-        jobs = wide["job"].tobytes()
-        wide["job"] = np.frombuffer(frame.workers, np.uint64).take(places)
-        rows, keys = wide.tobytes(), distinct(wide["job"]).tolist()
-    names = {key: replica.state.names.by_key[key] for key in keys}
-    replica.keep_late(LateRows(jobs, closed_ms, rows, names, len(metrics) or 1))
+def _keep_late(replica: Replica, jobs: bytes, closed_ms: bytes, rows: bytes, metrics: int) -> None:
+    """A kept row has its worker's key in place of its job's."""
+    workers, names = memoryview(rows).cast("Q")[:: len(rows) // len(jobs)], replica.state.names.by_key
+    replica.keep_late(LateRows(jobs, closed_ms, rows, {key: names[key] for key in set(workers)}, metrics))
 
 
 def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:

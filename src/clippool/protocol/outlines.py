@@ -3,6 +3,7 @@
 Slow workers report for minutes after a job closes, so a replica caches many of these.
 """
 
+import struct
 from array import array
 from bisect import bisect_right
 from collections import OrderedDict
@@ -16,10 +17,15 @@ from numpy.typing import NDArray
 from clippool.model.codec import decode_extra
 from clippool.model.result import Redone
 from clippool.model.spec import Metric, Spec
+from clippool.protocol._place import take_late
+from clippool.protocol.messages import Append
+from clippool.protocol.partitions import PARTITION_SHIFT
 from clippool.protocol.values import Closed
 
-MAX_BYTES, BYTES_EACH = 48 * 2**20, 400
+MAX_BYTES, BYTES_EACH = 48 * 2**20, 600
 MAX_SPECS = 1000
+
+_GATE_HEAD = struct.Struct("<QQ")  # its key, and its closing time in place of its table's base
 
 
 class _Rules(msgspec.Struct):
@@ -49,7 +55,7 @@ def _edges_of(ranges: Iterable[Sequence[int]]) -> bytes:
     return array("i", chain.from_iterable((first, last + 1) for first, last in ranges)).tobytes()
 
 
-def _are_within(edges: bytes, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
+def _are_within(edges: bytes | memoryview, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
     return np.frombuffer(edges, np.uint32).searchsorted(shards, "right") & 1
 
 
@@ -57,13 +63,23 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
     id: str
     closed_ms: int
     spec: Spec  # with only the fields that validate a report
-    edges: bytes  # where runs of missing shards start and stop, as int32
+    gate: bytes  # and then its `edges`
+    edges_at: int
     redone: tuple[Redone, ...]
     owner: str | None
     format: int
 
+    @property
+    def edges(self) -> memoryview:
+        """Where runs of missing shards start and stop."""
+        return memoryview(self.gate)[self.edges_at :].cast("i")
+
+    @property
+    def late_detail(self) -> str:
+        return f"job {self.id} closed without this shard"
+
     def is_missing(self, shard: int) -> bool:
-        return bool(bisect_right(memoryview(self.edges).cast("i"), shard) % 2)
+        return bool(bisect_right(self.edges, shard) % 2)
 
     def are_missing(self, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
         return _are_within(self.edges, shards)
@@ -80,38 +96,61 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
 
     @property
     def size_bytes(self) -> int:
-        return BYTES_EACH + len(self.edges) + sum(100 * one.shards.range_count for one in self.redone)
+        return BYTES_EACH + len(self.gate) + sum(100 * one.shards.range_count for one in self.redone)
 
 
 class Outlines:
-    def __init__(self, closed: Callable[[int], Closed | None]) -> None:
-        self._closed = closed
+    """`gate_of` packs the gate that a job with that spec, format and owner would have if it were open."""
+
+    def __init__(
+        self, closed: Callable[[int], Closed | None], gate_of: Callable[[Spec, int, str | None], bytes]
+    ) -> None:
+        self._closed, self._gate_of = closed, gate_of
         self._outlines: OrderedDict[int, Outline] = OrderedDict()
-        self._specs: dict[bytes, Spec] = {}
+        self._gates: dict[int, tuple[bytes, str]] = {}  # with the detail of a late report's refusal
+        self._rules: dict[bytes, tuple[Spec, bytes]] = {}
         self._size_bytes = 0
 
     def get(self, key: int) -> Outline | None:
         if (outline := self._outlines.get(key)) or not (closed := self._closed(key)):
             return outline
         body = _decode(closed.body)
-        outline = Outline(
+        spec, rules = self._rules_of(body, closed.format)
+        head = _GATE_HEAD.pack(key, closed.closed_ms) + rules
+        outline = self._outlines[key] = Outline(
             body.id,
             closed.closed_ms,
-            self._spec(body.spec),
-            _edges_of(sorted(body.result.missing + body.result.skipped)),
+            spec,
+            head + _edges_of(sorted(body.result.missing + body.result.skipped)),
+            len(head),
             (*body.result.redone,),
             body.owner,
             closed.format,
         )
-        self._outlines[key] = outline
+        if not outline.redone:
+            self._gates[key] = outline.gate, outline.late_detail
         self._size_bytes += outline.size_bytes
         while self._size_bytes > MAX_BYTES:
-            self._size_bytes -= self._outlines.popitem(last=False)[1].size_bytes
+            oldest, dropped = self._outlines.popitem(last=False)
+            self._gates.pop(oldest, None)
+            self._size_bytes -= dropped.size_bytes
         return outline
 
-    def _spec(self, rules: _Rules) -> Spec:
-        if len(self._specs) > MAX_SPECS:
-            self._specs.clear()
-        if not (spec := self._specs.get(name := msgspec.msgpack.encode(rules))):
-            spec = self._specs[name] = Spec(deadline_s=1, **msgspec.structs.asdict(rules))
-        return spec
+    def _rules_of(self, body: _Body, format: int) -> tuple[Spec, bytes]:
+        if len(self._rules) > MAX_SPECS:
+            self._rules.clear()
+        if not (rules := self._rules.get(name := msgspec.msgpack.encode((body.spec, format, body.owner)))):
+            spec = Spec(deadline_s=1, **msgspec.structs.asdict(body.spec))
+            rules = self._rules[name] = spec, self._gate_of(spec, format, body.owner)[_GATE_HEAD.size :]
+        return rules
+
+    def take_late(
+        self, frame: Append, places: list[int], kind: int, epochs: list[int]
+    ) -> tuple[list[str | None], bytes, bytes, bytes]:
+        """Of the rows at `places`, take those that fit the gate of a missing shard, in one native call.
+
+        Gives a detail for each place, which is None if it was not taken, and the columns of `LateRows`.
+        """
+        known = len(frame.metrics) or 1, self._gates, epochs, PARTITION_SHIFT
+        given = places, frame.rows, frame.workers, frame.teams
+        return take_late(*known, *given, kind, frame.assigned, frame.version)

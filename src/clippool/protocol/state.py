@@ -5,6 +5,8 @@ from collections import Counter, OrderedDict
 from collections.abc import Callable
 from functools import lru_cache
 
+import numpy as np
+
 from clippool.model import limits
 from clippool.model.coverage import required_column
 from clippool.model.spec import Spec, key_of
@@ -15,11 +17,12 @@ from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.names import Names
 from clippool.protocol.outlines import Outlines
 from clippool.protocol.register import Proposal, Register
-from clippool.protocol.tables import Table, Tables
+from clippool.protocol.tables import Table, Tables, gate_dtype
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports
 from clippool.protocol.work import LARGE_CELLS, OPENING_WORK, cells_of, work_of
 
 MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
+MAX_OUTLINED_BYTES = 2**16  # a larger result is outlined only when a report needs that
 
 
 @lru_cache(maxsize=1024)
@@ -33,6 +36,18 @@ def column_ranges(spec: Spec) -> list[tuple[float, float] | None]:
     return (
         [spec.metrics[name].value_range for name in spec.metric_names] if spec.metrics else [spec.value_range]
     )
+
+
+def _rules(spec: Spec, format: int) -> tuple[int, list[tuple[float, float]], int]:
+    """For a job's gate: its kind, the range of each column, and the column that must have a score."""
+    ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in column_ranges(spec)]
+    return kind_of(spec.metric_names, bool(spec.task)), ranges, required_column(spec, format)
+
+
+def _closed_gate(spec: Spec, format: int, owner: str | None) -> bytes:
+    kind, ranges, headline = _rules(spec, format)
+    gate = 0, 0, spec.shards, 0, kind, 0, headline, 0, team_key(owner), ranges
+    return np.array(gate, gate_dtype(len(ranges))).tobytes()
 
 
 class Unarchived:
@@ -57,7 +72,7 @@ class State:
         self.segment = 0  # of the log: where a record appended now lands, or before that
         self.open_cells = self.large_cells = self.open_work = self._closed_work = 0
         self.work_by_owner: Counter[str | None] = Counter()  # of open jobs
-        self.outlines = Outlines(self.closed)
+        self.outlines = Outlines(self.closed, _closed_gate)
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
         self._cached_bytes = 0
@@ -138,22 +153,17 @@ class State:
             self.unarchived[job.key] = Unarchived(value, self._reports_for(job, value.digest), job.segment)
             if job.entry:
                 self._closed_work += work_of(job.spec, job.table.count)
+            may_get_more = job.entry and job.table.count < job.spec.shards
             self.drop(job)
             self._cache(job.key, value)
+            if may_get_more and len(value.body) < MAX_OUTLINED_BYTES:
+                self.outlines.get(job.key)  # by its first late report, it would take a read of the archive
 
     def _open(self, job: JobReplica, entry: Entry, now: float) -> None:
         spec, metrics = entry.spec, len(entry.spec.metrics or ()) or 1
         tables = self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
-        ranges = [pair or (-limits.MAX_ESTIMATE, limits.MAX_ESTIMATE) for pair in column_ranges(spec)]
-        kind = kind_of(spec.metric_names, bool(spec.task))
         table = tables.open(
-            job.key,
-            spec.shards,
-            kind,
-            ranges,
-            required_column(spec, entry.stored.format),
-            now,
-            team_key(entry.owner),
+            job.key, spec.shards, *_rules(spec, entry.stored.format), now, team_key(entry.owner)
         )
         self._keep_taken_over(table, entry, job.register, now)
         job.open(entry, table, self.disturbance, now)
@@ -217,6 +227,7 @@ class State:
         for job in [job for job in self.jobs.values() if job.partition in partitions]:
             self.drop(job)
         self._cached, self._cached_bytes = OrderedDict(), 0
+        self.outlines = Outlines(self.closed, _closed_gate)
 
     def oldest_needed_segment(self) -> float:
         held = (one.segment for some in (self.jobs, self.unarchived) for one in some.values())

@@ -33,7 +33,7 @@ BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 
 
-def _gate_dtype(metrics: int) -> np.dtype[np.void]:
+def gate_dtype(metrics: int) -> np.dtype[np.void]:
     """What a job's rows must fit to be taken without a closer look, and where they go. See `_place.c`."""
     return np.dtype(
         [
@@ -67,7 +67,7 @@ class Tables:
         self._edit = 0
         self.keys: list[int] = []  # ascending, as the first of `_gates` are
         self._keys = np.zeros(FIRST_JOBS, np.uint64)
-        self._gates = np.zeros(FIRST_JOBS, _gate_dtype(metrics))
+        self._gates = np.zeros(FIRST_JOBS, gate_dtype(metrics))
         self._spare_handles: list[int] = []
         self.by_handle: dict[int, Table] = {}
         self.count, self.edits = np.zeros(FIRST_JOBS, np.int64), np.zeros(FIRST_JOBS, np.int64)
