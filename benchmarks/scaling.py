@@ -67,9 +67,11 @@ def run(options, size, rate):
     return summaries, sum(meter.cpu_s() for meter in meters)
 
 
-def describe(summaries, cpu_s):
-    latencies_s = [job["latency_s"] for summary in summaries for job in summary["per_job"]]
-    latency = percentiles([math.inf if s is None else s for s in latencies_s])
+def describe(summaries, cpu_s, hold_s):
+    jobs = [job for summary in summaries for job in summary["per_job"]]
+    latencies_s = [math.inf if job["latency_s"] is None else job["latency_s"] for job in jobs]
+    final_s = [s for s in latencies_s if s < math.inf] or [math.inf]
+    latency = percentiles(final_s)
     late_s = max(summary["lateness"]["p99_s"] for summary in summaries)
     failed = sorted(
         {gate["name"] for summary in summaries for gate in summary["gates"] if not gate["passed"]}
@@ -77,8 +79,9 @@ def describe(summaries, cpu_s):
     failed += [summary["starved"] for summary in summaries if summary["starved"]][:1]
     is_held = latency["p99_s"] < MAX_P99_S and not failed
     return (
-        f"{'held' if is_held else 'NOT held'}, p50 {latency['p50_s']:.2f} s, p99 {latency['p99_s']:.2f} s, "
-        f"{cpu_s / len(latencies_s) * 1000:.1f} CPU ms a job, sent {late_s * 1000:.0f} ms late"
+        f"{'held' if is_held else 'NOT held'}, {len(final_s) / hold_s:.0f} final a second "
+        f"with p50 {latency['p50_s']:.2f} s and p99 {latency['p99_s']:.2f} s, "
+        f"{cpu_s / len(final_s) * 1000:.1f} CPU ms each, sent {late_s * 1000:.0f} ms late"
         + "".join(f", failed {name}" for name in failed)
     )
 
@@ -96,6 +99,5 @@ if __name__ == "__main__":
     for rate in options.rates:
         print(load_command(rate, options.hold_s), flush=True)
         for size in [] if options.show else [NODES_PER_LOAD, options.nodes] * options.runs:
-            print(
-                f"  {options.nodes // size} x {size} nodes: {describe(*run(options, size, rate))}", flush=True
-            )
+            figures = describe(*run(options, size, rate), options.hold_s)
+            print(f"  {options.nodes // size} x {size} nodes: {figures}", flush=True)
