@@ -94,8 +94,11 @@ class _Team:
     async def prepare(self) -> None:
         """Submits the jobs that are in flight when the clock starts."""
         early = self._jobs[: self._early]
-        for first in range(0, len(early), MAX_EARLY_SUBMITS):
-            await asyncio.gather(*map(self._submit, early[first : first + MAX_EARLY_SUBMITS]))
+        if self._load.map_s:  # all at once, some would be refused, and their retries would delay the start
+            await asyncio.gather(*map(self._submit_in_turn, early))
+        else:
+            for first in range(0, len(early), MAX_EARLY_SUBMITS):
+                await asyncio.gather(*map(self._submit, early[first : first + MAX_EARLY_SUBMITS]))
         for job in early:
             self._follow(job, submitted=True)
 
@@ -128,6 +131,10 @@ class _Team:
 
     async def _submit(self, job: int, timeout_s: float | None = None) -> None:
         await self._call(job, "PUT", "", to_json(self._load.submission(job)), timeout_s)
+
+    async def _submit_in_turn(self, job: int) -> None:
+        await asyncio.sleep(self._load.start_s(job))
+        await self._submit(job)
 
     async def _submit_in_time(self, job: int, acceptance: Acceptance) -> None:
         """Gives up at a refusal, or when the workers need to know. A job that may exist is then cancelled."""
