@@ -12,9 +12,10 @@ from msgspec.structs import astuple, replace
 from clippool.model.rows import Rows, report_dtype
 from clippool.protocol._place import without
 from clippool.protocol.job import JobReplica
-from clippool.protocol.judging import ABSTAIN, NO_SCORE, Job, Judge, Numbers, Verdict, take_rows
+from clippool.protocol.judging import ABSTAIN, FEW_ROWS, NO_SCORE, Job, Judge, Numbers, Verdict, take_rows
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
+from clippool.protocol.names import distinct
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State, kind_of
 from clippool.protocol.tables import NEVER
@@ -152,7 +153,8 @@ def _merge_widened(
 def _keep_late(replica: Replica, jobs: bytes, closed_ms: bytes, rows: bytes, metrics: int) -> None:
     """A kept row has its worker's key in place of its job's."""
     workers, names = memoryview(rows).cast("Q")[:: len(rows) // len(jobs)], replica.state.names.by_key
-    replica.keep_late(LateRows(jobs, closed_ms, rows, {key: names[key] for key in set(workers)}, metrics))
+    keys = set(workers) if len(workers) < FEW_ROWS else distinct(np.asarray(workers)).tolist()
+    replica.keep_late(LateRows(jobs, closed_ms, rows, {key: names[key] for key in keys}, metrics))
 
 
 def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:

@@ -87,14 +87,15 @@ class LateReports:
                 )
 
     def _links(self, group: Grouped) -> list[bytes]:
-        rows, size, workers = group.rows.tobytes(), group.rows.itemsize, group.rows["worker"].tolist()
+        """A record may name more workers than its rows have, but never more than it has rows."""
+        rows, size, workers = group.rows.tobytes(), group.rows.itemsize, group.rows["worker"].copy().data
         names, metrics = group.names, group.metrics
         return [
             _encode(
                 ChainLink(
                     previous,
                     rows[start * size : end * size],
-                    {worker: names[worker] for worker in workers[start:end]},
+                    names if len(names) <= end - start else {key: names[key] for key in workers[start:end]},
                     metrics,
                 )
             )
