@@ -177,9 +177,9 @@ class Archive:
         found = await self._read(lambda: self._late.read(key))
         return found[1] if found and found[0].closed_ms >= self._expired_before_ms else None
 
-    def _packed_late(self, key: int) -> Record | None:
-        found = self._late.read(key)
-        return found[0]._replace(payload=pack_reports(found[1])) if found else None
+    def _packed_late(self, keys: Sequence[int]) -> Iterator[Record | None]:
+        for found in self._late.read_many(keys):
+            yield found[0]._replace(payload=pack_reports(found[1])) if found else None
 
     async def search(self, search: Search) -> Matches:
         return await self._read(lambda: self._results.search(search))
@@ -278,7 +278,7 @@ class Archive:
 
         def records() -> Iterator[Record | None]:
             if kind == "late":
-                return map(self._packed_late, keys)
+                return self._packed_late(keys)
             part, again = (
                 (self._counted, self._counted.record)
                 if kind == "counted"
@@ -324,7 +324,7 @@ class Archive:
     def _packed(self, key: int, result: Record | None, counted: Record | None) -> PackedJob | None:
         if not result or result.closed_ms < self._expired_before_ms:
             return PackedJob(result.payload, None, None) if result else None
-        counted, late = counted or self._counted.record(key), self._packed_late(key)
+        counted, late = counted or self._counted.record(key), next(self._packed_late([key]))
         return PackedJob(result.payload, counted.payload if counted else None, late.payload if late else None)
 
     def _readable_result(self, key: int) -> Record | None:

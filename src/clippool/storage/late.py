@@ -6,7 +6,8 @@ repeats included, so two replicas whose tags agree hold the same. Where they dif
 repeats.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+import heapq
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 import numpy as np
@@ -19,6 +20,7 @@ from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore
 
 MAX_UNSORTED_BYTES = 16 * 2**20  # while a job's records are read, which may hold any number of repeats
+MAX_READ_AHEAD_BYTES = 4 * 2**20
 
 
 class ChainLink(msgspec.Struct, array_like=True, gc=False):
@@ -49,16 +51,40 @@ class LateReports:
 
     def read(self, key: int) -> tuple[Record, Reports] | None:
         """The job's last record, and all its reports. If any record is corrupt, None until repair."""
+        return self._read(key, {})
+
+    def read_many(self, keys: Sequence[int]) -> Iterator[tuple[Record, Reports] | None]:
+        """Quick for neighbouring keys, whose records lie side by side in each batch.
+
+        So their chains are followed together, newest record first. A system call for each record would hand
+        the GIL to the event loop and back.
+        """
+        heads = [(-place, key) for key in keys if (place := self.store.index.get(key))]
+        heapq.heapify(heads)
+        read, ahead, size = self.store.backward_reader(), dict[int, tuple[Record, ChainLink]](), 0
+        while heads and size < MAX_READ_AHEAD_BYTES:
+            place, key = heapq.heappop(heads)
+            if record := read(key, -place):
+                ahead[-place] = record, (link := _decode(record.payload))
+                size += len(record.payload)
+                if link.previous:
+                    heapq.heappush(heads, (-link.previous, key))
+        return (self._read(key, ahead) for key in keys)
+
+    def _link(self, key: int, place: int) -> tuple[Record, ChainLink] | None:
+        return (record, _decode(record.payload)) if (record := self.store.read(key, place)) else None
+
+    def _read(self, key: int, ahead: dict[int, tuple[Record, ChainLink]]) -> tuple[Record, Reports] | None:
         if not (head := self.store.index.get(key)):
             return None
         place, last, parts, unsorted_bytes = head, None, list[Reports](), 0
         while place:
-            if not (record := self.store.read(key, place)):
+            if not (found := ahead.get(place) or self._link(key, place)):
                 if self.store.index.discard(key, head):
                     self.digests.discard(key, self.digests.get(key) or 0)
                     self._on_corrupt()
                 return None
-            last, link = last or record, _decode(record.payload)
+            last, link = last or found[0], found[1]
             parts.append(Reports(link.rows, link.names, link.metrics))
             if (unsorted_bytes := unsorted_bytes + len(link.rows)) > MAX_UNSORTED_BYTES:
                 parts, unsorted_bytes = [first_by_shard(parts[::-1])], 0
@@ -104,12 +130,11 @@ class LateReports:
             )
         ]
 
-    def merge(self, offered: Iterable[LateOfJob]) -> None:
+    def merge(self, offered: Sequence[LateOfJob]) -> None:
         """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
         it."""
-        records = []
-        for key, closed_ms, reports in offered:
-            found = self.read(key)
+        records, held = [], self.read_many([key for key, _, _ in offered])
+        for (key, closed_ms, reports), found in zip(offered, held, strict=True):
             both = first_by_shard([found[1], reports] if found else [reports])
             if (digest := int(_hashes(both.array).sum())) != (found[0].tag if found else 0):
                 link = ChainLink(0, both.rows, both.names, both.metrics)

@@ -30,7 +30,7 @@ from clippool.storage.segment import Slice
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
 # A page takes about 10 ms to read. A job's late reports are many small records.
-MAX_FETCHED_KEYS: dict[Kind, int] = {"results": 1024, "counted": 1024, "late": 64}
+MAX_FETCHED_KEYS: dict[Kind, int] = {"results": 1024, "counted": 1024, "late": 128}
 # A page ends with the value that passes this; larger counted reports come in slices.
 MAX_FETCHED_BYTES = 2**20
 MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair

@@ -29,6 +29,7 @@ FORMAT = 2
 MAX_SEGMENT_RECORDS = 8192
 MAX_SEGMENT_BYTES = 256 * 2**20
 READ_AHEAD_BYTES = 2**18
+READ_BEHIND_BYTES = 2**15
 
 logger = logging.getLogger(__name__)
 
@@ -207,6 +208,20 @@ class SegmentStore:
                 size = READ_AHEAD_BYTES if is_next else segment.FIRST_READ_BYTES
                 start, data = place, self.folder.read(file_name(place >> 32), place & 0xFFFFFFFF, size)
             yield segment.parse(data, key, place - start) or self.read(key, place)
+
+    def backward_reader(self) -> Callable[[int, int], Record | None]:
+        """A `read` that is quick for places in descending order, since one read then serves many records."""
+        start, data = 0, b""
+
+        def read(key: int, place: int) -> Record | None:
+            nonlocal start, data
+            if not 0 <= place - start < len(data):
+                start = place - min(place & 0xFFFFFFFF, READ_BEHIND_BYTES)
+                size = place - start + segment.FIRST_READ_BYTES
+                data = self.folder.read(file_name(place >> 32), start & 0xFFFFFFFF, size)
+            return segment.parse(data, key, place - start) or self.read(key, place)
+
+        return read
 
     def append(self, records: Sequence[Record]) -> Rows:
         """Append durably, to one segment, and return the rows. A record replaces any earlier one of its
