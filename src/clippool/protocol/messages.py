@@ -317,6 +317,7 @@ class Heartbeat(Message, tag=26):
     open_jobs: int = 0
     pace: Pace | None = None
     archived: int | None = None  # how many results in this run. None before release 0.5.1
+    is_busy: bool = False  # so copies from it should be paced
 
 
 class GetMap(Message, tag=27):

@@ -10,7 +10,6 @@ up with enough siblings to make a quorum with itself. One that is away or slow i
 
 import asyncio
 import math
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from clippool.model.cluster import Tuning
@@ -73,15 +72,10 @@ class CatchUp:
         peers.handle_extension("repair", self._answer_repair)
         peers.handle_extension("news", self._answer_news)
 
-    def start(self, is_surge: Callable[[], bool]) -> None:
-        async def compare_late() -> None:
-            """A quorum already holds each late report, so the last copy can wait for a surge to end."""
-            if not is_surge() and not self._replica.abstains and not self.lacks_copies:
-                await self.repair.copy_lasting_late(self._holders_of)
-
+    def start(self) -> None:
         self._tasks.every(SLOW_TICK_S, self._follow_all)
         self._tasks.every(SLOW_TICK_S / 2, self._sweep)
-        self._tasks.every(SWEEP_EVERY_S, compare_late)
+        self._tasks.every(SWEEP_EVERY_S, self._compare_late)
 
     # Health
 
@@ -251,6 +245,15 @@ class CatchUp:
                 await self._archiver.archive()
             if not await self.copy_reports(with_late=self._sweeps_done < wanted):
                 self._sweeps_done, self._sweep_at = wanted, self._now() + SWEEP_EVERY_S
+
+    async def _compare_late(self) -> None:
+        """A quorum already holds each late report, so the last copy waits until both ends have time."""
+
+        def idle_holders_of(partition: int) -> list[str]:
+            return [name for name in self._running_holders_of(partition) if not self.pacer.is_busy(name)]
+
+        if not (self.pacer.is_busy(self._replica.name) or self._replica.abstains or self.lacks_copies):
+            await self.repair.copy_lasting_late(idle_holders_of)
 
     # Calls
 

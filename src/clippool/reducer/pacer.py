@@ -3,28 +3,32 @@
 import asyncio
 from collections.abc import Callable
 
-from clippool.protocol.health import PeerHealth
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import NEVER
-from clippool.protocol.timing import SLOW_TICK_S, TICK_S
+from clippool.protocol.timing import SLOW_TICK_S
+from clippool.reducer.peers import Peers
 
-IDLE_LAG_S = TICK_S / 3  # a page alone can cause this much
-REST_PER_LAG = 4
-MAX_REST_S = SLOW_TICK_S / 2  # after a full page, so that a copy ends under any load
+BUSY_SHARE = 0.75  # of a reducer's time. Below it, copies go at full speed
+# How much of a busy reducer's time the copies for one sibling may take.
+RECOVERY_SHARE = 0.2  # until the sibling votes again, one more failure would stop jobs
+REPAIR_SHARE = 0.05
+MAX_REST_S = SLOW_TICK_S
 
 
 class Pacer:
-    """It rests by the queue at either end, so an idle cluster copies at full speed."""
-
-    def __init__(self, replica: Replica, health: PeerHealth, now: Callable[[], float]) -> None:
-        self._replica, self._health, self._now = replica, health, now
+    def __init__(self, replica: Replica, peers: Peers, now: Callable[[], float]) -> None:
+        self._replica, self._peers, self._now = replica, peers, now
         self._free_at: dict[str, float] = {}
 
-    async def rest(self, donor: str, pages: float) -> None:
-        """Call after a page, or a part of one. All copies from one donor share its pace."""
+    def is_busy(self, reducer: str) -> bool:
+        heartbeat = self._peers.heartbeats.get(reducer)
+        return bool(heartbeat and heartbeat.is_busy)
+
+    async def rest(self, donor: str, work_s: float) -> None:
+        """Call after a page that took about this much of either end. Copies from one donor share a pace."""
+        replica, now = self._replica, self._now()
         # No job waits for a reducer that votes nowhere.
-        busy = [donor] if self._replica.earliest_epoch == NEVER else [donor, self._replica.name]
-        if (lag_s := max(map(self._health.lag_s, busy)) - IDLE_LAG_S) > 0:
-            now, rest_s = self._now(), min(pages, 1) * min(REST_PER_LAG * lag_s, MAX_REST_S)
+        if self.is_busy(donor) or (replica.earliest_epoch != NEVER and self.is_busy(replica.name)):
+            rest_s = min(work_s / (RECOVERY_SHARE if replica.behind else REPAIR_SHARE) - work_s, MAX_REST_S)
             self._free_at[donor] = max(self._free_at.get(donor, now), now) + rest_s
             await asyncio.sleep(self._free_at[donor] - now)

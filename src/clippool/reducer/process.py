@@ -27,6 +27,7 @@ from clippool.reducer.listing import JobLister
 from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
 from clippool.reducer.mover import Mover
+from clippool.reducer.pacer import BUSY_SHARE
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
@@ -143,7 +144,7 @@ class Reducer:
         tasks.every(TICK_S, self._rejoin.recover_all)
         tasks.every(SLOW_TICK_S / 4, archiver.archive_if_due)
         tasks.every(SLOW_TICK_S, archiver.reclaim)
-        self._catch_up.start(lambda: self.admission.is_surge)
+        self._catch_up.start()
         tasks.every(SLOW_TICK_S / 2, self._mover.replan)
         tasks.every(SLOW_TICK_S / 2, self._mover.move)
         tasks.every(SLOW_TICK_S / 2, self._time_arrivals)
@@ -269,5 +270,6 @@ class Reducer:
             open_jobs=len(self.state.jobs) if self.replica.held_partitions else 0,
             pace=self.admission.pace,
             archived=self.ports.archive.added,
+            is_busy=self.admission.is_surge or self.admission.capacity.busy > BUSY_SHARE,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

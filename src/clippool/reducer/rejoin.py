@@ -21,6 +21,7 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
 DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
+PAGE_S = 0.01  # roughly the processor time that a page of open jobs takes a donor
 
 logger = logging.getLogger(__name__)
 
@@ -191,7 +192,7 @@ class Rejoin:
                 raise Unavailable(f"reducer {donor} did not give its open jobs")
             receiver.take(donation, self._ports.clock.now())
             await self._driver.durable()
-            await self._pacer.rest(donor, 0 if receiver.is_done else 1)
+            await self._pacer.rest(donor, PAGE_S * (not receiver.is_done))
 
     async def _finish(self, placement: Placement, partitions: list[int], epoch: int, tenure: int) -> None:
         replica, wanted, now = self._replica, set(partitions), self._ports.clock.now()

@@ -29,13 +29,16 @@ from clippool.storage.segment import Slice
 
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
-# A page takes about 10 ms to read. A job's late reports are many small records.
+# A job's late reports are many small records.
 MAX_FETCHED_KEYS: dict[Kind, int] = {"results": 1024, "counted": 1024, "late": 128}
 # A page ends with the value that passes this; larger counted reports come in slices.
 MAX_FETCHED_BYTES = 2**20
 MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair
 MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
 LAST_KEY = 2**64 - 1
+# Roughly the processor time that a page takes at either end, for pacing.
+ITEM_S: dict[Kind, float] = {"results": 3e-5, "counted": 3e-5, "late": 1e-4}
+BYTE_S, COMPARED_KEY_S = 4e-9, 5e-8
 
 logger = logging.getLogger(__name__)
 
@@ -143,7 +146,7 @@ class Repair:
     """`ask` sends a message to the named reducer's `answer`, or raises `Unavailable`.
 
     `is_on_its_way` says whether the archive may yet get a job from this reducer's own log, and `flush` moves
-    such jobs there. `rest` is awaited after each page from a donor, with how full the page was.
+    such jobs there. `rest` is awaited after each page from a donor, with the work that it took.
     """
 
     def __init__(
@@ -217,7 +220,7 @@ class Repair:
                 new = (keys[at] != theirs) | ((values[at] != their_values) & index.shares_values)
             yield theirs[new], their_values[new]
             start = reply.last + 1
-            await self._rest(donor, len(keys) / MAX_COMPARED_KEYS / 4)
+            await self._rest(donor, len(keys) * COMPARED_KEY_S)
 
     async def _copy(self, donor: str, kind: Kind, keys: Sequence[int]) -> list[int]:
         """Returns the keys that the donor could not give. The next page travels while this one is written."""
@@ -242,7 +245,7 @@ class Repair:
             given = {item[0] for item in items}
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
-            await self._rest(donor, max(len(body) / MAX_FETCHED_BYTES, len(items) / MAX_FETCHED_KEYS[kind]))
+            await self._rest(donor, len(body) * BYTE_S + reply.done * ITEM_S[kind])
         await self._absorb(kind, items)
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
@@ -256,7 +259,7 @@ class Repair:
                 break
             whole.write(part.data)
             checksum = google_crc32c.extend(checksum, part.data)
-            await self._rest(donor, 1)
+            await self._rest(donor, len(body) * BYTE_S)
         if not part or part.checksum != checksum:
             raise Unavailable(f"the reports of job {key:016x} changed at {donor} while they were copied")
         return whole.getvalue()
