@@ -65,6 +65,19 @@ class Receiver:
         self._after, self._start, self.is_done = -1, 0, False
         self._differing: set[int] = set()  # jobs in which some shard's report differs from the donor's
 
+    def late_request(self) -> Recover:
+        """For a first page with no jobs. It has the late reports that the donor has yet to archive."""
+        return Recover(self._replica.map.version, self._partitions, after=-1, last=-1)
+
+    def take_late(self, donation: Donation) -> None:
+        # Skip late reports that are already here: replicas that recover from each other get their own back.
+        held = (
+            {(key, reports.rows) for key, _, reports in by_job(self._state.late)} if donation.late else set()
+        )
+        for key, closed_ms, reports in donation.late:
+            if (key, reports.rows) not in held:
+                self._replica.keep_late(LateRows.of(key, closed_ms, reports))
+
     def request(self) -> Recover:
         recover = Recover(self._replica.map.version, self._partitions, self._after, self._start, {})
         size = 0
@@ -84,11 +97,6 @@ class Receiver:
             replica.on_copy(copy, now)
         for decide in donation.closed:
             replica.on_decide(decide, now)
-        # Skip late reports that are already here: replicas that recover from each other get their own back.
-        held = {(key, reports.rows) for key, _, reports in by_job(state.late)} if donation.late else set()
-        for key, closed_ms, reports in donation.late:
-            if (key, reports.rows) not in held:
-                replica.keep_late(LateRows.of(key, closed_ms, reports))
         differing = {
             key
             for key, shared in donation.overlaps

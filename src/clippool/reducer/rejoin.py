@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable, Mapping
+import math
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 
 from clippool.model.errors import Unavailable
@@ -45,7 +46,7 @@ class Rejoin:
         self._repair, self._pacer = catch_up.repair, catch_up.pacer
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
-        self._failed_donors: set[str] = set()  # those whose last copy failed
+        self._failed_at: dict[str, float] = {}  # the donors whose last copy failed
         self._on_recovered = on_recovered
         peers.answer(Recover, self._on_recover)
 
@@ -136,9 +137,9 @@ class Rejoin:
             self._reasons[placement] = self._reason(placement, verdicts[0], probed)
             return
         self._reasons.pop(placement, None)
-        # A replay repeats late reports. Archive them first, and the copy from a donor drops the repeats.
-        await self._archiver.archive()
-        probed = await self._copy_from_enough(placement, partitions, probed)
+        # Open jobs go last, since this replica misses their reports from then until it votes.
+        for copy in self._copy_late, self._copy_jobs:
+            probed = await self._copy_from_enough(placement, partitions, probed, copy)
         # Probe again: a donor that restarted meanwhile may have sent data from another disk.
         again = await self._probe(probed, partitions)
         for name, first in probed.items():
@@ -155,7 +156,11 @@ class Rejoin:
             await self._finish(placement, ready, epoch, tenure)
 
     async def _copy_from_enough(
-        self, placement: Placement, partitions: list[int], probed: dict[str, Donation]
+        self,
+        placement: Placement,
+        partitions: list[int],
+        probed: dict[str, Donation],
+        copy: Callable[[str, list[int]], Awaitable[None]],
     ) -> dict[str, Donation]:
         """Copy from donors, and return those that were copied in full. Only they count towards a vote.
 
@@ -164,33 +169,48 @@ class Rejoin:
         """
 
         def is_troubled(name: str) -> bool:
-            return name in self._failed_donors or bool(self._peers.heartbeats[name].short_of)
+            return name in self._failed_at or bool(self._peers.heartbeats[name].short_of)
+
+        def rank(name: str) -> tuple[bool, float, int]:
+            return is_troubled(name), self._failed_at.get(name, -math.inf), -min(probed[name].disks)
 
         copied: dict[str, Donation] = {}
         verdicts, is_sure = (
             self._verdicts(placement, partitions, probed),
             self._disks(partitions[:1]) == [Disk.SURE],
         )
-        for name in sorted(probed, key=lambda name: (is_troubled(name), -min(probed[name].disks))):
+        for name in sorted(probed, key=rank):
             if (is_sure or is_troubled(name)) and self._verdicts(placement, partitions, copied) == verdicts:
                 break
             try:
-                await self._copy_open_jobs(name, partitions)
-                await self._repair.copy_jobs(name, partitions)
-                await self._repair.copy_late(name, partitions)
+                await copy(name, partitions)
             except Unavailable:
-                self._failed_donors.add(name)
+                self._failed_at[name] = self._ports.clock.now()
             else:
-                self._failed_donors.discard(name)
                 copied[name] = probed[name]
         return copied
+
+    async def _page(self, donor: str, request: Recover) -> Donation:
+        if not (donation := await self._ask(donor, request)):
+            raise Unavailable(f"reducer {donor} did not give what is in its log")
+        return donation
+
+    async def _copy_late(self, donor: str, partitions: list[int]) -> None:
+        """Like jobs, they move from the donor's log to its archive, so they are copied in that order."""
+        receiver = Receiver(self._replica, partitions)
+        receiver.take_late(await self._page(donor, receiver.late_request()))
+        await self._archiver.archive()
+        await self._repair.copy_late(donor, partitions)
+
+    async def _copy_jobs(self, donor: str, partitions: list[int]) -> None:
+        await self._copy_open_jobs(donor, partitions)
+        await self._repair.copy_jobs(donor, partitions)
+        self._failed_at.pop(donor, None)
 
     async def _copy_open_jobs(self, donor: str, partitions: list[int]) -> None:
         receiver = Receiver(self._replica, partitions)
         while not receiver.is_done:
-            if not (donation := await self._ask(donor, receiver.request())):
-                raise Unavailable(f"reducer {donor} did not give its open jobs")
-            receiver.take(donation, self._ports.clock.now())
+            receiver.take(await self._page(donor, receiver.request()), self._ports.clock.now())
             await self._driver.durable()
             await self._pacer.rest(donor, PAGE_S * (not receiver.is_done))
 
