@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -152,17 +153,23 @@ class _Backup:
         return summary
 
     async def _best_copies(self, homes: list[Home], keys: list[int]) -> dict[int, CheckedJob | None]:
+        """A silent reducer is waited for, since its silence does not show that a job is damaged."""
         best: dict[int, CheckedJob | None] = dict.fromkeys(keys)
-        for home in list(homes):
-            keys = [key for key, saved in best.items() if not saved or not saved.packed.counted]
-            try:
-                while keys:
-                    page = _checked(await self._fetch(home, keys))
-                    best |= {key: saved for key, saved in page.items() if saved}
-                    keys = keys[len(page) :]
-            except Unavailable:
-                homes.remove(home)
-        return best
+        unasked, give_up_at = homes[:], time.monotonic() + RESTART_TIMEOUT_S
+        while True:
+            for home in unasked[:]:
+                keys = [key for key, saved in best.items() if not saved or not saved.packed.counted]
+                with suppress(Unavailable):
+                    while keys:
+                        page = _checked(await self._fetch(home, keys))
+                        best |= {key: saved for key, saved in page.items() if saved}
+                        keys = keys[len(page) :]
+                    unasked.remove(home)
+            if not unasked or all(saved and saved.packed.counted for saved in best.values()):
+                return best
+            if time.monotonic() > give_up_at:
+                raise Unavailable(f"{unasked[0][0].name} has stopped answering, and may have the only copies")
+            await asyncio.sleep(RESTART_POLL_S)
 
 
 async def restore(operator: Operator, path: Path) -> Summary:

@@ -1,0 +1,44 @@
+"""A backup that began at a replica which was still copying reports, and then meets an outage."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from clippool.model.cluster import Node, Tuning
+from clippool.model.errors import Unavailable
+from clippool.node import backup
+from clippool.storage.encoding import CheckedJob, PackedJob
+from tests.storage.jobs import job
+
+KEY, CLOSED, _ = job(1)
+WHOLE = PackedJob(b"result", b"reports", None)
+
+
+def finish(monkeypatch, silent_calls):
+    async def call(node, request, kind):
+        calls.append(node)
+        if len(calls) <= silent_calls:
+            raise Unavailable(f"{node.name} did not answer")
+        return [WHOLE]
+
+    calls, saved = [], []
+    monkeypatch.setattr(backup, "checked", lambda packed: CheckedJob(CLOSED, packed))
+    monkeypatch.setattr(backup, "RESTART_POLL_S", 0.001)
+    config = SimpleNamespace(settings=SimpleNamespace(tuning=Tuning()))
+    operator = SimpleNamespace(link=SimpleNamespace(call=call), config=config)
+    taking = backup._Backup(operator, SimpleNamespace(add=saved.extend, header=SimpleNamespace(jobs=0)))
+    taking._incomplete.add(KEY)
+    homes = [(Node(name=name, host=name, port=0, reducers=1, ledger=True), 0) for name in ("n1", "n2")]
+    return asyncio.run(taking._finish(homes)), saved
+
+
+def test_it_waits_for_the_nodes_and_calls_no_job_damaged(monkeypatch):
+    summary, saved = finish(monkeypatch, silent_calls=6)
+    assert summary.damaged == 0 and saved == [WHOLE]
+
+
+def test_it_fails_if_they_stay_away(monkeypatch):
+    monkeypatch.setattr(backup, "RESTART_TIMEOUT_S", 0.01)
+    with pytest.raises(Unavailable, match="n1 has stopped answering"):
+        finish(monkeypatch, silent_calls=10**9)
