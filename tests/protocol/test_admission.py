@@ -133,7 +133,7 @@ def test_a_job_pays_for_its_shards_metrics_and_groups():
 def test_the_busiest_replica_sets_the_pace_but_a_sick_one_only_halves_it():
     def accepted(*shares):
         reducer = Reducer()
-        reducer.others = [Pace(share * reducer.speed, is_refusing=True) for share in shares]
+        reducer.others = [Pace(share * reducer.speed, is_outrun=True) for share in shares]
         reducer.run(USUAL_CAPACITY, 20)
         return reducer.run(USUAL_CAPACITY, 20)[0] / USUAL_CAPACITY
 

@@ -1,8 +1,8 @@
 """Whether to take a new job. Its work arrives a map phase later, so admissions are paced by token buckets.
 
-Jobs get in freely while they come no faster than the reducer's `peak_rate`. Every replica of a job counts it
-for that, so the luck of the hash evens out. Once they come faster, there is a surge, and each reducer lets in
-only its own partitions' share of what their replicas find safe.
+Jobs get in freely while they are offered no faster than the reducer's `peak_rate`. Every replica of a job
+counts it for that, so the luck of the hash evens out. For as long as they are offered faster, there is a
+surge, and each reducer lets in only its own partitions' share of what their replicas find safe.
 """
 
 from collections.abc import Iterable, Sequence
@@ -18,7 +18,6 @@ from clippool.protocol.work import LARGE_CELLS, cells_of, work_of
 DEPTH_S = 0.5  # jobs that get in together close together, so the buckets are shallow
 IDLE_BURST = 250 * work_of(Spec(2000, 1))  # but an idle cluster takes so much more at once
 IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
-SURGE_ENDS_AFTER_S = 1.0  # with no refusal
 # A large job pays one instalment to get in, and the rest over time, so that it does not shut small ones out.
 INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
 RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
@@ -35,14 +34,14 @@ def _agreed(paces: Sequence[Pace]) -> float:
 class Admission:
     def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
         self._state, self._tuning, self.capacity = state, tuning, Capacity(cores)
-        self._share = 1.0
+        self._share = self._led_share = 1.0
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
-        self._surge_left_s, self._others_refuse = 0.0, False
+        self._is_outrun = self._are_others_outrun = False
         self.jobs_admitted = self.jobs_refused = 0
 
     @property
     def pace(self) -> Pace:
-        return Pace(self.capacity.safe_rate / self._share, self._surge_left_s > 0)
+        return Pace(self.capacity.safe_rate / self._share, self._is_outrun)
 
     @property
     def _depth(self) -> float:
@@ -56,11 +55,12 @@ class Admission:
         which it is asked first, with the paces of that share's other replicas.
         """
         self.capacity.observe(usage)
-        self._share, self._own_rate, self._others_refuse = held or 1, 0, False
-        self._surge_left_s -= usage.elapsed_s
+        self._share, self._led_share, self._own_rate = held or 1, 0, 0
+        self._is_outrun, self._are_others_outrun = self._peak_tokens < 0, False
         for share, others in led:
             self._own_rate += share * _agreed([self.pace, *others])
-            self._others_refuse |= any(pace.is_refusing for pace in others)
+            self._led_share += share
+            self._are_others_outrun |= any(pace.is_outrun for pace in others)
         self._peak_tokens = min(self._peak_tokens + self.capacity.peak_rate * usage.elapsed_s, self._depth)
         earned, most = self._own_rate * usage.elapsed_s, DEPTH_S * self._own_rate
         repaid = min(self._owed, max(earned / 2, self._own_tokens + earned - most))
@@ -69,22 +69,26 @@ class Admission:
 
     @property
     def is_surge(self) -> bool:
-        return self._peak_tokens < 0 or self._surge_left_s > 0 or self._others_refuse
+        return self._peak_tokens < 0 or self._is_outrun or self._are_others_outrun
 
     def _instalment(self, spec: Spec) -> float:
         return min(work_of(spec), INSTALMENT_S * self.capacity.speed)
 
-    def count(self, spec: Spec) -> None:
+    def count(self, spec: Spec, jobs: float = 1) -> None:
         """Charge the peak bucket for a new job that this reducer replicates. `refusal` does for its own."""
-        self._peak_tokens = max(self._peak_tokens - self._instalment(spec), -DEPTH_S * self.capacity.speed)
+        left = self._peak_tokens - jobs * self._instalment(spec)
+        self._peak_tokens = max(left, -DEPTH_S * self.capacity.speed)
 
-    def refusal(self, spec: Spec, owner: str | None, short_of: str | None) -> Busy | None:
+    def refusal(
+        self, spec: Spec, owner: str | None, short_of: str | None, *, is_paced: bool = True
+    ) -> Busy | None:
         """Why the job is refused; or None, which admits it and charges for it."""
         detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
         # The less an owner has of the open work, the further it may go past each limit.
         state = self._state
         leeway = 1 - state.work_by_owner[owner] / state.open_work if state.open_work else 0
-        if detail := detail or self._why_full(spec, leeway) or self._why_too_fast(spec, leeway):
+        detail = detail or self._why_full(spec, leeway)
+        if detail := detail or (self._why_too_fast(spec, leeway) if is_paced else None):
             self.jobs_refused += 1
             return Busy(detail, RETRY_AFTER_S)
         self.jobs_admitted += 1
@@ -109,5 +113,6 @@ class Admission:
             return "large jobs are arriving faster than the reducers can finish them"
         if not self.is_surge or self._own_tokens >= -leeway * self._depth:
             return None
-        self._surge_left_s = SURGE_ENDS_AFTER_S
+        # Only the replica that is asked sees a refusal, so count it for those that the others make as well.
+        self.count(spec, self._share / (self._led_share or self._share))
         return "jobs are arriving faster than the reducers can finish them"

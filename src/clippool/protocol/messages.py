@@ -169,6 +169,7 @@ class Submit(Message, tag=11):
     version: int
     key: int
     proposal: Proposal
+    is_in_doubt: bool = False  # a replica that failed may have accepted it, so it is too late to pace it
 
 
 class Busy(Message, tag=12):
@@ -303,7 +304,7 @@ class Donation(Message, tag=25):
 
 class Pace(msgspec.Struct, array_like=True, gc=False):
     rate: float  # the work a second that the whole cluster may let in, if it goes by this reducer
-    is_refusing: bool  # jobs have lately come too fast for it
+    is_outrun: bool  # jobs are offered faster than it can work
 
 
 class Heartbeat(Message, tag=26):

@@ -53,24 +53,25 @@ class Answers:
             reply(Decide(key, 0, decided))
         elif not self._replica.votes_on(key, submit.version):
             reply(Nothing())
-        elif not job and (busy := self._refusal(key, submit.proposal.value)):
+        elif not job and (busy := self._refusal(submit)):
             reply(busy)
         else:
             self._submitters[0].setdefault(key, []).append(reply)
             self._driver.proposer.submit(key, submit.proposal, self._now())
             self._driver.flush_soon()
 
-    def _refusal(self, key: int, value: Decision) -> Busy | None:
-        if not isinstance(value, Entry):
+    def _refusal(self, submit: Submit) -> Busy | None:
+        if not isinstance(value := submit.proposal.value, Entry):
             return None
-        placement, heartbeats = self._replica.map.placement_of(key), self._peers.heartbeats
+        placement, heartbeats = self._replica.map.placement_of(submit.key), self._peers.heartbeats
         shortages = [
             why
             for name in placement.reducers
             if self._peers.is_live(name) and (why := heartbeats[name].short_of)
         ]
         is_short = len(placement.reducers) - len(shortages) < placement.quorum
-        return self._admission.refusal(value.spec, value.owner, shortages[0] if is_short else None)
+        short_of = shortages[0] if is_short else None
+        return self._admission.refusal(value.spec, value.owner, short_of, is_paced=not submit.is_in_doubt)
 
     def _on_watch(self, sender: str, watch: Watch, _reply: Reply) -> None:
         for key in watch.keys:

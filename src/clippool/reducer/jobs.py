@@ -51,6 +51,7 @@ from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Call, Quorum
+from clippool.reducer.refusals import Refusals, Witnesses
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
@@ -81,6 +82,7 @@ class Jobs:
         self._clock, self._random, self._offload = ports.clock, ports.random, ports.offload
         self._entries: OrderedDict[int, Entry] = OrderedDict()  # of other partitions: an entry never changes
         self._entry_bytes = 0
+        self._refusals = Refusals(ports.clock)
 
     # Finding
 
@@ -140,6 +142,7 @@ class Jobs:
                     f"job {job_id} is still taking over its reports", 1
                 )  # do not send them again
             try:
+                await self._refusals.gather()
                 found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))
             except (Overloaded, Expired, Invalid) as error:  # a repeat of an existing job must not be refused
                 if isinstance(error, _SurelyNew) or not (found := await self._look_up(key)):
@@ -224,36 +227,30 @@ class Jobs:
         reports = reports_of(rows, Names(names))
         return spec, reports, task_code_of(old, reports)
 
-    async def _decide_first(self, key: int, proposal: Proposal) -> Entry | Closed:
+    async def _decide_first(self, key: int, proposal: Proposal, is_in_doubt: bool = False) -> Entry | Closed:
         call = Call(
             self._quorum,
             key,
-            lambda version: Submit(version, key, proposal),
+            lambda version: Submit(version, key, proposal, is_in_doubt),
             in_turn=True,
             size_s=len(proposal.reports.rows) * TRANSFER_S_PER_BYTE,
         )
+        witnesses = Witnesses(self._peers, key, call) if self._refusals.are_likely else None
         answers = [first := await call.answer()]
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
+            self._refusals.note()
             async for answer in call.poll:
                 answers.append(answer)
                 if isinstance(answer, Decide):
                     break
         if isinstance(last := answers[-1], Decide) and isinstance(last.value, Entry | Closed):
             return last.value
-        if call.may_have_acted or call.poll.awaited or None in answers:
+        if is_in_doubt or call.poll.awaited:
             raise Unavailable(first.detail, first.retry_after_s)
-        is_new = await self._is_new(key, call, refusals=sum(isinstance(one, Busy) for one in answers))
+        if call.may_have_acted or None in answers:  # it cannot be refused now, so have it taken
+            return await self._decide_first(key, proposal, is_in_doubt=True)
+        is_new = await (witnesses or Witnesses(self._peers, key, call)).lack_the_job()
         raise (_SurelyNew if is_new else Overloaded)(first.detail, first.retry_after_s)
-
-    async def _is_new(self, key: int, call: Call, refusals: int) -> bool:
-        """Whether a quorum lacks the job. Those that refused it count, so only a few others are asked."""
-        needed = max(call.placement.quorum - refusals, 0)
-        others = sorted(call.unasked, key=lambda name: name != self._peers.name)[:needed]
-        poll = self._peers.poll(others, ReadJob(call.version, key, "entry"), call.silence_s)
-        while needed and await poll.wait(call.silence_s):
-            answer = await anext(poll)
-            needed -= isinstance(answer, JobState) and not answer.step
-        return not needed
 
     # Notes
 

@@ -220,8 +220,7 @@ class Reducer:
             able = [name for name in placement.reducers if peers.is_able(name, partitions[0])]
             if able[:1] == [self.name]:
                 paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
-                # The others do a missing replica's pooling and serve its clients, and then help it catch up.
-                led.append((len(partitions) / PARTITIONS * len(able) / len(placement.reducers), paces))
+                led.append((len(partitions) / PARTITIONS, paces))
         usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
         self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led)
 

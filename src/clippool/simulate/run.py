@@ -42,7 +42,7 @@ from clippool.simulate.workload import RESULT_TIMEOUT_S, SLOWDOWN, Ints, Workloa
 
 DEFAULT_PROCESSES = 6
 JOBS_PER_WORKERS_PROCESS_S, BATCHES_PER_WORKERS_PROCESS_S = 75, 5000  # each is about half of a core
-JOBS_PER_TEAM_S, REFUSALS_PER_TEAM_S = 200, 600
+JOBS_PER_TEAM_S, REFUSALS_PER_TEAM_S = 200, 1000
 MAX_AUDITORS = 12
 START_DELAY_S = 0.3
 SAMPLE_EVERY_S = 0.5
@@ -77,11 +77,12 @@ class Placement:
         return [mine[first::count] for first in range(count)]
 
     def teams_for(self, load: Workload) -> int:
-        rate = load.rate if load.rate < math.inf else 0
-        return self.teams or math.ceil(max(rate / JOBS_PER_TEAM_S, load.surge_rate / REFUSALS_PER_TEAM_S, 1))
+        refusals = max(load.surge_rate - load.served_rate, 0)
+        needed = load.served_rate / JOBS_PER_TEAM_S + refusals / REFUSALS_PER_TEAM_S
+        return self.teams or math.ceil(max(needed, 1))
 
     def _processes_for(self, load: Workload) -> int:
-        cores, rate = len(os.sched_getaffinity(0)), load.rate if load.rate < math.inf else 0
+        cores, rate = len(os.sched_getaffinity(0)), load.served_rate
         batches = min(load.workers / load.linger_s, rate * load.shards) if load.linger_s else 0
         needed = rate / JOBS_PER_WORKERS_PROCESS_S + batches / BATCHES_PER_WORKERS_PROCESS_S
         return self.processes or max(

@@ -90,7 +90,8 @@ class Workload:
     def start_s(self, job: Any) -> Any:
         if not self.surge_s:
             return job / self.rate
-        surging = np.clip(job - self.rate * self.surge_at_s, 0, self.surge_rate * self.surge_s)
+        since, most = job - self.rate * self.surge_at_s, self.surge_rate * self.surge_s
+        surging = min(max(since, 0), most) if isinstance(job, int) else np.clip(since, 0, most)
         return (job - surging) / self.rate + surging / self.surge_rate
 
     def submit_s(self, job: int) -> float:
@@ -105,6 +106,11 @@ class Workload:
     def submit_ahead_s(self) -> float:
         """With no map phase, jobs are in flight only by being submitted early, between two jobs' reports."""
         return SUBMIT_AHEAD_S if self.map_s else (self.jobs - 0.5) / self.rate
+
+    @property
+    def served_rate(self) -> float:
+        """About the most jobs a second that are not refused, or 0 if all start at once."""
+        return 0 if self.rate == math.inf else self.rate / CALM_SHARE if self.surge_s else self.rate
 
     @property
     def span_s(self) -> float:
