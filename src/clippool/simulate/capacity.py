@@ -49,7 +49,7 @@ def judge_surge(done: Round, capacity: float) -> Summary:
     load: Workload = done.load
     start_s, end_s = load.surge_at_s, load.surge_at_s + load.surge_s
     during = [one for one in done.outcomes if start_s <= load.start_s(one.job) < end_s]
-    accepted = [one.latency_s for one in during if one.status != "overloaded"]
+    accepted = [one.latency_s for one in during if one.is_owed(load)]
     finished = sum(latency_s < math.inf for latency_s in accepted) / load.surge_s
     upset = [load.start_s(one.job) - end_s for one in done.outcomes if one.latency_s >= MAX_P99_S]
     latency = percentiles(accepted or [math.inf])

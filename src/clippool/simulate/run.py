@@ -362,8 +362,7 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
         return summary | {"valid": handed.refusals.keys() <= {"closed"} and not summary["starved"]}
     with Client() as client:
         nodes = len(client.cluster().nodes)
-    # A surge is meant to be refused in part.
-    owed = [one for one in outcomes if not (rounds[0].load.surge_s and one.status == "overloaded")]
+    owed = [one for one in outcomes if one.is_owed(rounds[0].load)]
     final = sum(one.status == "final" for one in owed)
     verdicts = gates.judge(audits, len(owed), nodes, final, older=rounds[0].load.older)
     submits_s = [

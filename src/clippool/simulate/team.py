@@ -42,6 +42,10 @@ class Outcome(NamedTuple):
     def latency_s(self) -> float:
         return max(self.seen_s - self.map_end_s, 0) if self.status == "final" else math.inf
 
+    def is_owed(self, load: Workload) -> bool:
+        """Whether it should be final. A surge is meant to be refused in part."""
+        return not (load.surge_s and self.status == Overloaded.code)
+
 
 class Played(NamedTuple):
     """What a process of teams saw, and how well it kept up."""
@@ -112,7 +116,7 @@ class _Team:
         told = 0
         while True:
             await asyncio.sleep(every_s)
-            parent.send(tuple(outcome.latency_s for outcome in self.outcomes[told:]))
+            parent.send(tuple(one.latency_s for one in self.outcomes[told:] if one.is_owed(self._load)))
             told = len(self.outcomes)
 
     async def _keep_to(self, due_at: float) -> None:
