@@ -10,7 +10,6 @@ from clippool.reducer.ports import Clock
 from clippool.reducer.quorum import Call
 from clippool.reducer.tasks import resolve
 
-
 ROUND_S = 2 * TICK_S
 
 
