@@ -205,6 +205,8 @@ class Fleet:
         elif now < replicas.down_until:
             scheduler.failed(job, step, now)
         elif isinstance(step, Save):
+            if step.note:
+                replicas.rollouts_run = max([replicas.rollouts_run, *step.note.rollouts_run.values()])
             scheduler.saved(job, step, replicas.save(step.reports), now)
         elif isinstance(step, Read):
             workers = [report.worker for report in replicas.reports.values()]

@@ -6,7 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.model.fleet import Verdict
+from clippool.model.note import Note
+from clippool.model.spec import Spec
 from clippool.model.stop import Goal
+from clippool.scheduler.outbox import JobOutbox, Save, ShardReport
+from clippool.scheduler.usage import Usage
 from clippool.stopping import order_of
 from clippool.wire.work import Record
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
@@ -61,6 +65,17 @@ def test_the_count_of_rollouts_is_what_the_workers_ran(redundancy):
     counted = fleet.run().job.rollouts_run
     assert counted == pytest.approx(fleet.rollouts, rel=0.02)
     assert counted > 2000 or redundancy == "none"
+
+
+def test_the_count_goes_with_a_save_that_may_close_the_job_and_again_if_that_fails():
+    usage = Usage(Spec(1, 60), run_id=7)
+    outbox = JobOutbox(usage)
+    usage.note_dealt(0, 0, "w")
+    outbox.unsaved[0], outbox.may_close, outbox.must_read = ShardReport(0, 0, 0, 0, (), "w"), True, False
+    for now in 0, 1:
+        step = outbox.next_step(now)
+        assert step == Save([outbox.unsaved[0]], Note(rollouts_run={7: 1}))
+        outbox.failed(step, now)
 
 
 def test_a_shard_that_restarts_each_worker_before_its_first_word_is_given_up():

@@ -190,9 +190,11 @@ class Schedulers:
         try:
             async with self._steps_at_once:
                 if isinstance(step, Save):
-                    refused = await port.save(
-                        job.id, [each.worker for each in step.reports], _rows(job, step)
-                    )
+                    saving = port.save(job.id, [each.worker for each in step.reports], _rows(job, step))
+                    if step.note:
+                        _, refused = await asyncio.gather(port.note(job.id, step.note), saving)
+                    else:
+                        refused = await saving
                     if any(refusal.code in ("closed", "unknown_job") for refusal in refused):
                         raise Conflict("it has closed")
                     scheduler.saved(job, step, refused, port.now())

@@ -44,7 +44,10 @@ class Read(NamedTuple):
 
 
 class Save(NamedTuple):
+    """Send the `note` just ahead of the reports, which may close the job, but do not wait in between."""
+
     reports: list[ShardReport]
+    note: Note | None = None
 
 
 class EndMap(NamedTuple):
@@ -71,7 +74,6 @@ class JobOutbox:
         self._retry_s = FIRST_RETRY_S
         self._code_of: dict[str, dict[str, None]] = {}
         self._usage, self._noted_rollouts, self._noted_at = usage, 0, -math.inf
-        self._noted_reports = 0  # how many of `unsaved` the last note counted
 
     @property
     def note(self) -> Note:
@@ -113,14 +115,20 @@ class JobOutbox:
         """Call `done` or `failed` before asking again."""
         if self._is_busy or now < self.retry_at:
             return None
-        is_last = self.must_end_map or (self.may_close and bool(self.unsaved) and not self._noted_reports)
-        if self._usage.rollouts > self._noted_rollouts and (is_last or now > self._noted_at + USAGE_EVERY_S):
-            self.note.rollouts_run[self._usage.run_id] = self._noted_rollouts = self._usage.rollouts
-            self._noted_at, self._noted_reports = now, len(self.unsaved)
-            self._has_just_noted &= not is_last
+        if not self.unsaved and (count := self._count_to_note(now, self.must_end_map)):
+            self.note.rollouts_run.update(count)
         step = self._choose()
+        if isinstance(step, Save) and (count := self._count_to_note(now, self.may_close)):
+            step = step._replace(note=Note(rollouts_run=count))
         self._is_busy, self._has_just_noted = step is not None, isinstance(step, Note)
         return step
+
+    def _count_to_note(self, now: float, is_last: bool) -> dict[int, int]:
+        is_due = is_last or now > self._noted_at + USAGE_EVERY_S
+        if not is_due or self._usage.rollouts <= self._noted_rollouts:
+            return {}
+        self._noted_rollouts, self._noted_at = self._usage.rollouts, now
+        return {self._usage.run_id: self._usage.rollouts}
 
     def _choose(self) -> Step | None:
         step: Step | None
@@ -138,8 +146,7 @@ class JobOutbox:
             self.must_read = False
             return Read()
         if self.unsaved:
-            count, self._noted_reports = self._noted_reports or MAX_BATCH_REPORTS, 0
-            return Save(list(islice(self.unsaved.values(), min(count, MAX_BATCH_REPORTS))))
+            return Save(list(islice(self.unsaved.values(), MAX_BATCH_REPORTS)))
         if note:
             return self._take_note()
         if self.must_end_map:
@@ -161,5 +168,7 @@ class JobOutbox:
         self.retry_at, self._retry_s = now + self._retry_s, min(2 * self._retry_s, MAX_RETRY_S)
         if isinstance(step, Note | RedoWorkers):
             self._repeat = step
+        if isinstance(step, Save) and step.note:
+            self._noted_rollouts = 0
         self.must_read |= isinstance(step, Read)
         self.must_end_map |= isinstance(step, EndMap)
