@@ -8,6 +8,8 @@ import pytest
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.messages import Extension, Heartbeat, decode_envelope
+from clippool.reducer import process
+from clippool.storage import repair, results
 from clippool.storage.archive import Archive
 from clippool.storage.index import Index
 from tests.reducer.staging import finish, links_of, report, restart, run, until
@@ -173,4 +175,54 @@ def test_a_node_that_returns_reads_each_late_report_once_and_the_others_read_non
         await reducer.jobs.cancel(job_id)
 
     export, read = Archive.export, Counter()
+    run(scenario)
+
+
+def test_a_busy_cluster_refills_a_node_more_slowly_and_its_vote_comes_first(monkeypatch):
+    async def refill_s(world):
+        restart(world, "n0", empty=True)
+        started_at = world.now
+        await until(lambda: world.waiting().get("n0/0") == COPIES)
+        voted_at = world.now
+        await until(lambda: not world.waiting())
+        assert not lacking(world)
+        return voted_at - started_at, world.now - voted_at
+
+    async def scenario(world):
+        await with_closed_jobs(world)
+        idle_vote_s, idle_rest_s = await refill_s(world)
+        monkeypatch.setattr(process, "BUSY_SHARE", -1)
+        vote_s, rest_s = await refill_s(world)
+        assert 1 < vote_s - idle_vote_s < (rest_s - idle_rest_s) / 2
+
+    monkeypatch.setattr(repair, "ITEM_S", dict.fromkeys(repair.ITEM_S, 0.01))
+    monkeypatch.setattr(repair, "MAX_FETCHED_KEYS", dict.fromkeys(repair.ITEM_S, 2))
+    run(scenario)
+
+
+def test_a_sibling_that_gives_no_news_is_compared_with_as_before(monkeypatch):
+    async def scenario(world):
+        drop_frames(monkeypatch, "n0/0", unless=Heartbeat | Extension)
+        missed = [job async for job in finish_without_n0(world, JOBS[:6])]
+        assert await ever_waiting(world, 25) <= {"n0/0"}
+        assert all(holds(world, job) for job in missed) and not world.waiting()
+
+    monkeypatch.setattr(Archive, "added", None)
+    monkeypatch.delattr(Archive, "added_since")
+    run(scenario)
+
+
+def test_a_replica_that_is_further_behind_than_the_news_go_compares_archives(monkeypatch):
+    async def scenario(world):
+        with monkeypatch.context() as patch:
+            drop_frames(patch, "n0/0", unless=())
+            await asyncio.sleep(1)
+            for job_id in JOBS:
+                await finish(world, job_id)
+            await asyncio.sleep(2)
+        assert world.processes["n1/0"].reducer.ports.archive.added_since(0) == (len(JOBS), None)
+        await until(lambda: not world.waiting())
+        assert not lacking(world)
+
+    monkeypatch.setattr(results, "MAX_RECENT_KEYS", 4)
     run(scenario)

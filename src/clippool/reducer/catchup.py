@@ -58,6 +58,7 @@ class CatchUp:
         self.repair = Repair(
             ports.archive, self._ask, self._is_on_its_way, archiver.archive_unless_stuck, self.pacer.rest
         )
+        self._slow_repair = Repair(ports.archive, self._ask, rest=self.pacer.rest_long)
         self._followed: dict[str, Followed] = {}
         self._shared: dict[str, Shared] = {}
         self._shared_for: object = None
@@ -253,7 +254,7 @@ class CatchUp:
             return [name for name in self._running_holders_of(partition) if not self.pacer.is_busy(name)]
 
         if not (self.pacer.is_busy(self._replica.name) or self._replica.abstains or self.lacks_copies):
-            await self.repair.copy_lasting_late(idle_holders_of)
+            await self._slow_repair.copy_lasting_late(idle_holders_of)
 
     # Calls
 

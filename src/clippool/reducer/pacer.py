@@ -12,6 +12,7 @@ BUSY_SHARE = 0.75  # of a reducer's time. Below it, copies go at full speed
 # How much of a busy reducer's time the copies for one sibling may take.
 RECOVERY_SHARE = 0.2  # until the sibling votes again, one more failure would stop jobs
 REPAIR_SHARE = 0.05
+IDLE_WORK_SHARE = 0.02  # for what nobody waits for, even of an idle reducer
 MAX_REST_S = SLOW_TICK_S
 
 
@@ -26,9 +27,15 @@ class Pacer:
 
     async def rest(self, donor: str, work_s: float) -> None:
         """Call after a page that took about this much of either end. Copies from one donor share a pace."""
-        replica, now = self._replica, self._now()
+        replica = self._replica
         # No job waits for a reducer that votes nowhere.
         if self.is_busy(donor) or (replica.earliest_epoch != NEVER and self.is_busy(replica.name)):
-            rest_s = min(work_s / (RECOVERY_SHARE if replica.behind else REPAIR_SHARE) - work_s, MAX_REST_S)
-            self._free_at[donor] = max(self._free_at.get(donor, now), now) + rest_s
-            await asyncio.sleep(self._free_at[donor] - now)
+            await self._rest(donor, work_s, RECOVERY_SHARE if replica.behind else REPAIR_SHARE)
+
+    async def rest_long(self, donor: str, work_s: float) -> None:
+        await self._rest(donor, work_s, IDLE_WORK_SHARE)
+
+    async def _rest(self, donor: str, work_s: float, share: float) -> None:
+        now, rest_s = self._now(), min(work_s / share - work_s, MAX_REST_S)
+        self._free_at[donor] = max(self._free_at.get(donor, now), now) + rest_s
+        await asyncio.sleep(self._free_at[donor] - now)
