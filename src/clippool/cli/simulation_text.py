@@ -68,6 +68,7 @@ def print_load(summary: dict[str, Any]) -> None:
         fields.append(
             ("service", f"{per_million:.1f} CPU s per million reports; largest reducer {rss_mb:.0f} MB")
         )
+        fields.append(("beside tables", f"{summary['peak_beside_tables_mb']:.0f} MB at most in a reducer"))
         fields.append(("disks took", f"{summary['written_bytes_per_report']:.0f} bytes a report, all copies"))
     if summary["starved"]:
         fields.append(("FAILED", f"{summary['starved']}, so the figures say nothing about the service"))

@@ -16,6 +16,7 @@ class Column:
 
     def __init__(self, dtype: np.dtype[Any], cells: int, huge_pages: bool = False) -> None:
         self._pages = mmap.mmap(-1, cells * dtype.itemsize, flags=mmap.MAP_PRIVATE)
+        self._pages.madvise(mmap.MADV_DONTFORK)  # no child needs it, and `simulate` knows tables by this mark
         if huge_pages:  # a frame's rows are scattered over it, and would each miss the TLB
             with suppress(OSError):
                 self._pages.madvise(mmap.MADV_HUGEPAGE)

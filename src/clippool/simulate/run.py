@@ -288,6 +288,7 @@ class _Watch:
             "reducer_cpu_s": self._meter.cpu_s(reducers_only=True),
             "written_bytes": self._meter.written_bytes(),
             "peak_reducer_rss_mb": self._meter.peak_reducer_rss_bytes / 1e6,
+            "peak_beside_tables_mb": self._meter.peak_beside_tables_bytes / 1e6,
         }
 
 
@@ -393,8 +394,8 @@ def summarize(rounds: list[Round], *, per_job: bool = False) -> dict[str, Any]:
         "progress": [line for one in rounds for line in one.progress],
     }
     if rounds[0].usage:
-        for name, combine in (("service_cpu_s", sum), ("reducer_cpu_s", sum), ("peak_reducer_rss_mb", max)):
-            summary[name] = combine(one.usage[name] for one in rounds)
+        for name in "service_cpu_s", "reducer_cpu_s", "peak_reducer_rss_mb", "peak_beside_tables_mb":
+            summary[name] = (max if name.startswith("peak") else sum)(one.usage[name] for one in rounds)
         summary["service_cpu_s_per_million_reports"] = summary["service_cpu_s"] / handed.reports * 1e6
         summary["written_bytes_per_report"] = (
             sum(one.usage["written_bytes"] for one in rounds) / handed.reports
