@@ -1,7 +1,9 @@
 """Heavy pooling runs in a process of its own, and gives what the reducer would."""
 
 import asyncio
+import hashlib
 import os
+import pickle
 import sys
 
 import numpy as np
@@ -11,6 +13,7 @@ from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol import costs
 from clippool.protocol.outcome import Sealed, conclude
 from clippool.protocol.values import Entry, Reports, row_dtype
+from clippool.reducer.handover import SHARE_FROM_BYTES, contents_of, room_for
 from clippool.server.offload import offload
 from clippool.server.reading import _peek
 
@@ -31,6 +34,19 @@ def test_a_result_and_a_peek_from_another_process_are_the_same(caplog):
     for work in costs.Heavy(conclude, sealed, 3), costs.Heavy(_peek, "job", spec, reports, 1.0):
         assert offloaded(work) == work()
     assert not caplog.text
+
+
+def test_gathered_bytes_reach_the_helper_without_a_copy_in_the_reducer(caplog):
+    piece, open_before = np.arange(2**17).tobytes(), len(os.listdir("/proc/self/fd"))
+    with room_for(SHARE_FROM_BYTES) as file:
+        for _ in range(SHARE_FROM_BYTES // len(piece)):
+            file.write(piece)
+        reports = Reports(contents_of(file))
+    assert len(pickle.dumps(reports)) < 1000
+    expected = hashlib.sha256(piece * (SHARE_FROM_BYTES // len(piece))).digest()
+    assert offloaded(costs.Heavy(Reports.digest, reports)) == reports.digest() == expected
+    del reports
+    assert not caplog.text and len(os.listdir("/proc/self/fd")) <= open_before
 
 
 def test_only_heavy_work_leaves_the_reducer():

@@ -1,7 +1,5 @@
 """Reads an open job from a quorum. Its reports come a slice at a time, so other jobs are not held up."""
 
-import io
-
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
@@ -9,6 +7,7 @@ from numpy.typing import NDArray
 from clippool.protocol.messages import Detail, JobState, ReadJob
 from clippool.protocol.tables import merged
 from clippool.protocol.values import Closed, Reports
+from clippool.reducer.handover import contents_of, room_for
 from clippool.reducer.quorum import Quorum
 
 
@@ -25,20 +24,22 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
         # Shards that come meanwhile are left out, so that the reports agree with the rest of the answer.
         seen = np.unpackbits(np.bitwise_or.reduce([np.frombuffer(one.seen, np.uint8) for one in first]))
         row_bytes = max(one.reports.array.itemsize for one in first if one.reports)
-        rows = io.BytesIO(bytes(np.count_nonzero(seen) * row_bytes))  # growing it would copy it
-        names, page = dict[int, str](), first
-        while page[0].step == first[0].step:  # after a redo, it starts again
-            end = min((one.next for one in page if one.next), default=len(seen))
-            part = _merged_before(page, end, seen.view(bool))
-            rows.write(part.rows)
-            names |= part.names
-            if end == len(seen):
-                rows.truncate()
-                whole = Reports(rows.getvalue(), names, part.metrics)
-                return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
-            if isinstance(more := await ask("more_short" if detail == "progress" else "more", end), Closed):
-                return more
-            page = more
+        with room_for(int(np.count_nonzero(seen)) * row_bytes) as rows:
+            names, page = dict[int, str](), first
+            while page[0].step == first[0].step:  # after a redo, it starts again
+                end = min((one.next for one in page if one.next), default=len(seen))
+                part = _merged_before(page, end, seen.view(bool))
+                rows.write(part.rows)
+                names |= part.names
+                if end == len(seen):
+                    rows.truncate()
+                    whole = Reports(contents_of(rows), names, part.metrics)
+                    return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
+                if isinstance(
+                    more := await ask("more_short" if detail == "progress" else "more", end), Closed
+                ):
+                    return more
+                page = more
 
 
 def _step_of(state: JobState) -> int:
