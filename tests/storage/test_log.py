@@ -101,6 +101,17 @@ def test_a_torn_tail_loses_only_its_block_and_later_runs_go_on(tmp_path, start, 
     assert replay(tmp_path) == ([first, b"five"], True)
 
 
+@pytest.mark.parametrize("size", [*range(975, 990), 5000])
+def test_a_block_larger_than_the_buffer_goes_in_pieces_and_may_tear_between_them(tmp_path, monkeypatch, size):
+    monkeypatch.setattr(log_writer, "BUFFER_BYTES", 1024)
+    write(tmp_path, [[b"first"], [noise(size)]])
+    assert replay(tmp_path) == ([b"first", noise(size)], True)
+    path = max(tmp_path.glob("*.log"))
+    data, last = path.read_bytes(), blocks.read_segment(int(path.stem), path.read_bytes()).end - 1
+    path.write_bytes(data[: last - last % 512].ljust(len(data), b"\0"))
+    assert replay(tmp_path) == ([b"first"], True)
+
+
 def test_no_flipped_bit_loses_a_record_unnoticed(tmp_path):
     write(tmp_path, BLOCKS)
     [path] = tmp_path.glob("*.log")

@@ -173,7 +173,8 @@ class State:
         """Merge the reports from the job's `from_job`. The vote for its entry may hold their last copy."""
         if reports := first_register.reports_named(entry.digest):
             self.names.by_key.update(reports.names)
-            table.merge(reports, now)
+            for part in reports.slices():
+                table.merge(part, now)
 
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]

@@ -4,6 +4,7 @@ Each is a map of named fields, so a later release can add some.
 """
 
 import hashlib
+from collections.abc import Iterator
 from functools import cache, cached_property
 
 import msgspec
@@ -40,6 +41,12 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
 
     def digest(self) -> bytes:
         return hashlib.sha256(self.rows).digest()
+
+    def slices(self) -> "Iterator[Reports]":
+        """Its rows, about `SLICE_BYTES` at a time, with no names or stamps."""
+        size = row_dtype(self.metrics).itemsize
+        for start in range(0, len(self.rows), step := max(SLICE_BYTES // size, 1) * size):
+            yield Reports(self.rows[start : start + step], {}, self.metrics)
 
 
 NO_REPORTS = Reports().digest()

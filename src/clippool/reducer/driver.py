@@ -184,8 +184,7 @@ class Driver:
                 self._on_result(key, value)
             for listener in self.on_decided:
                 listener(key, value)
-        for name, message in messages:
-            self._peers.tell(name, message)
+        self._peers.tell_each(messages)
         if answers:
             self._log.when_durable(partial(_send, answers))
         while proposer.work.to_copy:

@@ -19,7 +19,7 @@ from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal
-from clippool.model.takeover import are_taken_over, check_rollouts, spec_taking_over
+from clippool.model.takeover import check_rollouts, spec_taking_over
 from clippool.protocol.closing import check_expected
 from clippool.protocol.judging import out_of_range
 from clippool.protocol.messages import (
@@ -33,11 +33,12 @@ from clippool.protocol.messages import (
     ReadJob,
     Submit,
 )
-from clippool.protocol.names import Names, distinct
+from clippool.protocol.names import distinct
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.register import Proposal
-from clippool.protocol.state import State, column_ranges
-from clippool.protocol.tables import merged, reports_of
+from clippool.protocol.state import State
+from clippool.protocol.tables import merged
+from clippool.protocol.taking_over import taken_over
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
@@ -210,21 +211,7 @@ class Jobs:
         workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
         spec = spec_taking_over(asked, old.spec, [names[key] for key in workers])
         check_rollouts(spec, old.spec, [counted.array, late.array])
-        taken = [
-            rows.compress(are_taken_over(spec, rows["shard"], rows["worker"]))
-            for rows in (counted.array, late.array)
-            if len(rows)
-        ]
-        if not taken:
-            return spec, Reports(), {}
-        rows = np.concatenate(taken)
-        rows = rows.take(np.unique(rows["shard"], return_index=True)[1])
-        rows["generation"] = 0
-        for column, value_range in enumerate(column_ranges(spec)):
-            estimate, _, n = rows["values"][:, column].T
-            if value_range:
-                rows = rows.compress(((estimate >= value_range[0]) & (estimate <= value_range[1])) | (n == 0))
-        reports = reports_of(rows, Names(names))
+        reports = await self._offload(partial(taken_over, spec, counted, late))
         return spec, reports, task_code_of(old, reports)
 
     async def _decide_first(self, key: int, proposal: Proposal, is_in_doubt: bool = False) -> Entry | Closed:

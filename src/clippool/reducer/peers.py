@@ -98,6 +98,17 @@ class Peers:
         else:
             self._network.send(reducer, encode((0, self.version, message)))
 
+    def tell_each(self, letters: Iterable[tuple[str, Message]]) -> None:
+        """A message that goes to several reducers in a row is encoded once."""
+        encoded, frame = None, b""
+        for reducer, message in letters:
+            if reducer == self.name:
+                self.tell(reducer, message)
+                continue
+            if message is not encoded:
+                encoded, frame = message, encode((0, self.version, message))
+            self._network.send(reducer, frame)
+
     def ask(self, reducer: str, message: Message, reply: Reply) -> None:
         """`reply` is called once, with None if no answer will come."""
         if reducer == self.name:

@@ -13,6 +13,7 @@ In format 2, blocks have no stamps and no compression, end with a byte of ones, 
 
 import mmap
 import struct
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -80,17 +81,21 @@ class Framer:
             sectors = np.frombuffer(self._buffer, _SECTOR)
             sectors["stamp"], self._rooms = _stamp(segment), sectors["room"]
 
-    def block(self, at: int, oldest: int, payload: bytes, *, is_last: bool = False) -> bytes | memoryview:
-        """The block's bytes, which are valid until the next call."""
-        if (length := block_bytes(len(payload), self._format)) > len(self._buffer):
-            return Framer(self._segment, self._format, aligned(length)).block(at, oldest, payload)
+    def block(
+        self, at: int, oldest: int, payload: bytes, *, is_last: bool = False
+    ) -> Iterator[bytes | memoryview]:
+        """The block, in as many pieces as the buffer needs. Each is valid until the next is made."""
         fields = _FIELDS.pack(MAGIC, self._format, is_last, oldest, len(payload), crc32c(payload))
-        end = _END_OF_2 if self._format == 2 else bytes(-(HEADER_BYTES + len(payload)) % _ROOM_BYTES)
-        content = b"".join((fields, _check(fields, self._segment, at), payload, end))
+        head, rest = fields + _check(fields, self._segment, at), memoryview(payload)
         if self._format == 2:
-            return content
-        self._rooms[: length // SECTOR_BYTES] = np.frombuffer(content, self._rooms.dtype)
-        return self._buffer[:length]
+            yield b"".join((head, payload, _END_OF_2))
+            return
+        while head or rest:
+            size = min(len(rest), len(self._rooms) * _ROOM_BYTES - len(head))
+            content = b"".join((head, rest[:size], bytes(-(len(head) + size) % _ROOM_BYTES)))
+            sectors, head, rest = len(content) // _ROOM_BYTES, b"", rest[size:]
+            self._rooms[:sectors] = np.frombuffer(content, self._rooms.dtype)
+            yield self._buffer[: sectors * SECTOR_BYTES]
 
 
 @dataclass

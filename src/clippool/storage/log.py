@@ -141,6 +141,7 @@ class FileLog:
                     writer.write(records, oldest, format)
                     self.segment = writer.segment
                     self._loop.call_soon_threadsafe(self._committed, len(records))
+                    del records  # or a large block would stay until the next
         except OSError as error:
             self._on_failure(error)
 

@@ -22,7 +22,7 @@ SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are comp
 LEAST_FILL = 0.8
 MAX_SPARE_FILES = 8
 ZEROS_BYTES, ZEROS_AHEAD_BYTES = 2**18, 2**20
-BUFFER_BYTES = 8 * 2**20  # a larger block gets a buffer of its own
+BUFFER_BYTES = 8 * 2**20  # a larger block is written in pieces
 RETRY_FULL_DISK_S = 0.5
 
 
@@ -51,9 +51,10 @@ class LogWriter:
         is_long = max(self._at, self._record_bytes) >= self._end_from
         if is_long or self._at + room > self._size or format != self._format:
             self._next_segment(max(SEGMENT_BYTES, room), format)
-        block = self._framer.block(self._at, oldest, payload)
-        self._write_at(self._at, block)
-        self._at, self._record_bytes = self._at + len(block), self._record_bytes + len(records)
+        for piece in self._framer.block(self._at, oldest, payload):
+            self._write_at(self._at, piece)
+            self._at += len(piece)
+        self._record_bytes += len(records)
         self._filled = max(self._filled, self._at)
 
     @property
@@ -135,9 +136,8 @@ class LogWriter:
             path_of(self._folder, segment), os.O_WRONLY | os.O_DSYNC | os.O_DIRECT * is_direct
         )
         try:
-            os.pwrite(
-                descriptor, Framer(segment, format, aligned(SECTOR_BYTES)).block(at, 0, b"", is_last=True), at
-            )
+            [block] = Framer(segment, format, aligned(SECTOR_BYTES)).block(at, 0, b"", is_last=True)
+            os.pwrite(descriptor, block, at)
         finally:
             os.close(descriptor)
 
