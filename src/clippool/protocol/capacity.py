@@ -26,7 +26,7 @@ class Usage(NamedTuple):
 
     elapsed_s: float
     work: float
-    busy_share: float  # of its processor or its disk, whichever is more
+    busy_share: float  # of its cores or its disk, whichever is more. Over 1 if it used others' cores
     system_calls: int
     delay_s: float  # what its queues add to a job's time
 
@@ -42,12 +42,12 @@ class Capacity:
     def observe(self, usage: Usage) -> None:
         weight = 1 - math.exp(-usage.elapsed_s / AVERAGE_S)
         self.done += (usage.work / usage.elapsed_s - self.done) * weight
-        self.busy += (min(usage.busy_share, 1) - self.busy) * weight
+        self.busy += (usage.busy_share - self.busy) * weight
         self._lost += (usage.system_calls * WORK_PER_SYSTEM_CALL / usage.elapsed_s - self._lost) * weight
         self.delay_s += (usage.delay_s - self.delay_s) * (1 - math.exp(-usage.elapsed_s / DELAY_AVERAGE_S))
 
         queued = min(self.delay_s / LONG_DELAY_S, 1)  # behind a long queue, messages grow no larger
-        guessed = max((1 - self.busy) ** 2, 0.02)  # never 0, or work that is not counted could stop it
+        guessed = max(max(1 - self.busy, 0) ** 2, 0.02)  # never 0, or work that is not counted could stop it
         measured = self.done + self._lost * (1 - queued**2)
         self.speed = (measured + guessed * self._first_speed) / (self.busy + guessed)
 

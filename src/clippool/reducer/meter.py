@@ -24,15 +24,17 @@ class Meter:
         lag_s = min(self.stall_s, SLOW_TICK_S + 2 * self.lag_s)  # one long pause is no queue
         self.lag_s += (lag_s - self.lag_s) * min(elapsed_s / SLOW_TICK_S, 0.3)
 
-    def _read(self) -> tuple[int, float, int]:
-        busy_s = self._clock.busy_s() + self._processor.waited_s()
-        return self._state.work_done(), busy_s, self._processor.system_calls()
+    def _read(self) -> tuple[int, float, float, int]:
+        processor = self._processor
+        return self._state.work_done(), self._clock.busy_s(), processor.waited_s(), processor.system_calls()
 
     def usage(self, queued_s: float) -> Usage:
         """Since the last call. `queued_s` is how long jobs and reports wait here, beside the loop's lag."""
         before, self._totals, now = self._totals, self._read(), self._clock.now()
         elapsed_s, self._read_at = max(now - self._read_at, TICK_S), now
-        work, busy_s, calls = (new - old for new, old in zip(self._totals, before, strict=True))
+        work, ran_s, waited_s, calls = (new - old for new, old in zip(self._totals, before, strict=True))
+        # Count only on this reducer's own part of the machine. One that is down will want its part back.
+        busy_s = max(ran_s + waited_s, ran_s / self._processor.cores)
         disk_share = self._log.backlog_bytes / (self._log.backlog_bytes + HALF_BUSY_LOG_BYTES)
         busy_share = max(busy_s / elapsed_s, disk_share)
         return Usage(elapsed_s, max(work, 0), busy_share, int(calls), self.lag_s + queued_s)
