@@ -8,7 +8,7 @@ import pytest
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Metric, Spec, StoredSpec
-from clippool.protocol.admission import Admission
+from clippool.protocol.admission import Admission, Led
 from clippool.protocol.capacity import FIRST_SPEED_PER_CORE, Capacity, Usage
 from clippool.protocol.messages import Decide, Pace
 from clippool.protocol.state import State
@@ -27,13 +27,13 @@ class Reducer:
     """Half of a job's work comes during its map phase, and half at the end."""
 
     def __init__(self, capacity=USUAL_CAPACITY, maps_s=(10,), cores=1):
-        self.state, self.others = State(lambda key: None), []
+        self.state, self.others, self.has_replica_down = State(lambda key: None), [], False
         self.admission = Admission(self.state, Tuning(), cores)
         self.speed, self.maps_s, self.random = capacity * work_of(SPEC), maps_s, Random(1)
         self.coming, self.queued, self.due = deque([0.0] * 2000), 0.0, 0.0
 
     def observe(self, usage):
-        self.admission.observe(usage, 1, [(1, self.others)])
+        self.admission.observe(usage, 1, [Led(1, self.others, self.has_replica_down)])
 
     def submit(self, spec=SPEC, owner=None):
         """The job stays open."""

@@ -7,6 +7,7 @@ surge, and each reducer lets in only its own partitions' share of what their rep
 
 from collections.abc import Iterable, Sequence
 from statistics import median
+from typing import NamedTuple
 
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Spec
@@ -22,6 +23,17 @@ IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
 INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
 RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
 RETRY_AFTER_S = 2
+# Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
+# From then on the copies lower the measured speed, so nothing more is taken off.
+RETURN_SHARE = 0.15
+
+
+class Led(NamedTuple):
+    """Partitions whose submits come to this reducer first."""
+
+    share: float  # of the cluster's jobs
+    others: Sequence[Pace]  # of their other replicas that vote
+    has_replica_down: bool = False
 
 
 def _agreed(paces: Sequence[Pace]) -> float:
@@ -48,17 +60,13 @@ class Admission:
         speed, done = self.capacity.speed, self.capacity.done
         return DEPTH_S * speed + IDLE_BURST * self._share * max(1 - done / speed / IDLE_SHARE, 0)
 
-    def observe(self, usage: Usage, held: float, led: Iterable[tuple[float, Sequence[Pace]]]) -> None:
-        """Refill the buckets.
-
-        `held` is the share of the cluster's jobs that this reducer replicates. `led` has each share for
-        which it is asked first, with the paces of that share's other replicas.
-        """
+    def observe(self, usage: Usage, held: float, led: Iterable[Led]) -> None:
+        """Refill the buckets. `held` is the share of the cluster's jobs that this reducer replicates."""
         self.capacity.observe(usage)
         self._share, self._led_share, self._own_rate = held or 1, 0, 0
         self._is_outrun, self._are_others_outrun = self._peak_tokens < 0, False
-        for share, others in led:
-            self._own_rate += share * _agreed([self.pace, *others])
+        for share, others, has_replica_down in led:
+            self._own_rate += share * _agreed([self.pace, *others]) * (1 - RETURN_SHARE * has_replica_down)
             self._led_share += share
             self._are_others_outrun |= any(pace.is_outrun for pace in others)
         self._peak_tokens = min(self._peak_tokens + self.capacity.peak_rate * usage.elapsed_s, self._depth)

@@ -22,7 +22,7 @@ from clippool.protocol._place import are_plain, split
 from clippool.protocol.health import PeerHealth, has_lost_quorum
 from clippool.protocol.messages import Ack, Append, Forward, Reconcile, Vote
 from clippool.protocol.names import distinct
-from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap
+from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap, Placement, majority
 from clippool.protocol.tally import Part, Places, Votes
 from clippool.protocol.timing import CALL_TIMEOUT_S, TAKEOVER_S, TICK_S
 
@@ -54,18 +54,25 @@ class Routes:
     """The distinct replica sets of one map, whatever the order of their slots.
 
     With `relays`, a partition's rows go to the one reducer that is named there for its first slot.
+    With `health`, a replica that says that it cannot vote yet gets no rows, if the quorum stays the same.
     """
 
-    def __init__(self, partition_map: PartitionMap, relays: Mapping[str, str] | None = None) -> None:
+    def __init__(
+        self,
+        partition_map: PartitionMap,
+        relays: Mapping[str, str] | None = None,
+        health: PeerHealth | None = None,
+    ) -> None:
         self.version, self.are_relayed = partition_map.version, bool(relays)
         numbers: dict[tuple[str, ...], int] = {}
-        sets = [tuple(sorted(placement.reducers)) for placement in partition_map.placements]
+        voters = {one: _voters(one, some, health) for one, some in partition_map.grouped} if health else {}
+        sets = [tuple(sorted(voters.get(one, one.reducers))) for one in partition_map.placements]
         if relays:
             firsts = (placement.reducers[0] for placement in partition_map.placements)
             sets = [(relays.get(first, first),) for first in firsts]
         by_placement = [numbers.setdefault(reducers, len(numbers)) for reducers in sets]
         self.sets = list(numbers)
-        self.reducer_count = len(set(chain(*sets)))
+        self.reducer_count = len({name for one in partition_map.placements for name in one.reducers})
         self._set_of_partition = np.array(by_placement, np.uint16)[partition_map.index].tobytes()
 
     def split(self, count: int, *columns: bytes) -> tuple[list[tuple[int, int]], Sequence[bytes]]:
@@ -78,6 +85,16 @@ class Routes:
         found = split(self._set_of_partition, PARTITION_SHIFT, len(self.sets), columns[0], count, columns)
         ends = found[: -len(columns)]
         return list(zip(ends[::2], ends[1::2], strict=True)), found[-len(columns) :]
+
+
+def _voters(placement: Placement, partitions: list[int], health: PeerHealth) -> Sequence[str]:
+    """A replica that votes only in other partitions would turn these rows down one by one, which is slow."""
+    voters = [
+        name
+        for name in placement.reducers
+        if not health.is_live(name) or any(health.is_able(name, partition) for partition in partitions)
+    ]
+    return voters if len(voters) >= majority(len(voters)) == placement.quorum else placement.reducers
 
 
 @lru_cache(maxsize=16_384)

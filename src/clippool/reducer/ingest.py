@@ -63,7 +63,9 @@ class Ingest:
         self.backlog_bytes = self.reports_received = self.reports_refused = 0
         self._peers, self._clock, self._now, self._loop = peers, clock, clock.now, asyncio.get_running_loop()
         self.reporters, self._linger, self._relays = Reporters(), Linger(), Relays(peers)
+        self._map: PartitionMap | None = None
         self._routes: Routes | None = None
+        self._are_routes_stale = False
         self._gathered: dict[Kind, Gathered] = {}
         self._forwarded: dict[Kind, Gathered] = {}
         self._batches: dict[Batch, Gathered] = {}
@@ -80,9 +82,13 @@ class Ingest:
         peers.handle(Forward, self._on_forward)
 
     def set_map(self, partition_map: PartitionMap) -> None:
-        self._routes = Routes(partition_map)
+        self._routes = routes = Routes(partition_map, health=self._peers)
+        self._map = partition_map
         self._relays.set_map(partition_map)
-        self._linger.round_s = round_s(self._routes.reducer_count)
+        self._linger.round_s = round_s(routes.reducer_count)
+
+    def on_peer_change(self) -> None:
+        self._are_routes_stale = True
 
     def submit(
         self,
@@ -226,7 +232,7 @@ class Ingest:
             batch, self._batches[batch] = self._queued.popleft()
             self._window[batch] = batch.started_at = self._now()
             self._window_bytes += batch.rows.nbytes
-            self._send(batch, self._routes)
+            self._send(batch, self._direct_routes())
 
     def _leave_window(self, batch: Batch) -> None:
         if self._window.pop(batch, None) is not None:
@@ -236,6 +242,11 @@ class Ingest:
     @property
     def delay_s(self) -> float:
         return self._now() - self._queued[0][0].started_at if self._queued else 0
+
+    def _direct_routes(self) -> Routes | None:
+        if self._are_routes_stale and self._map:
+            self._routes, self._are_routes_stale = Routes(self._map, health=self._peers), False
+        return self._routes
 
     def _send(self, batch: Batch, routes: Routes | None) -> None:
         frames = list(batch.frames(routes, self._now())) if routes and batch.unsent else []
@@ -271,7 +282,7 @@ class Ingest:
             for reducer in batch.awaited if batch.unsent else ():
                 if self._peers.unheard_s(reducer) > self._relays.silent_s:
                     self._relays.note_missed(reducer, self._now())
-            self._send(batch, self._routes)
+            self._send(batch, self._direct_routes())
 
     def tick(self) -> None:
         """Answer the requests that are settled, so that they do not wait for a slow or dead replica set."""

@@ -9,7 +9,7 @@ from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
 from clippool.model.spec import key_of
-from clippool.protocol.admission import Admission
+from clippool.protocol.admission import Admission, Led
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, partition_of
 from clippool.protocol.replay import replay
@@ -183,6 +183,7 @@ class Reducer:
         raise RuntimeError("the partition map names another process for this reducer")
 
     def _on_peer_change(self, reducer: str) -> None:
+        self.ingest.on_peer_change()
         if reducer in self.peers.siblings:
             self._has_peer_changed = True
             self.driver.proposer.review_all()
@@ -220,7 +221,8 @@ class Reducer:
             able = [name for name in placement.reducers if peers.is_able(name, partitions[0])]
             if able[:1] == [self.name]:
                 paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
-                led.append((len(partitions) / PARTITIONS, paces))
+                has_replica_down = not all(map(peers.is_started, placement.reducers))
+                led.append(Led(len(partitions) / PARTITIONS, paces, has_replica_down))
         usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
         self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led)
 
