@@ -163,8 +163,8 @@ class Driver:
 
     def flush(self) -> None:
         self._is_flush_due = False
+        self._take_frames()  # before the clock is read, or a job that they complete would not be due yet
         out, proposer, now = self.replica.out, self.proposer, self._now()
-        self._take_frames()
         proposer.review(now)
         if out.wanted:
             self.gaps.pull_wanted(now)
