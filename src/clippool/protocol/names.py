@@ -30,9 +30,11 @@ class Names:
             self._hashed.update(names)
             self.by_key.update(zip(map(key_of, names), names, strict=True))
 
-    def of(self, workers: NDArray[np.uint64]) -> dict[int, str]:
-        """The names of these workers, and perhaps a few more, so that one fleet's jobs can share a dict."""
-        keys, (recent, names) = distinct(workers), self._recent
+    def of(self, keys: NDArray[np.uint64]) -> dict[int, str]:
+        """The names of these `distinct` workers, and perhaps a few more, so that jobs can share a dict."""
+        recent, names = self._recent
+        if keys.tobytes() == recent.tobytes():
+            return names
         most = len(keys) * (1 + MAX_SPARE_SHARE)
         if len(recent) <= most:
             if (recent.take(recent.searchsorted(keys), mode="clip") == keys).all():

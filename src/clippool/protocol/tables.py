@@ -21,13 +21,12 @@ from clippool.protocol import values
 from clippool.protocol._place import gather, place
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
-from clippool.protocol.values import CONFLICTING, Reports, row_dtype
-
-Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
+from clippool.protocol.rivals import resolve
+from clippool.protocol.values import Reports, row_dtype
 
 NEVER = 2**62
 WHOLE = slice(None)
-_NO_SNAPSHOT = -1, Reports(), b""
+_NO_SNAPSHOT, _NOT_PACKED = (-1, Reports(), b""), (-1, b"", np.zeros(0, np.uint64))
 MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
 BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
@@ -194,27 +193,7 @@ class Tables:
         """Resolve all jobs' duplicates at once. That is put off until a table with one is read."""
         duplicates, bases = b"".join(self._duplicates), np.array(self._duplicate_bases)
         self._duplicates, self._duplicate_bases, self._with_duplicates = [], [], set()
-        self._resolve(np.frombuffer(duplicates, self._cells.array.dtype), bases)
-
-    def _resolve(self, duplicates: Cells, bases: NDArray[np.int64] | int) -> None:
-        """Keep the winning report of each duplicated shard. `bases` is where each one's table starts."""
-        held, dtype = self._cells.array, self.cell_dtype
-        wanted = duplicates.view(dtype)["row"]["shard"].astype(np.int64) + bases
-        contested = distinct(wanted)
-        cells, places = (
-            np.concatenate([held.take(contested), duplicates]),
-            np.concatenate([contested, wanted]),
-        )
-        rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
-        order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), places))
-        cells, places = cells.take(order), places.take(order)
-        rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)
-        winners = cells.take(starts)
-        beaten_by = winners.take(contested.searchsorted(places)).view(dtype)["row"]
-        differs = (rows["values"] != beaten_by["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
-        differs |= rows["unscored"] != beaten_by["unscored"]
-        winners.view(dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
-        held[contested] = winners
+        resolve(self._cells.array, self.cell_dtype, np.frombuffer(duplicates, self._cells.array.dtype), bases)
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have reached their `wake_at_count`, which is then cleared."""
@@ -257,7 +236,7 @@ class Table:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation, self._open_from = 0, NEVER
         # Caches, each tagged with its `edit`.
-        self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), (-1, b"")
+        self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
 
     @property
     def count(self) -> int:
@@ -299,10 +278,10 @@ class Table:
     def has_short(self) -> bool:
         """For a job that is about to close if it has none."""
         if self._is_small:
-            rows = np.frombuffer(self._all_rows(), self.tables.dtype)
+            rows = np.frombuffer(self._pack()[0], self.tables.dtype)
             if not np.count_nonzero(are_short(rows["values"][:, :, 2], rows["unscored"])):
                 return False
-            self._packed = -1, b""
+            self._packed = _NOT_PACKED
         return bool(self.short().any())
 
     def has(self, shard: int) -> bool:
@@ -344,7 +323,7 @@ class Table:
                 duplicates != self._own(tables._cells).take(shards[is_duplicate])
             )
         ):
-            tables._resolve(duplicates, self.base)  # another replica's table differs in few cells, if any
+            resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base)  # few cells differ, if any
         tables._edit += 1
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
@@ -377,12 +356,13 @@ class Table:
     def _is_small(self) -> bool:
         return self.count * self.tables.dtype.itemsize <= values.SLICE_BYTES
 
-    def _all_rows(self) -> bytes:
-        """One copy serves a close's coverage, checksum and snapshot."""
+    def _pack(self) -> tuple[bytes, NDArray[np.uint64]]:
+        """Its rows, and their distinct workers, found while they are warm. One copy serves a whole close."""
         if self._packed[0] != self.edit:
             self._settle()
-            self._packed = self.edit, gather(self._own(self.tables._cells), self._own(self.tables._seen))
-        return self._packed[1]
+            rows = gather(self._own(self.tables._cells), self._own(self.tables._seen))
+            self._packed = self.edit, rows, distinct(np.frombuffer(rows, self.tables.dtype)["worker"])
+        return self._packed[1:]
 
     def slices(self) -> list[slice]:
         """Its shards, in slices of about `SLICE_BYTES`."""
@@ -422,7 +402,8 @@ class Table:
     def snapshot(self, names: Names, digest: bytes = b"") -> tuple[Reports, bytes]:
         """The reports that a result would count now, and their digest, which the caller may supply."""
         if self._snapshot[0] != self.edit:
-            reports = reports_of(np.frombuffer(self._all_rows(), self.tables.dtype), names)
+            rows, workers = self._pack()
+            reports = Reports(rows, names.of(workers), self.tables.metrics)
             self._snapshot = self.edit, reports, digest or reports.digest()
         return self._snapshot[1:]
 
@@ -432,7 +413,7 @@ class Table:
 
     def snapshot_in_slices(self, names: Names) -> Iterator[None]:
         """Compute `snapshot` ahead, yielding after each slice. Gives up if the table changes."""
-        self._snapshot, self._packed = _NO_SNAPSHOT, (-1, b"")
+        self._snapshot, self._packed = _NO_SNAPSHOT, _NOT_PACKED
         edit, digest, workers = self.edit, hashlib.sha256(), []
         packed = io.BytesIO(bytes(self.count * self.tables.dtype.itemsize))  # `getvalue` will not copy it
         for part in self.slices():
@@ -443,13 +424,13 @@ class Table:
             yield
             if self.edit != edit:
                 return
-        reports = Reports(packed.getvalue(), names.of(np.concatenate(workers)), self.tables.metrics)
+        reports = Reports(packed.getvalue(), names.of(distinct(np.concatenate(workers))), self.tables.metrics)
         self._snapshot = edit, reports, digest.digest()
 
 
 def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
     packed = rows.base if isinstance(rows.base, bytes) and len(rows.base) == rows.nbytes else rows.tobytes()
-    return Reports(packed, names.of(rows["worker"]), rows.dtype["values"].shape[0], stamps)
+    return Reports(packed, names.of(distinct(rows["worker"])), rows.dtype["values"].shape[0], stamps)
 
 
 def merged(sets: Sequence[Reports]) -> Reports | None:
