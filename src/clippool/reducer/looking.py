@@ -35,9 +35,8 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
                     rows.truncate()
                     whole = Reports(contents_of(rows), names, part.metrics)
                     return [replace(one, reports=None if at else whole) for at, one in enumerate(first)]
-                if isinstance(
-                    more := await ask("more_short" if detail == "progress" else "more", end), Closed
-                ):
+                more = await ask("more_short" if detail == "progress" else "more", end)
+                if isinstance(more, Closed):
                     return more
                 page = more
 
