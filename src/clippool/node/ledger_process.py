@@ -53,6 +53,7 @@ class LedgerProcess:
         self._claimed = False
         self._serving: Member | None = None
         self._committed_index = 0
+        self.applied_index: int | None = None  # while its member answers, and has a leader
         self._failed_runs = 0
         self._has_rotted = False
         self._is_unfit = False  # no etcd here can open its data
@@ -226,7 +227,7 @@ class LedgerProcess:
             finally:
                 for task in tasks:
                     task.cancel()
-                self._serving = None
+                self._serving = self.applied_index = None
                 await member.close()
         log.warning("the ledger member ended", extra={"exit_code": code})
         self._folder.set_waiting("this node's ledger member has ended, and will restart")
@@ -242,7 +243,9 @@ class LedgerProcess:
         caught_up, started_at, maintained_at = False, time.monotonic(), -1
         while True:
             # etcd answers only once a write of its own has committed and been applied here.
-            if status := await member.status():
+            status = await member.status()
+            self.applied_index = status.raftAppliedIndex if status and status.leader else None
+            if status:
                 self._serving, self._forced_without = member, ([], 0)
                 self._committed_index = status.raftIndex
                 if time.monotonic() - started_at > SETTLED_AFTER_S:

@@ -24,6 +24,7 @@ from clippool.server import supervised
 log = logging.getLogger(__name__)
 
 FOLLOW_EVERY_S = 1
+MAX_SKIPPED_READS = 10  # while this node's own member shows that the ledger has not changed
 
 
 def run(config: Config, name: str) -> None:
@@ -56,7 +57,7 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
 
     server = await link.serve(node, config.tls(node.name), partial(_answer, reducers, member))
     async with asyncio.TaskGroup() as group:
-        jobs = *(reducer.run() for reducer in reducers), member.run(), _follow(config, node, folder)
+        jobs = *(reducer.run() for reducer in reducers), member.run(), _follow(config, node, folder, member)
         tasks = [group.create_task(job) for job in jobs]
         await stop.wait()
         server.close()
@@ -73,13 +74,17 @@ async def _answer(reducers: list[ReducerProcess], member: LedgerProcess, request
     return await member.report()
 
 
-async def _follow(config: Config, node: Node, folder: DataFolder) -> None:
+async def _follow(config: Config, node: Node, folder: DataFolder, member: LedgerProcess) -> None:
     """Keeps `folder.known.nodes` current, so that a restart finds the ledger after its members have moved."""
     async with admin.connect(_nodes_to_try(config, folder), config.tls(node.name)) as ledger:
+        read_at_index = None
         while True:
-            await asyncio.sleep(FOLLOW_EVERY_S)
+            for _ in range(1 + MAX_SKIPPED_READS):
+                await asyncio.sleep(FOLLOW_EVERY_S)
+                if (index := member.applied_index) is None or index != read_at_index:
+                    break
             with contextlib.suppress(Unavailable):
-                stored = await read_membership(ledger, fresh=False)
+                stored, read_at_index = await read_membership(ledger, fresh=False), index
                 if stored and stored[0].nodes != folder.known.nodes:
                     folder.remember(nodes=stored[0].nodes)
             ledger.set_nodes(_nodes_to_try(config, folder))
