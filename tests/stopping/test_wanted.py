@@ -161,3 +161,27 @@ def test_the_death_of_the_scheduler_runs_nothing_past_the_stop(tmp_path):
             assert 500 == result.rollouts <= result.rollouts_run <= 5 * len(crew.attempts()) + 3
             cluster.start(node)
             cluster.wait_healthy()
+
+
+def test_a_nodes_death_while_workers_fill_a_look_changes_no_verdict(tmp_path):
+    """With its own scores and every shard required, a verdict does not depend on who ran what, or when."""
+    spec = {"value_range": (0, 1), "own_scores": True, "redundancy": "none"}
+    with LocalCluster(tmp_path / "nodes", reducers=1) as cluster, closing(Crew(cluster, tmp_path)) as crew:
+        crew.hire("a", "b", "c")
+        old = crew.client.submit("old", shards=400, deadline_s=600, value_range=(0, 1))
+        with crew.client.reporter() as reporter:
+            reporter.report_many(old.id, range(400), 0.2, None, 5)
+        old.result(TIMEOUT_S)
+        spec["stop"] = {"baseline": old.id, "margin": 0.01}
+        calm = crew.submit(400, **spec).result(TIMEOUT_S)
+        assert (calm.closed_by, calm.stop.outcome) == ("stopped", "better")
+        for node in cluster.names:  # one of them schedules the task
+            for mark in crew.trail.iterdir():
+                mark.unlink()
+            job = crew.submit(400, {"rollout_s": 0.005}, **spec)
+            wait_for(lambda: len(crew.attempts()) >= calm.stop.shards - 3)
+            cluster.kill(node)
+            result = job.result(TIMEOUT_S)
+            assert (result.stop, result.interval, result.counted) == (calm.stop, calm.interval, calm.counted)
+            cluster.start(node)
+            cluster.wait_healthy()
