@@ -152,3 +152,21 @@ def test_a_long_surge_with_short_queues_does_not_use_up_the_slack():
     for _ in range(1200):
         capacity.observe(Usage(0.25, 0.25 * capacity.safe_rate, capacity.safe_rate / 500_000, 0, 0))
     assert 0.8 < capacity.safe_rate / 500_000 < 0.9
+
+
+def test_a_brief_surge_does_not_leave_a_steady_load_refused():
+    reducer = Reducer()
+    reducer.run(0.8 * USUAL_CAPACITY, 60)
+    assert reducer.run(3 * USUAL_CAPACITY, 1)[1] > 0
+    reducer.run(0.97 * USUAL_CAPACITY, 30)
+    assert reducer.run(0.97 * USUAL_CAPACITY, 60)[1] == 0
+
+
+def test_a_surge_leaves_room_for_the_return_of_a_replica_that_is_down():
+    def accepted(has_replica_down):
+        reducer = Reducer()
+        reducer.has_replica_down = has_replica_down
+        reducer.run(2 * USUAL_CAPACITY, 60)
+        return reducer.run(2 * USUAL_CAPACITY, 60)[0]
+
+    assert 0.75 < accepted(True) / accepted(False) < 0.9

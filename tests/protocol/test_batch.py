@@ -136,3 +136,16 @@ def test_each_row_keeps_its_worker_and_team_in_every_try(rows_each):
             rows = [row for row, shard in enumerate(shards) if shard % 2]
             batch.on_answer(name, parts, Ack(rows, [Vote.RETRY] * len(rows), [""] * len(rows)), HEALTHY)
         batch.review(HEALTHY, 0)
+
+
+@pytest.mark.parametrize(("replicas", "behind", "sent_to"), [(3, 1, 2), (3, 2, 3), (5, 1, 4), (5, 2, 5)])
+def test_a_replica_that_cannot_vote_yet_gets_no_rows_unless_that_would_change_the_quorum(
+    replicas, behind, sent_to
+):
+    nodes = [Node(name=f"n{at}", host="", port=0, reducers=1, ledger=True) for at in range(replicas)]
+    names = [f"{node.name}/0" for node in nodes]
+    health = SimpleNamespace(is_live=lambda name: True, is_able=lambda name, _: name not in names[:behind])
+    routes = Routes(PartitionMap.first(plan(nodes, replicas)), health=health)
+    frames = list(batch_of([1]).frames(routes, 0))
+    assert [name for name, _, _ in frames] == names[-sent_to:]
+    assert {part.quorum for _, parts, _ in frames for part in parts} == {replicas // 2 + 1}

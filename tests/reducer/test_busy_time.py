@@ -1,6 +1,9 @@
 import asyncio
 import time
+from types import SimpleNamespace
 
+from clippool.protocol.state import State
+from clippool.reducer.meter import Meter
 from clippool.server.bodies import LargeBody
 from clippool.server.main import SystemClock
 
@@ -16,3 +19,15 @@ def test_making_a_large_answer_does_not_count_as_load():
     before = SystemClock.busy_s()
     asyncio.run(LargeBody.of(parts()))
     assert SystemClock.busy_s() - before < 0.1
+
+
+def test_a_reducer_does_not_count_on_the_cores_of_one_that_is_down():
+    def busy_share(cores):
+        clock = SimpleNamespace(now=lambda: 0, busy_s=lambda: 0)
+        processor = SimpleNamespace(cores=cores, waited_s=lambda: 0, system_calls=lambda: 0)
+        ports = SimpleNamespace(clock=clock, processor=processor, log=SimpleNamespace(backlog_bytes=0))
+        meter = Meter(State(lambda key: None), ports)
+        clock.now, clock.busy_s = lambda: 1, lambda: 0.25
+        return meter.usage(0).busy_share
+
+    assert [busy_share(cores) for cores in (4, 1, 0.25)] == [0.25, 0.25, 1]
