@@ -57,6 +57,7 @@ class Peers:
         self._heard_at: dict[str, float] = {}
         self._live_at: dict[str, float] = {}
         self._watched_since: dict[str, float] = {}
+        self._versions: dict[str, int] = {}  # of the map, in each reducer's last frame
         self._heard, self._live = {name}, {name}
         self._slow_beats = 0
         self._told_everyone: object = None
@@ -155,6 +156,7 @@ class Peers:
             logger.warning("ignored a message from %s, which may run a later release: %s", sender, error)
             return
         self._heard_at[sender] = self._now()  # any frame shows life: a busy peer's heartbeats may be queued
+        self._versions[sender] = version
         if version > self.version:
             self.on_newer_map(sender)
         if number < 0:
@@ -209,7 +211,11 @@ class Peers:
         for reducer in sorted(self._heard - {self.name} if to_everyone else self._heard & self.siblings):
             if lag_s > FAILURE_TIMEOUT_S / 2:
                 self._heard_at[reducer] = min(self._heard_at[reducer] + lag_s, now)
-            is_watched = reducer in self.siblings and now - self._watched_since[reducer] > 2 * SLOW_TICK_S
+            # A new sibling sends frequent heartbeats only once it too has the map.
+            is_watched = reducer in self.siblings and (
+                now - self._watched_since[reducer] > 2 * SLOW_TICK_S
+                or self._versions.get(reducer) == self.version
+            )
             timeout_s = (FAILURE_TIMEOUT_S if is_watched else 3 * turns * SLOW_TICK_S) + 2 * self.lag_s(
                 reducer
             )
