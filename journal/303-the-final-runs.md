@@ -27,7 +27,7 @@ One of 10,000 schedules failed, and [is mended](340-two-ways-that-a-replay-went-
 |---|---|---|---|
 | 1 | `dd68bff` | 18 | Seven runs ended early, with a node that did not come back or a health check that read its own request. Two of those logs showed a port taken by an outgoing connection: those kernels use 16384 to 32767. Of the other five, two were clean. Two had a healthy disk that lacked some results after 25 s, and one could not start clusters on two lone disks |
 | 2 | `eb72dc0`, with the ports mended | 18 | Eight were clean. The four others had shared their machine with a run of pass 1, by our mistake. See below |
-| 3 | `5c81162` | 17 | Eleven of twelve were clean, and seven sampled their disks. **In one, a healthy disk still lacked 14 results after 25 s, and the run did not end with three healthy nodes.** That is open |
+| 3 | `5c81162` | 17 | Eleven of twelve were clean, and seven sampled their disks. **In one, a healthy disk still lacked 14 results after 25 s, and the run did not end with three healthy nodes.** [Entry 370](370-following-closes-and-true-health.md) has the causes |
 
 In pass 2, one node took over 90 s to get its copies, and three runs had healthy disks that lacked closed jobs or their reports after 25 s, up to 458 of them.
 Routine repairs were then skipped in a surge, and these overloaded clusters refused thousands of jobs. They now only slow down. That cause was inferred, and pass 3 shows that it is not the only one.

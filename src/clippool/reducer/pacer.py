@@ -13,6 +13,7 @@ BUSY_SHARE = 0.75  # of a reducer's time. Below it, copies go at full speed
 RECOVERY_SHARE = 0.2  # until the sibling votes again, one more failure would stop jobs
 REPAIR_SHARE = 0.05
 IDLE_WORK_SHARE = 0.02  # for what nobody waits for, even of an idle reducer
+HALVING_DELAY_S = 0.05  # a donor's queue of this length halves those two shares
 MAX_REST_S = SLOW_TICK_S
 
 
@@ -30,7 +31,8 @@ class Pacer:
         replica = self._replica
         # No job waits for a reducer that votes nowhere.
         if self.is_busy(donor) or (replica.earliest_epoch != NEVER and self.is_busy(replica.name)):
-            await self._rest(donor, work_s, RECOVERY_SHARE if replica.behind else REPAIR_SHARE)
+            share = RECOVERY_SHARE if replica.behind else REPAIR_SHARE
+            await self._rest(donor, work_s, share / (1 + self._peers.delay_s(donor) / HALVING_DELAY_S))
 
     async def rest_long(self, donor: str, work_s: float) -> None:
         await self._rest(donor, work_s, IDLE_WORK_SHARE)

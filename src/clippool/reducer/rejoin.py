@@ -164,15 +164,16 @@ class Rejoin:
     ) -> dict[str, Donation]:
         """Copy from donors, and return those that were copied in full. Only they count towards a vote.
 
-        The soundest donor is tried first, and the next when one fails. A disk that is not `SURE` copies
-        from every sound donor, needed or not.
+        The soundest and least busy donor is tried first, and the next when one fails. A disk that is not
+        `SURE` copies from every sound donor, needed or not.
         """
 
         def is_troubled(name: str) -> bool:
             return name in self._failed_at or bool(self._peers.heartbeats[name].short_of)
 
-        def rank(name: str) -> tuple[bool, float, int]:
-            return is_troubled(name), self._failed_at.get(name, -math.inf), -min(probed[name].disks)
+        def rank(name: str) -> tuple[bool, float, int, float]:
+            failed_at = self._failed_at.get(name, -math.inf)
+            return is_troubled(name), failed_at, -min(probed[name].disks), self._peers.delay_s(name)
 
         copied: dict[str, Donation] = {}
         verdicts, is_sure = (
