@@ -87,3 +87,5 @@ def test_verify_names_the_release_whose_looks_were_narrower():
     older = replace(job, result=replace(job.result, estimator_version=3, interval=(0.37, 0.38)))
     assert verify(older, counted).matches and verify(older, counted).recompute_with == "clippool 0.5.0"
     assert not verify(older, counted[1:]).matches
+    forged = replace(older, result=replace(older.result, estimate=older.result.estimate + 0.01))
+    assert [one.field for one in verify(forged, counted).mismatches] == ["estimate"]

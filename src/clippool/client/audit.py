@@ -1,7 +1,7 @@
 """Check a result against its counted reports. Loads numpy."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -15,8 +15,9 @@ from clippool.model.result import Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.pooling import arguments_of, pool_counted
-from clippool.stopping import Scores, estimator_version_of, pool_to_goal
+from clippool.model.stop import Stop
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
+from clippool.stopping import Rule, Scores, estimator_version_of, pool_to_goal
 
 # Another processor or numpy build may round the last digits differently.
 RELATIVE_TOLERANCE = 1e-9
@@ -86,6 +87,9 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
         is_covered = all((one.rollout_coverage or 0) >= job.spec.min_coverage for one in parts)
         is_covered |= pooled.closed_by == "stopped"
         stored["status"], recomputed["status"] = job.status, "final" if is_covered else "incomplete"
+    if not is_current and version == ESTIMATOR_VERSION and job.result.stop:
+        of_result, of_look = _figures_of_look(job.spec, job.result, job.result.stop, reports)
+        stored, recomputed = stored | of_result, recomputed | of_look
     mismatches = [
         Mismatch(name, stored.get(name), recomputed.get(name))
         for name in stored | recomputed
@@ -97,6 +101,18 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
     return Verdict(
         id=job.id, matches=not mismatches, reports=len(reports), mismatches=mismatches, recompute_with=release
     )
+
+
+def _figures_of_look(
+    spec: Spec, result: Result, stop: Stop, reports: Sequence[CountedReport]
+) -> tuple[dict[str, Any], dict[str, Any]]:
+    """As stored and as recomputed. An earlier rule of looks has other intervals, but the same estimates."""
+    rule = Rule(spec)
+    look = rule.look(rule.order[: stop.shards], *_scores_and_names(spec, reports))
+    names, paired = ("estimate", "stderr", "stop.difference"), look.difference
+    stored = result.estimate, result.stderr, stop.difference
+    recomputed = look.pooled.estimate, look.pooled.stderr, paired and paired.difference
+    return dict(zip(names, stored, strict=True)), dict(zip(names, recomputed, strict=True))
 
 
 def values_of(spec: Spec, reports: Sequence[CountedReport]) -> NDArray[np.float64]:
@@ -113,18 +129,23 @@ def worker_keys(reports: Sequence[CountedReport]) -> NDArray[np.uint64]:
     return np.array([key_of(one.worker) if one.worker else 0 for one in reports], np.uint64)
 
 
-def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True) -> Result:
-    """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
+def _scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scores, Callable[[int], str]]:
     by_shard = {one.shard: one for one in reversed(reports)}
     reports = [by_shard[shard] for shard in sorted(by_shard)]
     keys = worker_keys(reports)
     shards, unscored = (
         np.array([getattr(one, name) for one in reports], np.int64) for name in ("shard", "unscored")
     )
-    values = values_of(spec, reports)
     name_of = {key: one.worker for key, one in zip(keys.tolist(), reports, strict=True)}.__getitem__
+    return Scores(shards, values_of(spec, reports), keys, unscored), name_of
+
+
+def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True) -> Result:
+    """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
+    scores, name_of = _scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
-        return pool_to_goal(spec, Scores(shards, values, keys, unscored), name_of)
+        return pool_to_goal(spec, scores, name_of)
+    shards, values, keys, unscored = scores
     return pool_counted(shards, values, keys, name_of, unscored=unscored, **arguments_of(spec))
 
 

@@ -13,6 +13,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
+from clippool import __version__
 from clippool.client.address import Access
 from clippool.model.errors import Invalid
 from clippool.simulate.checker import crowd, reruns, scenarios, spools, stops
@@ -105,7 +106,8 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
             await client.connect()  # a wrong address or token is an error here, and no finding
         schema = (await rec.call("schema")).text
         lacking = {word for _, word in MIX.values() if f'{word}"' not in schema}
-        rec.note("start", time.monotonic(), lacking=sorted(lacking))
+        is_older = json.loads(schema)["info"]["version"] != __version__
+        rec.note("start", time.monotonic(), lacking=sorted(lacking), is_older=is_older)
         helpers = _start_scenarios(team, plan, index, lacking) if index else _start_steady(team, plan)
         helpers += [_read_at(team, url, by_sdk) for url in urls for by_sdk in (False, not index)]
         tasks = [asyncio.create_task(team.guarded(helper)) for helper in helpers]

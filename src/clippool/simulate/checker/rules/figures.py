@@ -38,7 +38,7 @@ def figures_follow_from_reports(job: JobHistory, history: History) -> Findings:
     """To the bit, as `clippool.pool` gives them. The simple ones are also worked out here."""
     if not _has_figures(job):
         return
-    if not _can_pool(job) and not history.lacking:
+    if not _can_pool(job) and not history.had_older_release:
         yield f"it names estimator {job.result['estimator_version']}, and no older release was running"
     reports, planned = job.counted_reports, job.spec["rollouts_per_shard"]
     typed, rows = _typed(job)
