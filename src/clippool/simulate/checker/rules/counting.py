@@ -137,6 +137,13 @@ def lowest_attempt_counts(job: JobHistory, _: History) -> Findings:
             yield f"attempt {attempt} counts, but {sent.report} was saved ({sent.call})"
 
 
+def differing(reports: Iterable[Json]) -> set[int]:
+    seen = collections.defaultdict(set)
+    for report in reports:
+        seen[report["shard"]].add(values(report))
+    return {shard for shard, kinds in seen.items() if len(kinds) > 1}
+
+
 def conflicting(job: JobHistory) -> set[int]:
     return set(shards_of(job.result["flags"].get("conflicting", [])))
 
@@ -144,13 +151,6 @@ def conflicting(job: JobHistory) -> set[int]:
 @for_closed_jobs
 def conflicts_are_flagged(job: JobHistory, history: History) -> Findings:
     """With an estimate or without one."""
-
-    def differing(reports: Iterable[Json]) -> set[int]:
-        seen = collections.defaultdict(set)
-        for report in reports:
-            seen[report["shard"]].add(values(report))
-        return {shard for shard, kinds in seen.items() if len(kinds) > 1}
-
     flagged, source = conflicting(job), source_of(job, history)
     if missed := differing(sent.report for sent in saved_while_open(job)) - flagged - job.unused:
         yield f"shards {some(missed)} had differing saved reports, and are not flagged"

@@ -4,7 +4,7 @@ import collections
 from math import inf
 
 from clippool.simulate.checker.history import History, JobHistory, generation_of, shards_of
-from clippool.simulate.checker.rules.counting import conflicting, inherited, maybe_late, source_of
+from clippool.simulate.checker.rules.counting import conflicting, differing, inherited, maybe_late, source_of
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs, some
 from clippool.simulate.checker.samples import is_valid
 
@@ -32,7 +32,7 @@ def redo_is_recorded(job: JobHistory, _: History) -> Findings:
 
 @for_jobs
 def redo_takes_the_right_shards(job: JobHistory, _: History) -> Findings:
-    """Those named, and those of the workers named. Where workers' reports vie for a shard, it may go too."""
+    """Those named, and those of the workers named. A shard with rival reports may go too."""
     authors = collections.defaultdict(set)
     for sent in job.sent if job.of("redo", 200) else []:
         authors[sent.shard].add(sent.worker)
@@ -42,7 +42,11 @@ def redo_takes_the_right_shards(job: JobHistory, _: History) -> Findings:
         theirs = [sent for sent in job.sent if sent.worker in workers]
         saved = {sent.shard for sent in theirs if sent.fate == "saved" and sent.call.t1 < first}
         least = named | {shard for shard in saved if authors[shard] <= workers}
-        contested = {shard for shard, its in authors.items() if workers and len(its) > 1}
+        before = (
+            sent.report for sent in job.sent if sent.call.t0 < call.t1 and is_valid(sent.report, job.spec)
+        )
+        rivals = {shard for shard, its in authors.items() if len(its) > 1} | differing(before)
+        contested = rivals if workers else set()
         if not least <= set(shards_of(call.json["shards"])) <= named | contested | {s.shard for s in theirs}:
             yield f"{call} with {call.json} for {call.sent}"
 
