@@ -25,7 +25,7 @@ from clippool.reducer.tasks import resolve
 
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
-WINDOW_BYTES = 2**21  # in flight at once, so that a replica's turn of the loop stays short
+WINDOW_BYTES = 2**22  # in flight at once, so that a replica's turn of the loop stays short
 MAX_ROUND_S = 0.07  # plus one round, this must stay under `closing.DRAIN_QUIET_S`
 BUSY_LAG_S = 0.005
 RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
