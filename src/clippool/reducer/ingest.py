@@ -286,9 +286,9 @@ class Ingest:
 
     def tick(self) -> None:
         """Answer the requests that are settled, so that they do not wait for a slow or dead replica set."""
-        for batch, sent_at in list(self._window.items()):  # a slow replica must not hold the window
-            lag_s = max(map(self._peers.lag_s, batch.awaited), default=0)
-            if self._now() - sent_at > FAILURE_TIMEOUT_S + 4 * lag_s:
+        # A slow replica must not hold the window. Its lag is mostly other work, which fewer reports add to.
+        for batch, sent_at in list(self._window.items()):
+            if self._now() - sent_at > FAILURE_TIMEOUT_S:
                 self._leave_window(batch)
         old = self._now() - TICK_S
         for batch in [one for one in self._batches if one.started_at < old and one not in self._retrying]:
