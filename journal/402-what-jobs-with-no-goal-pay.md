@@ -6,7 +6,7 @@ Stopping added three things to every job: the scheduler's count of rollouts, wit
 the seed's order in the deck; and `interval_these_tasks`. None had been timed on a cluster. We built the same code without the three.
 
 The note before the last save was a whole synced round trip, in series. Reports wait for their batch, and a note does not, so a note that is
-sent just ahead reaches the replicas first. If it does not, the count is lower, and it was always a lower bound.
+sent just ahead reaches the replicas first. If it does not, the count only lacks the latest rollouts.
 
 `python -m benchmarks.scheduling_cluster turnaround 4 100`, on 32 quiet cores, in rotating order:
 
@@ -28,3 +28,13 @@ Pushed reports, `simulate burst --rounds 3`, six runs each:
 
 **The last column of both tables was not installed like the others:** it had no compiled bytecode. We saw that only afterwards. Of the three, a pushed job
 runs only `interval_these_tasks`. That takes 14 µs of a pooling's 478 (medians of 1,500 alternating runs), or 0.2% of the 7.5 ms that such a job costs.
+
+So we ran the bursts again with both installed alike, six each, on four cores of a shared machine, with one reducer a node and data in memory:
+
+| | Without the three | With them |
+|---|---|---|
+| p50, ms | 299 to 417, median 331 | 295 to 395, median 326 |
+| p99, ms | 415 to 589, median 444 | 418 to 622, median 455 |
+| CPU, s a million reports | 3.0 to 3.6, median 3.2 | 3.0 to 3.2, median 3.1 |
+
+The gap is gone. The CPU of jobs with a task was not measured again.
