@@ -52,8 +52,18 @@ One seed does not give the same faults on two commits.
 | 0.5.0 | 4 | 2 | 222 | 8.2 s | 31.8 s | 185 s | none |
 | This change alone | 4 | 2 | 84 | 1.3 s | 9.0 s | 2.5 s | `backup_is_whole`: see below |
 | With [entry 371](371-pacing-a-return.md); restarts, pauses, torn writes, cuts and loss only | 4 | 3 | 64 | 1.5 s | 4.7 s | 0.8 s | none |
+| A rolling upgrade from 0.5.0, with 9 faults | 4 | 4 | 58 | 3.8 s | 19.5 s | 15.9 s | Two rules that were themselves wrong, about estimator versions and redos |
+| 79a7155 | 4 | 5 | 69 | 1.3 s | 8.0 s | 3.3 s | **`healthy_means_copied`**, for 57 jobs: see below |
 
 Neither run of 0.5.0 broke the two rules, so these runs alone do not show that the finding is mended. The seeded tests do, for the causes above.
+
+### The last run broke the rule
+
+The cluster that was started on a refilled disk listed 57 too few of its closed jobs. The evidence points to the listing, and not to the disk.
+Every job checked among the newest 500 or so, which is one page, was there. Of the older ones, all of one reducer's were there, and none of the three others'.
+That is what a page looks like when only the serving reducer answers in time. Such a page says `partial`, and the checker's reader ignored that. It now asks again.
+
+**This is inferred.** The page was not recorded, the disk was deleted after it was read, and no run was made after the change. That node's disk was whole at the run's end.
 
 ## Two other faults came to light
 
