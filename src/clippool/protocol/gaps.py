@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, to_bitmap
 from clippool.protocol.messages import Copy, Decide, Fingerprints, Pull
+from clippool.protocol.partitions import partition_of
 from clippool.protocol.replica import Replica, next_slice
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import Unreadable
@@ -86,6 +87,9 @@ class Gaps:
             if self._pulled_until.get(key, now) > now or shards > MAX_PULLED_SHARDS:
                 continue
             job = self._state.jobs.get(key)
+            # Recovery brings the reports once, and paced. Until then, only ask what became of a known job.
+            if self._replica.abstains >> partition_of(key) & 1 and (with_rows or not job or not job.entry):
+                continue
             have, size = (
                 (to_bitmap(job.table.seen()), job.spec.shards)
                 if with_rows and job and job.entry
