@@ -169,4 +169,4 @@ def test_a_surge_leaves_room_for_the_return_of_a_replica_that_is_down():
         reducer.run(2 * USUAL_CAPACITY, 60)
         return reducer.run(2 * USUAL_CAPACITY, 60)[0]
 
-    assert 0.75 < accepted(True) / accepted(False) < 0.9
+    assert 0.9 < accepted(True) / accepted(False) < 0.97

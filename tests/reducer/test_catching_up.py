@@ -7,12 +7,12 @@ import pytest
 
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol.messages import Extension, Heartbeat, decode_envelope
+from clippool.protocol.messages import Extension, Heartbeat, Pull, Recover, decode_envelope
 from clippool.reducer import process
 from clippool.storage import repair, results
 from clippool.storage.archive import Archive
 from clippool.storage.index import Index
-from tests.reducer.staging import finish, links_of, report, restart, run, until
+from tests.reducer.staging import finish, links_of, report, restart, run, submit, until
 from tests.reducer.test_rejoin import JOBS, lacking, with_closed_jobs
 from tests.seeded.fakes import Network
 
@@ -225,4 +225,30 @@ def test_a_replica_that_is_further_behind_than_the_news_go_compares_archives(mon
         assert not lacking(world)
 
     monkeypatch.setattr(results, "MAX_RECENT_KEYS", 4)
+    run(scenario)
+
+
+def test_a_recovering_replica_pulls_no_table_of_the_jobs_that_close_meanwhile(monkeypatch):
+    def stall_recovery(network, reducer, frame):
+        kind = type(decode_envelope(frame)[2])
+        sent[kind] += 1
+        return kind is Recover or send(network, reducer, frame)
+
+    async def scenario(world):
+        world.shut_down(world.machines["n0"])
+        for job_id in JOBS:
+            await submit(world, job_id)
+            assert await report(world, job_id, 0) == []
+        with monkeypatch.context() as patch:
+            patch.setattr(Network, "send", stall_recovery)
+            world.boot(world.machines["n0"])
+            await until(lambda: sent[Recover])
+            for job_id in JOBS:
+                assert await report(world, job_id, 1) == []
+            await asyncio.sleep(3)
+        assert not sent[Pull]
+        await until(lambda: not world.waiting())
+        assert all(holds(world, job_id) for job_id in JOBS)
+
+    sent, send = Counter(), Network.send
     run(scenario)

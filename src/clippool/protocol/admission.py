@@ -25,7 +25,7 @@ RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owner
 RETRY_AFTER_S = 2
 # Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
 # From then on the copies lower the measured speed, so nothing more is taken off.
-RETURN_SHARE = 0.15
+RETURN_SHARE = 0.05
 
 
 class Led(NamedTuple):

@@ -10,7 +10,7 @@ from clippool.reducer.peers import Peers
 
 BUSY_SHARE = 0.75  # of a reducer's time. Below it, copies go at full speed
 # How much of a busy reducer's time the copies for one sibling may take.
-RECOVERY_SHARE = 0.2  # until the sibling votes again, one more failure would stop jobs
+RECOVERY_SHARE = 0.15  # until the sibling votes again, one more failure would stop jobs
 REPAIR_SHARE = 0.05
 IDLE_WORK_SHARE = 0.02  # for what nobody waits for, even of an idle reducer
 HALVING_DELAY_S = 0.05  # a donor's queue of this length halves those two shares
