@@ -12,7 +12,7 @@ Only the scheduler hears of backups and failed attempts, and it keeps nothing du
 | Note it every 2 s, and before any save that may close the job (chosen) | One more round trip for the last 2% of shards, or for every save of a job with a goal. Not timed. |
 
 Each scheduler keeps its own running count, and replicas keep the largest from each, so repeats are harmless. An attempt from an earlier scheduler is
-counted from when it is first heard. The sum is thus a lower bound. On a cluster it was 99.1 to 99.9% of what the workers counted, in jobs that stopped
+counted from when it is first heard. We took the sum for a lower bound, which [it is not](404-shards-dealt-twice.md). On a cluster it was 99.1 to 99.9% of what the workers counted, in jobs that stopped
 with work in flight, and exact in the tests with none. Counts are left out of the replicas' fingerprint, or they would be repairing each other all the time.
 A job that was accepted while a 0.4.0 node remained has no count.
 

@@ -27,7 +27,7 @@ in no groups, where [the new looks](400-room-for-heavy-shards.md) are the same b
 - **One slow shard can hold a job for its whole length.** A look that just meets its goal needs every shard, and nothing past it is dealt meanwhile.
   One job waited for a shard of 661 s, where the median job took about 130. Dealing on would have been quicker, and cost half as much again.
 - **`rollouts_run` is no lower bound.** With one rollout a shard it was 101 to 113% of what the workers began, and with 10 or 20, 98 to 100%.
-  A shard counts one rollout when it is dealt. The likely cause is shards that a full worker hands back, but we did not confirm it. It is not mended.
+  A shard counts one rollout when it is dealt. We guessed at shards that a full worker hands back, but [repeated requests are dealt twice](404-shards-dealt-twice.md).
 
 ## The simulation, again
 
