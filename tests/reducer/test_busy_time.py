@@ -2,10 +2,15 @@ import asyncio
 import time
 from types import SimpleNamespace
 
+import pytest
+
+from clippool.model.cluster import Node
+from clippool.protocol.messages import Heartbeat
 from clippool.protocol.state import State
 from clippool.reducer.meter import Meter
 from clippool.server.bodies import LargeBody
 from clippool.server.main import SystemClock
+from clippool.server.processor import SystemProcessor
 
 
 def test_making_a_large_answer_does_not_count_as_load():
@@ -31,3 +36,14 @@ def test_a_reducer_does_not_count_on_the_cores_of_one_that_is_down():
         return meter.usage(0).busy_share
 
     assert [busy_share(cores) for cores in (4, 1, 0.25)] == [0.25, 0.25, 1]
+
+
+def test_a_reducer_shares_its_cores_only_with_those_that_may_run_on_them(monkeypatch):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: {2, 3})
+    hosts = "here", "here", "here", "there"
+    nodes = [Node(name=f"n{at}", host=host, port=7400, reducers=1) for at, host in enumerate(hosts)]
+    processor = SystemProcessor(nodes[0], nodes)
+    assert processor.cores == pytest.approx(2 / 3)
+    told = {"n1/0": b"\1\1", "n2/0": b"\0\0\0\1\1", "n3/0": processor.cpus}
+    processor.share_with({name: Heartbeat(cpus=cpus) for name, cpus in told.items()})
+    assert processor.cores == 1.5

@@ -319,6 +319,7 @@ class Heartbeat(Message, tag=26):
     pace: Pace | None = None
     archived: int | None = None  # how many results in this run. None before release 0.5.1
     is_busy: bool = False  # so copies from it should be paced
+    cpus: bytes = b""  # for each core of its machine, 1 if it may run there
 
 
 class GetMap(Message, tag=27):

@@ -1,12 +1,13 @@
 """All that a reducer needs from the world, apart from the ledger's `Store`."""
 
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol, TypeVar
 
 from clippool.ledger.store import Store
 from clippool.model.cluster import Node
+from clippool.protocol.messages import Heartbeat
 from clippool.storage.archive import Archive as Archive
 
 T = TypeVar("T")
@@ -25,6 +26,10 @@ class Clock(Protocol):
 
 class Processor(Protocol):
     cores: float  # this reducer's part of its machine
+    cpus: bytes  # as in its heartbeat
+
+    def share_with(self, heartbeats: Mapping[str, Heartbeat]) -> None:
+        """Work out `cores` again. A reducer of this machine that has not said otherwise shares our cores."""
 
     def waited_s(self) -> float:
         """The time for which the event loop has had work, and no core to do it on."""
@@ -36,7 +41,10 @@ class Processor(Protocol):
 class OwnCore:
     """A `Processor` that never waits for its core, for simulations."""
 
-    cores = 1.0
+    cores, cpus = 1.0, b""
+
+    def share_with(self, heartbeats: Mapping[str, Heartbeat]) -> None:
+        pass
 
     def waited_s(self) -> float:
         return 0

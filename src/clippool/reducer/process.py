@@ -223,6 +223,8 @@ class Reducer:
                 paces = [pace for name in able[1:] if (pace := peers.heartbeats[name].pace)]
                 has_replica_down = not all(map(peers.is_started, placement.reducers))
                 led.append(Led(len(partitions) / PARTITIONS, paces, has_replica_down))
+        self.ports.processor.share_with(peers.heartbeats)
+        self.admission.capacity.cores = self.ports.processor.cores
         usage = self._meter.usage(self.driver.delay_s + self.ingest.delay_s)
         self.admission.observe(usage, self.replica.held_partitions / PARTITIONS, led)
 
@@ -272,5 +274,6 @@ class Reducer:
             pace=self.admission.pace,
             archived=self.ports.archive.added,
             is_busy=self.admission.is_surge or self.admission.capacity.busy > BUSY_SHARE,
+            cpus=self.ports.processor.cpus,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

@@ -1,9 +1,12 @@
 """What the kernel says of a reducer's processor."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from functools import lru_cache
 
 from clippool.model.cluster import Node
+from clippool.protocol.layout import reducers_of
+from clippool.protocol.messages import Heartbeat
 
 
 def _open(name: str) -> int | None:
@@ -17,13 +20,27 @@ def _words(descriptor: int) -> list[bytes]:
     return os.pread(descriptor, 512, 0).split()
 
 
+@lru_cache(1)
+def _part_of(own: bytes, everyones: tuple[bytes, ...]) -> float:
+    """Each core is split among the reducers that may run on it."""
+    return sum(
+        1 / sum(cpus[cpu : cpu + 1] == b"\1" for cpus in everyones) for cpu, may in enumerate(own) if may
+    )
+
+
 class SystemProcessor:
     """Make it in the event loop's thread."""
 
     def __init__(self, node: Node, nodes: Sequence[Node]) -> None:
-        on_this_machine = sum(other.reducers for other in nodes if other.host == node.host)
-        self.cores = len(os.sched_getaffinity(0)) / on_this_machine
+        allowed = os.sched_getaffinity(0)
+        self.cpus = bytes(cpu in allowed for cpu in range(max(allowed) + 1))
+        self._on_this_machine = list(reducers_of([other for other in nodes if other.host == node.host]))
+        self.share_with({})
         self._schedstat, self._io = _open("schedstat"), _open("io")
+
+    def share_with(self, heartbeats: Mapping[str, Heartbeat]) -> None:
+        told = (heartbeats[name].cpus if name in heartbeats else b"" for name in self._on_this_machine)
+        self.cores = _part_of(self.cpus, tuple(cpus or self.cpus for cpus in told))
 
     def waited_s(self) -> float:
         return int(_words(self._schedstat)[1]) / 1e9 if self._schedstat else 0
