@@ -41,7 +41,9 @@ def test_a_reducer_does_not_count_on_the_cores_of_one_that_is_down():
 def test_a_reducer_shares_its_cores_only_with_those_that_may_run_on_them(monkeypatch):
     monkeypatch.setattr("os.sched_getaffinity", lambda _: {2, 3})
     hosts = "here", "here", "here", "there"
-    nodes = [Node(name=f"n{at}", host=host, port=7400, reducers=1) for at, host in enumerate(hosts)]
+    nodes = [
+        Node(name=f"n{at}", host=host, port=7400, reducers=1, ledger=at < 3) for at, host in enumerate(hosts)
+    ]
     processor = SystemProcessor(nodes[0], nodes)
     assert processor.cores == pytest.approx(2 / 3)
     told = {"n1/0": b"\1\1", "n2/0": b"\0\0\0\1\1", "n3/0": processor.cpus}
