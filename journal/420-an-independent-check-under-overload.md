@@ -45,8 +45,8 @@ The second recorder got 267,295 refusals, and all 231,952 ids that had only refu
 late rows, 22,500 refused bad rows, 1,964 takeovers, and 917 jobs with a goal, of which 140 were version 3. Its rules count a batch as one call for each
 job in it. No node logged a traceback or needed an operator.
 
-The later `31ec732` changes recovery. It had only 90 s on one machine, with kills and no power loss: an upgrade, three empty disks, an old one, a
-lone node and an aimed kill. No rule broke in 1,974 jobs.
+The later `31ec732` changes recovery. It first had 90 s on one machine, with kills and no power loss: an upgrade, three empty disks, an old one, a
+lone node and an aimed kill. No rule broke in 1,974 jobs. The last section has its full run.
 
 ## Findings
 
@@ -74,3 +74,32 @@ stricter successor. The redo rule allows more, but only what the manual allows. 
 - Rare windows. Only the kills were aimed at looks, and no power loss was.
 - Overload with no break, the SDK's packed rows at a flood's rate, more than three nodes, clock skew, rot, backups, and nodes of 0.4.0.
 - Whether intervals cover the truth, and any speed. `check --forge` was not run.
+
+## Again, after the change to recovery
+
+`31ec732` ([382](382-what-a-returning-node-pulled.md)) then ran on the same kind of machines, under 8 minutes of faults aimed at recovery. No promise broke.
+The second recorder also kept 1,100 to 1,600 jobs open. Each saved 60 false values, had them redone, and reran half, so a lost redo would show in its reports.
+About 2,500 of its jobs opened, 3,500 were redone and 3,100 were closed while a recovery was unfinished. Its rules caught each of 29 forged records.
+
+| Faults | Count |
+|---|---|
+| Power loss of one node | 11: five during a recovery, and five within 2 s of a recovered node's first 200 |
+| Of two nodes | 2, both of the donors of an empty disk |
+| Of all nodes | 3: two during a recovery, and one just after |
+| An empty disk, and an old one | 4 and 3 |
+| A cut of the recovering node, one way | 2, one in each direction |
+| A kill | 3 |
+
+| | Jobs | Calls | Saved reports | Rules broken |
+|---|---|---|---|---|
+| The checker | 3,346 | 196,091 | 74,867 | none of 42 |
+| The second recorder | 14,364 | 644,904 | 15,046,222 | none |
+| The second recorder, with two nodes moved to `b7cb1eb` | 3,860 | 65,182 | 4,628,676 | none |
+
+The last row is 45 s of load, with one power loss of a node and one of all. `b7cb1eb` changes only nodes that share a machine, and none did, so this shows only that the two versions work together.
+Clients gave up on 620 jobs after long refusals or the outage below. Nearly all had never been accepted, and every accepted job was there at the end.
+
+**A slow link to a recovering node can hold up the whole cluster.** With that node capped at 100 Mbit/s, no job was accepted and no report saved for 147 s.
+More faults fell in that time, but twice all three nodes were up for over 30 s and none recovered. The two good disks waited for the slow node, as the design
+says they must after both restart. Writes came back 9 s after the cap was lifted. With no cap, a power loss of two or three nodes stopped writes for 11 to 13 s.
+With the cap and a current disk, a power loss of all stopped them for 11 s. We did not find whether the slow recovery would have ended, or whether `90435e9` does the same.
