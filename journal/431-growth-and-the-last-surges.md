@@ -38,7 +38,11 @@ Twelve of the sixteen small clusters took all that they were offered, so the tru
 which is the whole 0.89. Our guess for the rest is the frames of a round. A reducer of 3 exchanges about 8 messages in a round, and one of 12 or 48 exchanges 45 to 60, whatever they hold.
 With TLS and a tunnel on a single slow core, that fixed cost weighs far more than on the 4-core machines of [190](190-scaling-partitions.md), which gave 0.88 and 0.74. Longer rounds would test it.
 
-Fewer than one job in ten was accepted and final in the first 10 s of the larger clusters. We did not look into that.
+## One more hold
+
+At `b7cb1eb`, on twelve quiet cores, `tenfold` ran at 615 a second for 300 s. **It is not held, since the new cluster refused 372 jobs in its first 17 s.** It refused none after that,
+and the other 184,128 were final, with a p99 of 0.64 s at 8.4 CPU s a million. The largest reducer went from 595 MB at 70 s to 666 at the end. The host waited 36 s.
+So at 615 the limit is admission's first guess, before it has measured any speed. On that machine `skewed --close expect` had a p99 of 59 ms over 400 jobs.
 
 ## Surges
 
