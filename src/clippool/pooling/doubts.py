@@ -85,7 +85,10 @@ def _if_excused_are_broken(interval: Interval) -> None:
     if count(by_group):
         has_few = groups.sum(1 / np.bincount(reports.cell)[reports.cell]) < ENOUGH_WITNESSES
         is_constant = groups.max(reports.x) == -groups.max(-reports.x)  # as when neighbours fail together
-        parts, level = interval.chance.parts, groups.each(interval.chance.mean[:-1] - survey.centre)
+        parts, level = (
+            interval.chance.parts,
+            groups.each(groups.of_groups(interval.chance.mean) - survey.centre),
+        )
         is_disputed = (
             2 * reports.of_others(parts * survey.offset) * level < reports.of_others(parts) * level * level
         )
