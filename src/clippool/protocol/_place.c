@@ -10,6 +10,8 @@
 #include <string.h>
 
 #define BLOCK 64 /* rows whose cells are fetched from memory together */
+#define MAX_ESTIMATE 1e50 /* both as in `model.limits` */
+#define MAX_ATTEMPT INT32_MAX
 
 /* Packed, since a frame may start at any address. Each is followed by its doubles, for each metric. */
 typedef struct __attribute__((packed)) {
@@ -40,9 +42,22 @@ static void find(const uint64_t *keys, Py_ssize_t size, const uint64_t *wanted, 
     }
 }
 
+/* True exactly where `wellformed.why_malformed` finds nothing. A double of 2**53 or more is always whole.
+   A stored row may have a flag above its attempt. */
+static int is_well_formed(const Row *row, int metrics, int is_stored) {
+    int fits = is_stored || row->attempt <= MAX_ATTEMPT, scored = 0;
+    for (int at = 0; fits && at < metrics; at++) {
+        double n = row->values[at].n;
+        fits = fabs(row->values[at].estimate) < MAX_ESTIMATE && row->values[at].precision > 0 && n >= 0 &&
+               (n < 0x1p53 ? n == (int64_t)n : n < INFINITY);
+        scored |= n > 0;
+    }
+    return fits && scored;
+}
+
 static int matches(const Row *row, const Gate *gate, int metrics, int64_t kind, int64_t spare, int64_t version) {
     int fits = gate->key == row->job && row->shard < gate->shards && row->generation <= gate->generation &&
-               (gate->kind | spare) == kind && gate->open_from <= version;
+               (gate->kind | spare) == kind && gate->open_from <= version && is_well_formed(row, metrics, 0);
     int scored = 0;
     for (int at = 0; fits && at < metrics; at++) {
         double estimate = row->values[at].estimate;
@@ -257,24 +272,18 @@ static PyObject *gather(PyObject *module, PyObject *args) {
     return rows;
 }
 
-/* Whether every row has a score for every metric, and is well within the limits. */
-static PyObject *are_plain(PyObject *module, PyObject *args) {
+/* The places of the rows that are not well formed. */
+static PyObject *malformed(PyObject *module, PyObject *args) {
     const char *rows;
-    Py_ssize_t size, most_attempt;
-    double most_estimate;
-    int metrics, plain = 1;
-    if (!PyArg_ParseTuple(args, "y#idn", &rows, &size, &metrics, &most_estimate, &most_attempt))
+    Py_ssize_t size;
+    int metrics, is_stored = 0;
+    if (!PyArg_ParseTuple(args, "y#i|p", &rows, &size, &metrics, &is_stored))
         return NULL;
-    for (Py_ssize_t step = sizeof(Row) + 24 * metrics, start = 0; plain && start + step <= size; start += step) {
-        const Row *row = (const Row *)(rows + start);
-        plain = row->attempt <= most_attempt;
-        for (int at = 0; plain && at < metrics; at++) {
-            double estimate = row->values[at].estimate, n = row->values[at].n;
-            plain = fabs(estimate) < most_estimate && row->values[at].precision > 0 && n >= 1 && n <= INT32_MAX &&
-                    n == (int32_t)n;
-        }
-    }
-    return PyBool_FromLong(plain);
+    PyObject *places = PyList_New(0);
+    for (Py_ssize_t step = sizeof(Row) + 24 * metrics, at = 0; places && (at + 1) * step <= size; at++)
+        if (!is_well_formed((const Row *)(rows + at * step), metrics, is_stored) && append(places, at))
+            Py_CLEAR(places);
+    return places;
 }
 
 /* A stable counting sort of the columns, by the number that a table has for the top bits of each row's job. */
@@ -316,7 +325,7 @@ static PyObject *split(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {{"place", place, METH_VARARGS, NULL},         {"gather", gather, METH_VARARGS, NULL},
-                                {"are_plain", are_plain, METH_VARARGS, NULL}, {"split", split, METH_VARARGS, NULL},
+                                {"malformed", malformed, METH_VARARGS, NULL}, {"split", split, METH_VARARGS, NULL},
                                 {"take_late", take_late, METH_VARARGS, NULL}, {"without", without, METH_VARARGS, NULL},
                                 {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_place", NULL, 0, methods};

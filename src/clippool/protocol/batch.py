@@ -12,19 +12,19 @@ from itertools import accumulate, compress, repeat
 from operator import attrgetter, mul, sub
 
 import numpy as np
-from numpy.typing import NDArray
 
 from clippool.model import limits
-from clippool.model.report import Refusal, RefusalCode, why_invalid
-from clippool.model.rows import Rows, are_valid, report_dtype
+from clippool.model.report import Refusal, RefusalCode, packed
+from clippool.model.rows import report_dtype
 from clippool.model.spec import key_of
-from clippool.protocol._place import are_plain, split
+from clippool.protocol._place import split
 from clippool.protocol.health import PeerHealth, has_lost_quorum
 from clippool.protocol.messages import Ack, Append, Forward, Reconcile, Vote
 from clippool.protocol.names import distinct
 from clippool.protocol.partitions import PARTITION_SHIFT, PartitionMap, Placement, majority
 from clippool.protocol.tally import Part, Places, Votes
 from clippool.protocol.timing import CALL_TIMEOUT_S, TAKEOVER_S, TICK_S
+from clippool.protocol.wellformed import malformed, why_malformed
 
 REFUSALS: dict[int, RefusalCode] = {
     Vote.UNKNOWN: "unknown_job",
@@ -133,7 +133,7 @@ class Batch:
         self._conflicting: dict[int, set[int]] = {}
         self._unanswered: Sequence[int] = range(len(chunks))
         self._parts: dict[Part, None] = {}  # those that wait for votes
-        self._is_checked = self._has_news = False
+        self._has_news = False
         self.unsent: list[Places] = [np.arange(len(self.rows))] if self._bytes else []
 
     # Sending
@@ -146,7 +146,7 @@ class Batch:
         """Route the unsent rows. Each reducer gets one frame."""
         places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
         self.unsent, self.tries = [], self.tries + 1
-        if not routes.are_relayed and not self._is_checked:  # a relay checks for itself
+        if self.tries == 1:  # the replicas check too, but those of release 0.5.1 may still be running
             places = self._well_formed(places)
         if not len(places):
             return iter(())
@@ -175,16 +175,17 @@ class Batch:
         ]
 
     def _well_formed(self, places: Places) -> Places:
-        self._is_checked = True
-        if are_plain(self._bytes, len(self._metrics) or 1, limits.MAX_ESTIMATE, limits.MAX_ATTEMPT):
+        """Of all the batch's places. The other rows are refused."""
+        metrics = len(self._metrics) or 1
+        if not (bad := malformed(self._bytes, metrics)):
             return places
-        if (valid := _are_well_formed(self.rows, self._metrics)).all():
-            return places
-        malformed = places[~valid[places]].tolist()
-        details = [_why_malformed(self.rows[place], self._metrics) for place in malformed[:MAX_EXPLAINED]]
-        details += repeat(MALFORMED, len(malformed) - len(details))
-        self._refuse(malformed, ["invalid"] * len(malformed), details)
-        return places[valid[places]]
+        rows = [
+            packed(metrics).unpack_from(self._bytes, at * self.rows.itemsize) for at in bad[:MAX_EXPLAINED]
+        ]
+        details = [why_malformed(row, self._metrics) for row in rows]
+        details += repeat(MALFORMED, len(bad) - len(details))
+        self._refuse(bad, ["invalid"] * len(bad), details)
+        return np.delete(places, bad)
 
     def _appends(
         self, version: int, rows: bytes, keys: bytes, teams: bytes, runs: list[tuple[Part, int, int]]
@@ -340,22 +341,3 @@ class Batch:
         if not refused and not conflicting:
             return [(number, [], []) for number in ready]
         return [(number, refused.pop(number, []), sorted(conflicting.pop(number, ()))) for number in ready]
-
-
-def _are_well_formed(rows: Rows, metrics: tuple[str, ...]) -> NDArray[np.bool_]:
-    """The checks that need no spec. A named metric may have no score."""
-    estimate, precision, n = rows["values"].T
-    valid = are_valid(estimate, precision, n, -np.inf, np.inf)
-    if metrics:
-        valid |= (n == 0) & (np.abs(estimate) < limits.MAX_ESTIMATE) & (precision > 0)
-    well_formed: NDArray[np.bool_] = rows["attempt"] <= limits.MAX_ATTEMPT
-    for column in valid:
-        well_formed &= column
-    return well_formed
-
-
-def _why_malformed(row: np.void, metrics: tuple[str, ...]) -> str:
-    for name, (estimate, precision, n) in zip(metrics or [None], row["values"].tolist(), strict=True):
-        if problem := why_invalid(estimate, precision, 1 if name and not n else n):
-            return f"metric {name!r}: {problem}" if name else problem
-    return f"attempt must be from 0 to {limits.MAX_ATTEMPT}, not {row['attempt']}"

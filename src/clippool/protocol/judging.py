@@ -6,6 +6,7 @@ do.
 """
 
 import math
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import Any
 
@@ -24,16 +25,17 @@ from clippool.protocol.outlines import Outline
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import column_ranges
 from clippool.protocol.values import Unreadable
+from clippool.protocol.wellformed import FIRST_VALUE, Row, malformed, why_malformed
 
 GROUP_FROM_ROWS, GROUP_FROM_ROWS_A_JOB = 32, 3  # for fewer rows, judging one by one is quicker
 FEW_ROWS = 150  # for fewer, plain Python beats numpy, whose calls are slow with cold caches
 NO_SCORE = 0.0, math.inf, 0.0
+MAX_QUOTED_CHARS = 160  # of metrics' names in a detail, since an answer has a detail for each refused row
 
 Numbers = NDArray[np.int64]
-Row = tuple[float, ...]  # as `model.report.packed` unpacks it
 Job = JobReplica | Outline
 
-_SHARD, _GENERATION, _FIRST_VALUE = 1, 3, 6
+_SHARD, _GENERATION = 1, 3
 _LATE = int(Vote.LATE)
 _ANY_VALUE = -math.inf, math.inf
 
@@ -102,7 +104,7 @@ class Judge:
         if spec.task and not frame.assigned:
             detail = f"ticket: job {named.id} has a task, so it takes only the reports of assigned shards"
             return Verdict(Vote.NOT_ASSIGNED, detail)
-        if detail := _why_unfit(job, frame.metrics, row):
+        if detail := why_malformed(row, frame.metrics) or _why_unfit(job, frame.metrics, row):
             return Verdict(Vote.INVALID, detail)
         if isinstance(job, Outline):
             if job.redone and generation < (floor := job.floor(shard)):
@@ -167,6 +169,8 @@ class Judge:
             sizes = np.array([0 if isinstance(job, Verdict) else job.spec.shards for job in jobs])
             states[shards >= sizes.repeat(counts)] = -1
             columns += states, rows["generation"][by_job], self._checks(jobs, counts, rows["values"][by_job])
+            if bad := malformed(rows.tobytes(), len(frame.metrics) or 1):
+                columns.append(np.isin(by_job, bad))
             if frame.teams:
                 columns.append(np.frombuffer(frame.teams, np.uint64).take(places.take(by_job)))
             columns = [columns[0], *(one for one in columns[1:] if one.min() < one.max())]
@@ -217,19 +221,23 @@ def _why_unfit(job: Job, metrics: tuple[str, ...], row: Row) -> str:
         return out_of_range(spec, int(row[_SHARD]))
     if not spec.metrics:
         if metrics:
-            return f"metrics: the job has one unnamed metric, not {metrics[0]!r}"
-        estimate, precision, n = row[_FIRST_VALUE:]
+            return f"metrics: the job has one unnamed metric, not {_quoted(metrics[:1])}"
+        estimate, precision, n = row[FIRST_VALUE:]
         return why_invalid(estimate, precision, n, spec.value_range) or ""
     names = spec.metric_names
     required = required_column(spec, job.format) if isinstance(job, Outline) else job.table.required_column
     if unknown := [name for name in metrics if name not in spec.metrics]:
-        return f"metrics: the job has {', '.join(map(repr, names))}, and no {unknown[0]!r}"
-    values = {name: row[_FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(metrics)}
+        return f"metrics: the job has {_quoted(names)}, and no {_quoted(unknown[:1])}"
+    values = {name: row[FIRST_VALUE + 3 * at :][:3] for at, name in enumerate(metrics)}
     for column, (name, value_range) in enumerate(zip(names, column_ranges(spec), strict=True)):
         estimate, precision, n = values.get(name, NO_SCORE)
         if not n and column == required:
-            return f"metrics: a report needs a score for the job's first metric, {name!r}"
+            return f"metrics: a report needs a score for the job's first metric, {_quoted([name])}"
         if n and (problem := why_invalid(estimate, precision, n, value_range)):
-            return f"metric {name!r}: {problem}"
-    has_score = any(n for _, _, n in values.values())
-    return "" if has_score else "metrics: a report needs a score for some metric"
+            return f"metric {_quoted([name])}: {problem}"
+    return ""
+
+
+def _quoted(names: Iterable[str]) -> str:
+    text = ", ".join(map(repr, names))
+    return text if len(text) <= MAX_QUOTED_CHARS else text[: MAX_QUOTED_CHARS - 3] + "..."

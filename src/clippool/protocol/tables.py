@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 from clippool.model.coverage import are_short
 from clippool.model.rows import Rows
 from clippool.protocol import values
-from clippool.protocol._place import gather, place
+from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.rivals import resolve
@@ -300,7 +300,10 @@ class Table:
         return column.compress(self._own(self.tables._seen), axis=0)
 
     def merge(self, reports: Reports, now: float) -> None:
-        """Rows with no stamps were taken over from an earlier job, and come before all others."""
+        """Rows with no stamps were taken over from an earlier job, and come before all others.
+
+        Malformed rows are left out. Release 0.5.1 could store them, and pass them on.
+        """
         if not reports.rows:
             return
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
@@ -309,8 +312,9 @@ class Table:
         words[:, :-1] = np.frombuffer(reports.rows, np.uint64).reshape(len(shards), -1)
         words[:, -1] = np.frombuffer(reports.stamps, np.uint64) if reports.stamps else 0
         cells, seen = words.view(tables._cells.array.dtype)[:, 0], self._own(tables._seen)
-        if self.generation:
+        if (bad := malformed(reports.rows, tables.metrics, True)) or self.generation:
             is_valid = reports.array["generation"] >= self._own(tables._floors)[shards]
+            is_valid[bad] = False
             cells, shards = cells[is_valid], shards[is_valid]
         is_duplicate = seen[shards]
         if (shards[1:] <= shards[:-1]).any():  # a shard may come twice

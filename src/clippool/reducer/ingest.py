@@ -213,9 +213,10 @@ class Ingest:
     def _start(self, kind: Kind, gathered: Gathered, relays: Routes | None = None) -> Batch:
         self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
         chunks, gathered.chunks = gathered.chunks, []
-        batch = Batch(
-            *kind, chunks, gathered.names, self._stamp, self._now(), gathered.name_counts, gathered.teams
-        )
+        # A replica of release 0.4 checks no owner, so it would count a report that the others refuse.
+        are_owners_checked = gathered.is_forwarded or not self._map or self._map.known_format >= 3
+        teams = gathered.teams if are_owners_checked else []
+        batch = Batch(*kind, chunks, gathered.names, self._stamp, self._now(), gathered.name_counts, teams)
         self.backlog_bytes += batch.rows.nbytes
         if not gathered.is_forwarded:
             self.reports_received += len(batch.rows)

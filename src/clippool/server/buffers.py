@@ -3,17 +3,16 @@
 import time
 from collections.abc import Callable
 
-from clippool.server.bodies import SLICE_BYTES
-
 MAX_BYTES = 64 * 2**20
 
 Abort = Callable[[], None]
 
 
 class Buffers:
-    """Each connection is identified by the function that aborts it."""
+    """Each connection is identified by the function that aborts it, and may hold `free_bytes` uncounted."""
 
-    def __init__(self) -> None:
+    def __init__(self, free_bytes: int = 0) -> None:
+        self._free_bytes = free_bytes
         self.held_bytes = 0
         self.dropped = 0
         self._held: dict[Abort, tuple[int, float]] = {}  # how much, and when it last made progress
@@ -21,7 +20,7 @@ class Buffers:
     def hold(self, abort: Abort, size: int) -> None:
         """Note that the connection has made progress, and now holds `size` bytes."""
         self.release(abort)
-        if size > SLICE_BYTES:
+        if size > self._free_bytes:
             self._held[abort] = size, time.monotonic()
             self.held_bytes += size
             while self.held_bytes > MAX_BYTES and len(self._held) > 1:

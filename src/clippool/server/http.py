@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from functools import partial
+from typing import Any, cast
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -12,16 +13,24 @@ from clippool.model import limits
 from clippool.model.errors import Malformed, TooLarge
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
+from clippool.server.buffers import Buffers
 from clippool.server.routing import Router
 from clippool.wire.stream import NONCE_HEADER
 
 BODY_TIMEOUT_S = 30
 KEEP_ALIVE_S = 75
+PARSED_BYTES = 2048  # what a pipelined request takes beside its text
 
 logger = logging.getLogger(__name__)
 
 
 class _Connection(web.RequestHandler):
+    """Counts what it has received toward the budget, until the request that it belongs to is whole."""
+
+    def __init__(self, arriving: Buffers, server: web.Server, **options: Any) -> None:
+        super().__init__(server, **options)
+        self._arriving, self._held_bytes, self._last_read_bytes = arriving, 0, 0
+
     def data_received(self, data: bytes) -> None:
         """aiohttp's parser lets some errors escape, which would be taken for bugs and stop the reducer."""
         try:
@@ -29,6 +38,26 @@ class _Connection(web.RequestHandler):
         except Exception as error:
             logger.warning("closing a connection whose request cannot be parsed: %r", error)
             self.force_close()
+        self._last_read_bytes = len(data) or self._last_read_bytes  # aiohttp resumes with an empty read
+        self._hold(self._held_bytes + len(data))
+
+    def take(self, size: int) -> None:
+        """A head or a body of about that size is whole. Unless requests wait, the last read had the rest."""
+        left = max(self._held_bytes - size, 0)
+        self._hold(left if self._messages else min(left, self._last_read_bytes))
+
+    def _hold(self, size: int) -> None:
+        self._held_bytes = size
+        if self.transport:
+            self._arriving.hold(self.abort, size + PARSED_BYTES * len(self._messages))
+
+    def abort(self) -> None:
+        if self.transport:
+            self.transport.abort()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._arriving.release(self.abort)
+        super().connection_lost(exc)
 
 
 class Http:
@@ -36,13 +65,15 @@ class Http:
         self._router = router
         self.protocol = partial(
             _Connection,
+            router.arriving,
             web.Server(self._serve),
             loop=asyncio.get_running_loop(),
-            access_log=None,  # type: ignore[arg-type]
+            access_log=None,
             keepalive_timeout=KEEP_ALIVE_S,
         )
 
     async def _serve(self, request: web.BaseRequest) -> web.StreamResponse:
+        _connection_of(request).take(_head_bytes(request))
         credential = credential_in(request.headers.get("Authorization", ""))
         method = "GET" if request.method == "HEAD" else request.method
         body = partial(self._read, request) if request.body_exists else b""
@@ -64,7 +95,7 @@ class Http:
         self, request: web.BaseRequest, answer: web.StreamResponse, body: Body
     ) -> web.StreamResponse:
         """Write the body in slices, at the pace of the reader."""
-        answer.content_length, abort = len(body), partial(_abort, request)
+        answer.content_length, abort = len(body), _connection_of(request).abort
         try:
             await answer.prepare(request)
             for part, held_bytes in slices(b"" if request.method == "HEAD" else body):
@@ -82,16 +113,19 @@ class Http:
         if request.content.is_eof() and not request.content.exception():
             body = request.content.read_nowait()
             _check_size(len(body))
+            _connection_of(request).take(len(body))
             return body
         if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        parts, size, abort = [], 0, partial(_abort, request)
+        parts, size, connection = [], 0, _connection_of(request)
+        abort = partial(connection.abort)  # a key of its own, since a compressed body grows as it is read
         try:
             async with asyncio.timeout(BODY_TIMEOUT_S):
                 async for part in request.content.iter_any():
                     parts.append(part)
                     size += len(part)
                     _check_size(size)
+                    connection.take(len(part))
                     self._router.arriving.hold(abort, size)
             return b"".join(parts)
         except TimeoutError:
@@ -103,9 +137,14 @@ class Http:
             parts.clear()  # an error's traceback would keep them until the next collection
 
 
-def _abort(request: web.BaseRequest) -> None:
-    if request.transport:
-        request.transport.abort()
+def _connection_of(request: web.BaseRequest) -> _Connection:
+    return cast(_Connection, request.protocol)
+
+
+def _head_bytes(request: web.BaseRequest) -> int:
+    """With the usual spaces."""
+    fields = sum(len(name) + len(value) + len(": \r\n") for name, value in request.raw_headers)
+    return len(f"{request.method} {request.raw_path} HTTP/1.1\r\n\r\n") + fields
 
 
 def _check_size(size: int) -> None:

@@ -81,6 +81,8 @@ def check_records(records: Records) -> None:
     names = records.metrics
     if names and (len(names) > limits.MAX_METRICS or list(names) != sorted(set(names))):
         raise Invalid(f"metrics must be up to {limits.MAX_METRICS} different names, sorted")
+    if not all(0 < len(name) <= limits.MAX_NAME_CHARS for name in names):
+        raise Invalid(f"a metric's name must have 1 to {limits.MAX_NAME_CHARS} characters")
     if records.unscored_of and records.unscored_of not in names:
         raise Invalid("unscored_of must be one of the metrics")
     check_packed(records.worker, records.rows, packed(len(names) or 1).size)

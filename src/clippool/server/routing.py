@@ -14,7 +14,7 @@ from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, NotFound, Unavailable
 from clippool.model.tokens import Caller
 from clippool.server.auth import NOBODY, Auth, Needed
-from clippool.server.bodies import Body
+from clippool.server.bodies import SLICE_BYTES, Body
 from clippool.server.buffers import Buffers
 
 logger = logging.getLogger(__name__)
@@ -98,7 +98,7 @@ def _query(route: Route, text: str) -> tuple[dict[str, str], tuple[str, ...]]:
 class Router:
     def __init__(self, auth: Auth) -> None:
         self.routes: list[Route] = []
-        self.auth, self.arriving, self.unread = auth, Buffers(), Buffers()
+        self.auth, self.arriving, self.unread = auth, Buffers(), Buffers(SLICE_BYTES)
         self._patterns: list[re.Pattern[str]] = []
 
     def add(self, routes: Iterable[Route]) -> None:

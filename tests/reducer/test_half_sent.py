@@ -1,0 +1,66 @@
+"""Every byte of a request that is not whole yet counts toward the budget, with or without a token."""
+
+import asyncio
+
+import pytest
+
+from clippool.server import buffers
+from clippool.server.auth import Auth
+from clippool.server.http import Http
+from clippool.server.routing import Response, Route, Router
+
+WHOLE = b"POST /echo HTTP/1.1\r\nHost: h\r\nContent-Length: 4\r\n\r\nbody"
+HALF = b"GET /healthz HTTP/1.1\r\nHost: h\r\n" + b"X: %b\r\n" % (b"a" * 1000) * 20
+
+
+async def echo(request):
+    return Response(request.body)
+
+
+def serve(scenario):
+    async def run():
+        router = Router(Auth({}))
+        router.add([Route("POST", "/echo", None, echo)])
+        async with await asyncio.get_running_loop().create_server(
+            Http(router).protocol, "127.0.0.1"
+        ) as server:
+            async with asyncio.timeout(30):
+                await scenario(router.arriving, server.sockets[0].getsockname())
+
+    asyncio.run(run())
+
+
+async def until(check):
+    while not check():
+        await asyncio.sleep(0.001)
+
+
+@pytest.mark.parametrize("before", [b"", WHOLE], ids=["first", "behind a whole request"])
+def test_half_sent_heads_are_dropped_past_the_budget(monkeypatch, before):
+    monkeypatch.setattr(buffers, "MAX_BYTES", 5 * len(HALF) + 1000)
+
+    async def scenario(arriving, address):
+        links = [await asyncio.open_connection(*address) for _ in range(12)]
+        for reader, writer in links:
+            writer.write(before + HALF)
+            if before:
+                await reader.readuntil(b"body")
+        await until(lambda: arriving.dropped >= 7)
+        assert arriving.held_bytes <= buffers.MAX_BYTES
+        for _, writer in links:
+            writer.close()
+        await until(lambda: not arriving.held_bytes)
+
+    serve(scenario)
+
+
+def test_a_connection_holds_nothing_once_its_requests_are_served():
+    async def scenario(arriving, address):
+        reader, writer = await asyncio.open_connection(*address)
+        for _ in range(50):
+            writer.write(WHOLE)
+            await reader.readuntil(b"body")
+        assert arriving.held_bytes == 0
+        writer.close()
+
+    serve(scenario)
