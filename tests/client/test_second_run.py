@@ -43,7 +43,9 @@ def lose_the_answer(_channel, link, _answer):
 
 
 @pytest.mark.parametrize("clock_ahead_s", [0, 120, -120])
-def test_repeating_an_unanswered_submit_does_not_raise(cluster, client, name, monkeypatch, clock_ahead_s):
+def test_an_unanswered_submit_can_be_repeated_until_its_job_closes(
+    cluster, client, name, monkeypatch, clock_ahead_s
+):
     wall_s = time.time
     monkeypatch.setattr(time, "time", lambda: wall_s() + clock_ahead_s)
     with clippool.Client(cluster.urls, cluster.token) as other:
@@ -51,9 +53,13 @@ def test_repeating_an_unanswered_submit_does_not_raise(cluster, client, name, mo
             patch.setattr(Channel, "link_answered", lose_the_answer)
             other.submit(name, timeout=0.5, **SPEC)
         first = finish(client, name)
-        assert other.submit(name, **SPEC).result() == first
-        with pytest.raises(clippool.Conflict):
+        with pytest.raises(clippool.Conflict, match="closed at"):
             other.submit(name, **SPEC)
+        assert other.submit(name, exist_ok=True, **SPEC).result() == first
+        with monkeypatch.context() as patch, pytest.raises(clippool.Unavailable):
+            patch.setattr(Channel, "link_answered", lose_the_answer)
+            other.submit(f"{name}-open", timeout=0.5, **SPEC)
+        assert other.submit(f"{name}-open", **SPEC).status().status == "running"
 
 
 def test_a_repeat_with_another_spec_is_a_conflict(cluster, name, monkeypatch):

@@ -59,6 +59,8 @@ async def send(
 ) -> tuple[int, list[Unsaved]]:
     """Send each worker's rows under its name, so that the service can tell a lying worker."""
     saved, conflicting, unsaved = 0, 0, list[Unsaved]()
+    # The file's `unscored` is of its own first metric, which need not be its job's.
+    unscored_of = reports.metrics[0] if len(metrics) > 1 else ""
     batches = reports.by_worker(
         [job_key(job) if job else 0 for job in reports.jobs], first_shard or 0, metrics
     )
@@ -68,7 +70,7 @@ async def send(
         for name, rows in batches:
             reporter = client.reporter(name or worker, wait_for_job_s=0)
             rows["generation"] = generation
-            reporter.report_records(rows, metrics)
+            reporter.report_records(rows, metrics, unscored_of=unscored_of)
             try:
                 await reporter.close()
             except Undelivered as error:

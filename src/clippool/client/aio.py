@@ -25,14 +25,14 @@ from clippool.client.arguments import (
 )
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.channel import Channel, Outcome, Request
-from clippool.client.errors import Cancelled, Incomplete, StillRunning, body_of
+from clippool.client.errors import Cancelled, Incomplete, StillRunning, body_of, raise_together
 from clippool.client.link import Transport
-from clippool.client.names import job_key
+from clippool.client.names import job_key, plain
 from clippool.client.outbox import Outbox
 from clippool.client.records import Metrics, rows_of_records
 from clippool.client.reporter import AsyncReporter, worker_name
 from clippool.client.sender import OnRecords, Sender
-from clippool.client.submits import Nonces, check_is_open
+from clippool.client.submits import check_is_open
 from clippool.client.tables import ReportList
 from clippool.client.wanted import FIRST_POLL_S, MAX_POLL_S, Batch
 from clippool.model import limits
@@ -98,7 +98,6 @@ class AsyncClient(AsyncClosesOnExit):
         self.timeout = timeout
         self._channel = Channel(Access.of(url, token, ca).addresses())
         self._senders: set[Sender] = set()
-        self._nonces = Nonces()
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
@@ -141,10 +140,9 @@ class AsyncClient(AsyncClosesOnExit):
         if spec.get("from_job") is not None:
             inherited = inherited_from(await self.job(spec["from_job"]).status())
             spec = inherited | spec
-        call = _call("PUT", f"/v1/jobs/{id}", to_json(spec), self._nonces.of(id))
+        call = _call("PUT", handle._path, to_json(spec), uuid.uuid4().hex[:16])
         answer = await self._ask(Request(call, self._deadline(timeout)))
         body = body_of(answer)
-        self._nonces.forget(id)
         if answer.status != HTTPStatus.CREATED and not exist_ok:
             check_is_open(id, body)
         return handle
@@ -258,9 +256,7 @@ class AsyncClient(AsyncClosesOnExit):
         """Close this client's reporters, which may raise `Undelivered`, and then its connections."""
         try:
             closing = (sender.close(timeout) for sender in list(self._senders))
-            for outcome in await asyncio.gather(*closing, return_exceptions=True):
-                if outcome is not None:
-                    raise outcome
+            raise_together(await asyncio.gather(*closing, return_exceptions=True))
         finally:
             self._channel.close()
 
@@ -268,7 +264,7 @@ class AsyncClient(AsyncClosesOnExit):
 class AsyncJobHandle:
     def __init__(self, client: AsyncClient, id: str) -> None:
         job_key(id)
-        self.id = id
+        self.id = id = plain(id)
         self._client = client
         self._path = f"/v1/jobs/{id}"
 

@@ -32,7 +32,9 @@ def as_id(field: str, value: Any) -> int:
 def as_ranges(field: str, shards: Shards) -> Ranges:
     if isinstance(shards, ShardSet):
         return [list(pair) for pair in shards.ranges]
-    if isinstance(shards, str | bytes) or not isinstance(shards, Iterable):
+    if isinstance(shards, tuple) and len(shards) == 1 and _dimensions(shards[0]) == 1:  # from np.where
+        shards = shards[0]
+    if not _is_list(shards):
         raise Invalid(f"{field} must be a list of shard ids, not {shards!r}")
     ids: list[int] = []
     ranges: Ranges = []
@@ -41,21 +43,41 @@ def as_ranges(field: str, shards: Shards) -> Ranges:
             ids += item
         elif type(item) is int:
             ids.append(item)
-        elif isinstance(item, Iterable) and not isinstance(item, str):
-            ranges.append([as_id(field, end) for end in item])
-        else:
+        elif not _is_list(item):
             ids.append(as_id(field, item))
+        elif _dimensions(item) and not _dimensions(shards):
+            raise Invalid(
+                f"{field} has an array in a list, which could be ids or [first, last]: "
+                "give one flat array of ids, or each range as a list"
+            )
+        elif len(ends := [as_id(field, end) for end in item]) == 1 and _dimensions(item):  # from np.argwhere
+            ids += ends
+        else:
+            ranges.append(ends)
     return ranges + ranges_of(ids)
 
 
+def _dimensions(value: Any) -> int | None:
+    """None for what is not an array."""
+    return getattr(value, "ndim", None)
+
+
+def _is_list(value: Any) -> bool:
+    """Text, a 0-d array and a data frame also pass for iterables, but not of their values."""
+    return isinstance(value, Iterable) and not (
+        isinstance(value, str | bytes) or _dimensions(value) == 0 or hasattr(value, "columns")
+    )
+
+
 def as_names(field: str, names: Iterable[str]) -> list[str]:
-    if isinstance(names, str) or not isinstance(names, Iterable):
+    if not _is_list(names):
         raise Invalid(f"{field} must be a list of names, not {names!r}")
     return list(names)
 
 
-def as_expected(expect: int | Shards) -> int | Ranges:
-    return as_ranges("expect", expect) if isinstance(expect, Iterable) else as_id("expect", expect)
+def as_expected(expect: Any) -> int | Ranges:
+    is_count = not isinstance(expect, Iterable) or _dimensions(expect) == 0
+    return as_id("expect", expect) if is_count else as_ranges("expect", expect)
 
 
 def as_spec(fields: dict[str, Any]) -> dict[str, Any]:

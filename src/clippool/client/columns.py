@@ -6,18 +6,13 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from clippool.model import limits
+from clippool.model.arrays import floats
 from clippool.model.errors import Invalid
 from clippool.model.rows import REPORT, Rows, report_dtype
 
 
 def _floats(name: str, values: ArrayLike | None, none_is: float = np.nan) -> NDArray[np.float64]:
-    try:
-        array = np.asarray(values)
-        if array.dtype == object:
-            array = np.where(array == None, none_is, array)  # noqa: E711
-        return array.astype(np.float64, copy=False)
-    except (TypeError, ValueError, OverflowError) as error:
-        raise Invalid(f"{name} must be numbers: {error}") from None
+    return floats(name, values, none_is, "biufOSU")
 
 
 def _ids(name: str, values: ArrayLike, most: int) -> NDArray[Any]:
@@ -40,6 +35,8 @@ def pack_columns(
     generation: ArrayLike,
 ) -> bytes:
     ids = _ids("shards", shards, limits.MAX_SHARDS - 1)
+    if np.asarray(shards).dtype == bool:  # it would pass for shards 0 and 1
+        raise Invalid("shards must be ids, not a mask: use np.flatnonzero(mask)")
     if ids.ndim != 1:
         raise Invalid(f"shards must be a flat list, not of shape {ids.shape}")
     rows = np.zeros(len(ids), report_dtype(1))
@@ -62,7 +59,7 @@ def pack_columns(
 def bytes_of_rows(rows: Rows) -> bytes:
     if not isinstance(rows, np.ndarray) or rows.dtype != REPORT:
         raise Invalid("rows must be an array of clippool.model.rows.REPORT, or its bytes")
-    return rows.tobytes()
+    return _unmasked("rows", rows)
 
 
 def bytes_of_records(records: Rows, metrics: int) -> bytes:
@@ -70,4 +67,10 @@ def bytes_of_records(records: Rows, metrics: int) -> bytes:
         raise Invalid(
             f"records must be an array of clippool.model.rows.report_dtype({metrics}), or its bytes"
         )
-    return records.tobytes()
+    return _unmasked("records", records)
+
+
+def _unmasked(name: str, rows: Rows) -> bytes:
+    if any(np.asarray(getattr(rows, "mask", False)).tobytes()):
+        raise Invalid(f"{name} has masked values: leave those reports out")
+    return rows.tobytes()

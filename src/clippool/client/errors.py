@@ -76,6 +76,22 @@ class Undelivered(ClippoolError):
         self.unsent = list(unsent)
 
 
+def raise_together(outcomes: Sequence[BaseException | None]) -> None:
+    """Raise one error that has every report of the `Undelivered` among these."""
+    errors = [one for one in outcomes if isinstance(one, Undelivered)]
+    other = next((one for one in outcomes if one and not isinstance(one, Undelivered)), None)
+    if len(errors) > 1:
+        refused = [report for error in errors for report in error.refused]
+        unsent = [report for error in errors for report in error.unsent]
+        head = f"{len(errors):,} reporters have {len(refused):,} refused and {len(unsent):,} unsent report(s)"
+        details = ". ".join([head, *map(str, errors[:MAX_NAMED_REPORTS])])
+        raise Undelivered(details, refused, unsent) from other
+    if errors:
+        raise errors[0] from other
+    if other:
+        raise other
+
+
 def name_some(reports: Sequence[Unsaved]) -> str:
     more = "; ..." if len(reports) > MAX_NAMED_REPORTS else ""
     return "; ".join(map(str, reports[:MAX_NAMED_REPORTS])) + more

@@ -8,11 +8,16 @@ _keys: dict[str, int] = {}
 _names: dict[int, str] = {}
 
 
+def plain(name: str) -> str:
+    """The same text as an exact `str`. A subclass, such as numpy's or an enum, cannot be encoded."""
+    return str.__str__(name)
+
+
 def job_key(job: str) -> int:
     """Raises `Invalid` for a bad id."""
     if type(job) is str and (key := _keys.get(job)):
         return key
-    key = key_of(check_job_id(job))
+    key = key_of(job := plain(check_job_id(job)))
     if len(_keys) >= MAX_NAMES:
         _keys.clear()
         _names.clear()

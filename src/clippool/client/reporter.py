@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.errors import Unsaved
-from clippool.client.names import job_key
+from clippool.client.names import job_key, plain
 from clippool.client.outbox import Outbox
 from clippool.client.records import Metrics, Source, for_job, record_bytes, records_of_rows
 from clippool.client.sender import Sender, log
@@ -36,7 +36,7 @@ def worker_name(worker: str | None) -> str:
         return f"{socket.gethostname()[:100]}-{os.getpid()}"
     if not (isinstance(worker, str) and 0 < len(worker) <= limits.MAX_WORKER_CHARS and worker.isprintable()):
         raise Invalid(f"worker must be 1 to {limits.MAX_WORKER_CHARS} printable characters")
-    return worker
+    return plain(worker)
 
 
 def _whole(name: str, value: Any, most: int) -> int:
@@ -85,7 +85,7 @@ def _checked_names(names: Iterable[str]) -> Metrics:
             raise Invalid(f"a metric's name must be 1 to {limits.MAX_NAME_CHARS} printable characters")
     if len(set(metrics)) != len(metrics) or len(metrics) > limits.MAX_METRICS:
         raise Invalid(f"a report may have {limits.MAX_METRICS} metrics, each named once")
-    return metrics
+    return tuple(map(plain, metrics))
 
 
 def _ids(shard: int, attempt: int, generation: int, unscored: int) -> tuple[int, int, int, int]:
@@ -186,7 +186,7 @@ class Reporting:
         names = _checked_names(summary.metrics)
         ids = _ids(shard, attempt, generation, summary.unscored)
         record = packed(len(names) or 1).pack(key, *ids, 0, *summary.values)
-        self._queue(job, record, Source(self.worker, names, summary.unscored_of) if names else None)
+        self._queue(job, record, Source(self.worker, names, plain(summary.unscored_of)) if names else None)
 
     def report_many(
         self,
@@ -218,13 +218,20 @@ class Reporting:
         self._queue("", records_of_rows(rows))
 
     def report_records(
-        self, records: "Rows | bytes | bytearray | memoryview", metrics: Sequence[str] = ()
+        self,
+        records: "Rows | bytes | bytearray | memoryview",
+        metrics: Sequence[str] = (),
+        *,
+        unscored_of: str = "",
     ) -> None:
         """As `report_rows`, for `model.rows.report_dtype`, which has every field of a report.
 
         `metrics` is the sorted names of the columns of `values`, or empty for the one unnamed metric.
+        `unscored_of` is the one whose rollouts `unscored` counts, if that may not be the job's first.
         """
-        names = _checked_names(metrics) if metrics else ()
+        names = _checked_names(metrics) if metrics is not None and len(metrics) else ()
+        if unscored_of and unscored_of not in names:
+            raise Invalid(f"unscored_of must be one of metrics, not {unscored_of!r}")
         if names and list(names) != sorted(names):
             raise Invalid(f"metrics must be sorted, as the records' columns are, not {names}")
         if type(records) is not bytes:
@@ -236,7 +243,7 @@ class Reporting:
                 records = bytes_of_records(records, len(names) or 1)
         if len(records) % (size := record_bytes(names)):
             raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
-        self._queue("", records, Source(self.worker, names) if names else None)
+        self._queue("", records, Source(self.worker, names, plain(unscored_of)) if names else None)
 
     def resend(self, job: str | None = None, *, to: str | None = None) -> int:
         """Queue the refused reports that the spool kept, or only one job's, and return how many.

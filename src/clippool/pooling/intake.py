@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from clippool.model.arrays import floats
 from clippool.model.errors import Invalid
 from clippool.model.ranges import Ranges, ids_in
 from clippool.model.report import why_invalid
@@ -234,17 +235,9 @@ def _members(name: str, shards: Any) -> Ints:
 
 def _numbers(name: str, values: Any, count: int | None) -> NDArray[np.float64]:
     """A column of floats. With a `count`, one number stands for that many."""
-    try:
-        if isinstance(values, Iterable) and not hasattr(values, "__array__") and not isinstance(values, str):
-            values = list(values)
-        column = np.asarray(values)
-        if column.dtype.kind == "O":
-            column = np.where(np.equal(column, np.array(None)), np.nan, column)
-        if column.dtype.kind not in "biufO":
-            raise TypeError(f"got {column.dtype.name}")
-        column = column.astype(np.float64, copy=False)
-    except (TypeError, ValueError, OverflowError) as error:
-        raise Invalid(f"{name} must be numbers: {error}") from None
+    if isinstance(values, Iterable) and not hasattr(values, "__array__") and not isinstance(values, str):
+        values = list(values)
+    column = floats(name, values)
     if count is not None and column.ndim == 0:
         return np.full(count, column)
     if column.ndim != 1:
