@@ -51,13 +51,14 @@ async def _restore_verdict(ledger: Store, worker: bytes, saved: dict[bytes, byte
 
 
 async def _restore_tokens(ledger: Store, saved: dict[bytes, bytes]) -> None:
-    """A name that the cluster already uses keeps its token."""
+    """A name keeps the token that it has in the cluster, and gets none if it was revoked after the backup."""
     for key in saved:
         if key.startswith(REVOKED):
-            await ledger.commit(Txn({key: 0}, {key: b""}))
+            await ledger.commit(Txn({key: 0}, {key: saved[key]}))
     await ledger.read([])
-    revoked = {one.key for one in await ledger.scan(REVOKED, REVOKED + PAST_ALL)}
-    restored = unpack_tokens(saved.get(TOKENS_KEY)).items()
+    revoked = {one.key: one.value for one in await ledger.scan(REVOKED, REVOKED + PAST_ALL)}
+    shut_out = {name.decode() for key, name in revoked.items() if key not in saved}
+    restored = [pair for pair in unpack_tokens(saved.get(TOKENS_KEY)).items() if pair[0] not in shut_out]
     await change_tokens(
         ledger,
         lambda tokens: {

@@ -42,6 +42,6 @@ async def add(ledger: Store, name: str, roles: list[str]) -> str:
 async def revoke(ledger: Store, name: str) -> None:
     if not (token := (await listed(ledger)).get(name)):
         raise NotFound(f"no token is named {name!r}")
-    await ledger.commit(Txn({revocation_key(token): 0}, {revocation_key(token): b""}))
-    await change_tokens(ledger, lambda tokens: {other: one for other, one in tokens.items() if other != name})
+    await ledger.commit(Txn({revocation_key(token): 0}, {revocation_key(token): name.encode()}))
+    await change_tokens(ledger, lambda tokens: {other: one for other, one in tokens.items() if one != token})
     await asyncio.sleep(PROPAGATION_S)
