@@ -21,7 +21,7 @@ from clippool.protocol import values
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
-from clippool.protocol.rivals import resolve
+from clippool.protocol.rivals import Cells, resolve
 from clippool.protocol.values import Reports, row_dtype
 
 NEVER = 2**62
@@ -50,12 +50,27 @@ def gate_dtype(metrics: int) -> np.dtype[np.void]:
     )
 
 
+def cell_dtype(metrics: int) -> np.dtype[np.void]:
+    """One cache line, for one metric."""
+    return np.dtype([("row", row_dtype(metrics)), ("stamp", "<u8")])
+
+
+def _cells_of(reports: Reports) -> Cells:
+    """Malformed rows are left out. Release 0.5.1 could store them, and pass them on."""
+    size, count = cell_dtype(reports.metrics).itemsize, len(reports.array)
+    words = np.empty((count, size // 8), np.uint64)
+    words[:, :-1] = np.frombuffer(reports.rows, np.uint64).reshape(count, -1)
+    words[:, -1] = np.frombuffer(reports.stamps, np.uint64) if reports.stamps else 0
+    cells: Cells = words.view((np.void, size))[:, 0]
+    return np.delete(cells, bad) if (bad := malformed(reports.rows, reports.metrics, True)) else cells
+
+
 class Tables:
     """A job's `handle` indexes `count`, `wake_at_count`, `changed_at` and `edits`."""
 
     def __init__(self, metrics: int) -> None:
         self.metrics, self.dtype = metrics, row_dtype(metrics)
-        self.cell_dtype = np.dtype([("row", self.dtype), ("stamp", "<u8")])  # one cache line, for one metric
+        self.cell_dtype = cell_dtype(metrics)
         self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
         self._seen = Column(np.dtype(bool), FIRST_CELLS, huge_pages=True)
         self._duplicates: list[bytes] = []  # cells whose shard already had a report
@@ -300,21 +315,15 @@ class Table:
         return column.compress(self._own(self.tables._seen), axis=0)
 
     def merge(self, reports: Reports, now: float) -> None:
-        """Rows with no stamps were taken over from an earlier job, and come before all others.
-
-        Malformed rows are left out. Release 0.5.1 could store them, and pass them on.
-        """
+        """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if not reports.rows:
             return
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
-        tables, shards = self.tables, reports.array["shard"]
-        words = np.empty((len(shards), tables.cell_dtype.itemsize // 8), np.uint64)
-        words[:, :-1] = np.frombuffer(reports.rows, np.uint64).reshape(len(shards), -1)
-        words[:, -1] = np.frombuffer(reports.stamps, np.uint64) if reports.stamps else 0
-        cells, seen = words.view(tables._cells.array.dtype)[:, 0], self._own(tables._seen)
-        if (bad := malformed(reports.rows, tables.metrics, True)) or self.generation:
-            is_valid = reports.array["generation"] >= self._own(tables._floors)[shards]
-            is_valid[bad] = False
+        tables, cells = self.tables, _cells_of(reports)
+        rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)
+        shards = rows["shard"]
+        if self.generation:
+            is_valid = rows["generation"] >= self._own(tables._floors)[shards]
             cells, shards = cells[is_valid], shards[is_valid]
         is_duplicate = seen[shards]
         if (shards[1:] <= shards[:-1]).any():  # a shard may come twice
@@ -439,13 +448,14 @@ def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
 
 def merged(sets: Sequence[Reports]) -> Reports | None:
     """The sets, merged as a table would. Between reports with no stamps, the earlier set's wins."""
-    sets = [one for at, one in enumerate(sets) if one.rows and one not in sets[:at]]  # replicas mostly agree
-    if len(sets) < 2:
+    by_content = {(one.rows, one.stamps): one for one in sets if one.rows}  # replicas mostly agree
+    if len(sets := list(by_content.values())) < 2:
         return sets[0] if sets else None
-    shards = max(int(reports.array["shard"][-1]) for reports in sets) + 1
-    table = Tables(sets[0].metrics).open(0, shards, 0, [(0, 0)] * sets[0].metrics, 0, 0)
-    names = Names()
-    for reports in sets:
-        table.merge(reports, 0)
-        names.by_key |= reports.names
-    return table.copy(names)
+    dtype, cells = cell_dtype(sets[0].metrics), np.concatenate(list(map(_cells_of, sets)))
+    shards = cells.view(dtype)["row"]["shard"]
+    _, firsts, places = np.unique(shards, return_index=True, return_inverse=True)
+    held = cells.take(firsts)
+    if (differs := cells != held.take(places)).any():
+        resolve(held, dtype, cells.compress(differs), (places - shards).compress(differs))
+    names = Names({key: name for one in sets for key, name in one.names.items()})
+    return reports_of(held.view(dtype)["row"].copy(), names, held.view(dtype)["stamp"].tobytes())
