@@ -18,6 +18,7 @@ from clippool.protocol.names import Names
 from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.register import Register
+from clippool.protocol.setbacks import Setbacks, Step
 from clippool.protocol.tables import NEVER, WHOLE, Table
 from clippool.protocol.values import Entry, RedoDecision, Reports
 
@@ -56,7 +57,8 @@ class JobReplica:
         self.min_shards = self.spec.min_shards
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
         self._covered: tuple[int, bool] = -1, False
-        self.looks = Looks(self.spec, table) if self.spec.stop else None
+        self.setbacks = Setbacks(entry.id)
+        self.looks = Looks(self.spec, table, self.setbacks) if self.spec.stop else None
         if entry.task_code:
             self.notes.add(Note(task_code=entry.task_code))
         self._next_step()
@@ -68,6 +70,7 @@ class JobReplica:
         if redo.request:
             self.notes.redos.pop(redo.request, None)
             self.table.redo(redo.shards, now)
+            self.setbacks.clear()
             self.start_map(now)
         for later in redo.then:
             self.redo(later, now)
@@ -165,6 +168,10 @@ class JobReplica:
 
         A future time only says when to ask again, since coverage is not checked until then.
         """
+        at, reason = self._due(now)
+        return max(at, self.setbacks.until(step_for(reason))), reason
+
+    def _due(self, now: float) -> tuple[float, Reason]:
         if self.notes.cancelled or self.notes.redos:
             return -math.inf, "cancelled" if self.notes.cancelled else "redo"
         if self.spec.close == "hold" and self.ending.ended_at is None:
@@ -202,6 +209,10 @@ class JobReplica:
         if isinstance(expect, int) and count < expect and self.is_covered():
             return min(expect, self.spec.shards)
         return count + 1 if self.ending.ended_at is not None or self.infers_end else self.spec.shards
+
+
+def step_for(reason: Reason) -> Step:
+    return "redo" if reason == "redo" else "cancel" if reason == "cancelled" else "result"
 
 
 def headline_column(spec: Spec) -> int:

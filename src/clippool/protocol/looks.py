@@ -4,6 +4,7 @@ import math
 
 from clippool.model.spec import Spec
 from clippool.protocol.costs import pooling_s
+from clippool.protocol.setbacks import Setbacks
 from clippool.protocol.tables import Table
 from clippool.stopping import Rule, Scores
 
@@ -12,8 +13,8 @@ LATER_S = 2.0  # otherwise. A report that replaces another changes no count, and
 
 
 class Looks:
-    def __init__(self, spec: Spec, table: Table) -> None:
-        self.rule, self._table = Rule(spec), table
+    def __init__(self, spec: Spec, table: Table, setbacks: Setbacks) -> None:
+        self.rule, self._table, self._setbacks = Rule(spec), table, setbacks
         self._early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
         self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
 
@@ -26,13 +27,21 @@ class Looks:
                 return math.inf
             count = int((places < readable[-1]).sum())
             read_at = self._at + max(LATER_S if count == self._count else SOON_S, self._rest_s(count))
-            if read_at > now and not is_sealed and not self._is_met:
+            read_at = max(read_at, self._setbacks.until("look"))
+            if read_at > now and (not is_sealed or self._setbacks.until("look") > now) and not self._is_met:
                 return read_at
             self._edit, self._at, self._count = table.edit, now, count
-            rows = {name: table.column(name) for name in Scores._fields}
-            scores = Scores.of_rows(self.rule.spec, rows)
-            self._is_met = bool(self.rule.met_at(scores.where(self.rule.place[scores.shard] < readable[-1])))
+            try:
+                self._is_met = self._meets_goal(readable[-1])
+                self._setbacks.discard("look")
+            except Exception as error:
+                self._edit, self._is_met = -1, False
+                self._setbacks.add("look", error, now)
         return -math.inf if self._is_met else now + LATER_S
+
+    def _meets_goal(self, shards: int) -> bool:
+        scores = Scores.of_rows(self.rule.spec, {name: self._table.column(name) for name in Scores._fields})
+        return bool(self.rule.met_at(scores.where(self.rule.place[scores.shard] < shards)))
 
     def _rest_s(self, reports: int) -> float:
         """The whole result costs about ten looks, so reading takes about a tenth of the loop at most."""

@@ -206,6 +206,7 @@ class JobState(Message, tag=14):
     reports: Reports | None = None  # with "progress": only those with unscored rollouts
     next: int = 0  # the first shard of the next slice of reports, if there is one
     is_sealed: bool = False  # then it may hold reports that the coming result leaves out
+    setback: str = ""  # with "progress": an error of the service's that holds the job up
 
 
 class Watch(Message, tag=15):

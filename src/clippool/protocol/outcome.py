@@ -32,6 +32,9 @@ class Sealed(NamedTuple):
     is_covered: bool
 
 
+Pooled = Closed | Exception  # a result, or what `conclude` raised
+
+
 def iso_time(at_ms: int) -> str:
     return (_EPOCH + timedelta(milliseconds=at_ms)).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
@@ -128,7 +131,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
     )
     job = replace(running(entry), status=status, result=result)
     workers = distinct(reports.array["worker"]).tobytes() if entry.spec.task else b""
-    return Closed(
+    closed = Closed(
         to_json(job),
         to_json(summary_of(job)),
         sealed.digest,
@@ -140,6 +143,9 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         [redo.request for redo in sealed.redos if redo.request],
         next(iter(note.task_code)) if len(note.task_code) == 1 else "",
     )
+    if closed.job.id != closed.summary.id:  # decoding raises for a figure that is not a number
+        raise RuntimeError(f"the result of job {entry.id} does not read back")
+    return closed
 
 
 def without_unused(closed: Closed, sealed: Reports) -> Reports:

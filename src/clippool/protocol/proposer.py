@@ -14,13 +14,12 @@ from clippool.protocol import costs
 from clippool.protocol.health import PeerHealth
 from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import Accepted, Promise, Reject, Working
-from clippool.protocol.outcome import Sealed
+from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Phase, Round, Work
 from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_BYTE, TRANSFER_S_PER_SHARD, backoff_s
-from clippool.protocol.values import Closed
 
 # A sealed job turns reports away, and clients then retry them. So a due job is sealed only when it can be
 # pooled soon. Heavy jobs are pooled in another process, and do not queue here.
@@ -43,7 +42,7 @@ class Turn:
     failures: int = 0
     due_since: float = math.inf
     submitted: Proposal | None = None
-    pooled: tuple[Sealed, Closed] | None = None  # so that a round that fails costs no second pooling
+    pooled: tuple[Sealed, Pooled] | None = None  # so that a round that fails costs no second pooling
     working: str = ""  # the replica that last sent `Working`, and when
     working_at: float = -math.inf
 
@@ -173,7 +172,7 @@ class Proposer:
             turn = self._turn(job)
             turn.working, turn.working_at = sender, now
 
-    def on_pooled(self, key: int, sealed: Sealed, closed: Closed, now: float) -> None:
+    def on_pooled(self, key: int, sealed: Sealed, closed: Pooled, now: float) -> None:
         """Keep the result for the current round, which may not be the one that asked for it."""
         self._sealing.discard(key)
         if turn := self._turns.get(key):

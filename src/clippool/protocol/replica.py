@@ -262,6 +262,7 @@ class Replica:
             state.is_sealed = job.is_sealed
             if look.detail in ("progress", "reports"):
                 state.seen, state.note = to_bitmap(table.seen()), job.note()
+                state.setback = job.setbacks.describe()
             if look.detail not in ("entry", "count"):
                 wanted, part = (
                     table.short() if look.detail.endswith(("progress", "short")) else table.seen(),

@@ -7,12 +7,13 @@ from clippool.model.job import Cause
 from clippool.model.note import Note
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
-from clippool.protocol.job import JobReplica, Reason
+from clippool.protocol.job import JobReplica, Reason, step_for
 from clippool.protocol.messages import Accept, Copy, Decide, Message, Prepare, Promise, Reject
-from clippool.protocol.outcome import Sealed
+from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.redo import decide_redos
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.replica import Replica
+from clippool.protocol.setbacks import Step
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.protocol.values import Closed, RedoDecision, Reports
 
@@ -46,7 +47,7 @@ class Round:
         self.told_at = now  # when the other replicas last heard from this round
         self.answered: set[str] = set()
         self.rejected: set[str] = set()
-        self.pooled: tuple[Sealed, Closed] | None = None  # perhaps by an earlier round
+        self.pooled: tuple[Sealed, Pooled] | None = None  # perhaps by an earlier round
         self.next_not_before = now  # for the job's next round
         self._replica, self._out, self._names, self._work = replica, replica.out, replica.state.names, work
         self._epoch = replica.epochs[job.partition]
@@ -180,13 +181,29 @@ class Round:
             self._choose_result(now)
 
     def _choose_redos(self, now: float) -> None:
+        if self.job.setbacks.until("redo") > now:
+            self._lift_seal(now)
+            return
         # The redo came to light in a promise, but needs whole tables: start a new round.
         if self._reason != "redo":
             self.end()
             return
         promised = [promise.reports or Reports() for promise in self._promises.values()]
         merged = self.job.table.copy(self._names)
-        self.propose(Proposal(decide_redos(self.job, merged, promised, self._replica.map.known_format)), now)
+        try:
+            redos = decide_redos(self.job, merged, promised, self._replica.map.known_format)
+        except Exception as error:
+            self._set_back("redo", error, now)
+        else:
+            self.propose(Proposal(redos), now)
+
+    def _lift_seal(self, now: float) -> None:
+        self.propose(Proposal(RedoDecision()), now)
+
+    def _set_back(self, step: Step, error: Exception, now: float) -> None:
+        """Open the job again, so that it can be read, mended by a redo, or cancelled."""
+        self.job.setbacks.add(step, error, now)
+        self._lift_seal(now)
 
     def _choose_result(self, now: float) -> None:
         """Propose the result. The sealed quorum's tables, merged, hold every report that was ever saved."""
@@ -194,7 +211,7 @@ class Round:
         if not (cause := _cause(job, self._reason, end_in_s, now)):
             if self._reason == "inferred":
                 self.next_not_before = now + min(end_in_s, TAKEOVER_S)
-            self.propose(Proposal(RedoDecision()), now)
+            self._lift_seal(now)
         elif job.table.has_quick_snapshot:
             self.phase = Phase.POOLING
             self._pool(cause)
@@ -214,7 +231,7 @@ class Round:
                 self._sealed = sealed
                 self._work.to_pool.append((self, sealed))
 
-    def _result(self) -> Closed | None:
+    def _result(self) -> Pooled | None:
         return self.pooled[1] if self.pooled and self.pooled[0] == self._sealed else None
 
     def needs(self, sealed: Sealed) -> bool:
@@ -232,7 +249,11 @@ class Round:
         return bool(more)
 
     def propose_if_pooled(self, now: float) -> None:
-        if self.phase is Phase.POOLING and self._sealed and (closed := self._result()):
+        if self.phase is not Phase.POOLING or not self._sealed or not (closed := self._result()):
+            return
+        if isinstance(closed, Exception):
+            self._set_back(step_for(self._sealed.cause), closed, now)
+        else:
             is_unchanged = self.job.table.edit == self._prepared_edit
             self.propose(Proposal(closed, self._sealed.reports), now, self._checksum if is_unchanged else b"")
 

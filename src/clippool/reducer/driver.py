@@ -31,7 +31,7 @@ from clippool.protocol.messages import (
     Working,
     encode,
 )
-from clippool.protocol.outcome import Sealed
+from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.proposer import Proposer
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Round
@@ -139,7 +139,7 @@ class Driver:
             self._on_result(decide.key, decide.value)
         self.replica.on_decide(decide, now)
 
-    def _on_pooled(self, key: int, sealed: Sealed, closed: Closed) -> None:
+    def _on_pooled(self, key: int, sealed: Sealed, closed: Pooled) -> None:
         self.proposer.on_pooled(key, sealed, closed, self._now())
         self.flush_soon()
 

@@ -5,9 +5,8 @@ from collections import deque
 from collections.abc import Callable
 
 from clippool.protocol import costs
-from clippool.protocol.outcome import Sealed, conclude
+from clippool.protocol.outcome import Pooled, Sealed, conclude
 from clippool.protocol.rounds import Round
-from clippool.protocol.values import Closed
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
@@ -19,7 +18,7 @@ MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait fo
 class Pooler:
     """Light jobs are pooled on the event loop. The others run off it, from a short queue and a long one."""
 
-    def __init__(self, on_pooled: Callable[[int, Sealed, Closed], None], ports: Ports, tasks: Tasks) -> None:
+    def __init__(self, on_pooled: Callable[[int, Sealed, Pooled], None], ports: Ports, tasks: Tasks) -> None:
         self._on_pooled, self._ports, self._tasks = on_pooled, ports, tasks
         self._loop, self._now = asyncio.get_running_loop(), ports.clock.now
         self._waiting: deque[tuple[float, Round, Sealed]] = deque()
@@ -40,8 +39,11 @@ class Pooler:
             thread = self._long if costs.pooling_s(spec, reports) > MIN_LONG_S else self._short
             self._tasks.spawn(self._pool_in(thread, asker, sealed))
 
-    def _conclude(self, sealed: Sealed) -> Closed:
-        return conclude(sealed, self._ports.clock.wall_ns() // 10**6)
+    def _conclude(self, sealed: Sealed) -> Pooled:
+        try:
+            return conclude(sealed, self._ports.clock.wall_ns() // 10**6)
+        except Exception as error:
+            return error
 
     def _take_turn(self) -> None:
         now = self._now()
@@ -58,7 +60,9 @@ class Pooler:
         async with thread:
             if asker.needs(sealed):
                 spec, now_ms = sealed.entry.spec, self._ports.clock.wall_ns() // 10**6
-                closed = await self._ports.offload(
-                    costs.pooling_work(spec, len(sealed.reports.array), conclude, sealed, now_ms)
-                )
+                work = costs.pooling_work(spec, len(sealed.reports.array), conclude, sealed, now_ms)
+                try:
+                    closed: Pooled = await self._ports.offload(work)
+                except Exception as error:
+                    closed = error
                 self._on_pooled(asker.job.key, sealed, closed)

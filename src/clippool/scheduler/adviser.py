@@ -1,5 +1,6 @@
 """Keeps the scores of a job that has a `stop`, to ask its rule how far to deal."""
 
+import logging
 import math
 from collections.abc import Collection
 
@@ -12,6 +13,8 @@ from clippool.stopping import Advice, Rule, Scores
 
 # The pause between two calls of the stopping rule, which blocks the event loop while it pools.
 MIN_REST_S, REST_S_PER_VALUE = 0.05, 2e-5
+
+logger = logging.getLogger(__name__)
 
 
 class Adviser:
@@ -44,7 +47,11 @@ class Adviser:
             shards = np.sort(np.fromiter(done, np.int64, len(done)))
             rows = self._rows[shards]
             columns = {name: rows[name] for name in Scores._fields[1:]} | {"shard": shards}
-            self.advice = self._rule.advise(Scores.of_rows(self._rule.spec, columns), lost)
+            try:
+                self.advice = self._rule.advise(Scores.of_rows(self._rule.spec, columns), lost)
+            except Exception:  # one job's error must not stop the reducer. Its replicas say what is wrong
+                logger.exception("failed to check a job's goal, so all of its shards are dealt")
+                self.advice = Advice(False, self._rule.spec.shards)
             self.is_stale = False
             self._rest_until = now + max(MIN_REST_S, REST_S_PER_VALUE * rows["values"].size / 3)
         return self.advice

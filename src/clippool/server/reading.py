@@ -145,6 +145,7 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         rollout_coverage=shares[first],
         short=short,
         generation=len(redone(states[0].redos)) if states else 0,
-        waiting_for=explaining.waiting_for(spec, count, shares, note.map_ended, fleet[0]),
+        waiting_for=max((one.setback for one in states), default="")
+        or explaining.waiting_for(spec, count, shares, note.map_ended, fleet[0]),
     )
     return replace(running(entry), progress=progress)
