@@ -44,7 +44,7 @@ def test_a_redo_replaces_a_broken_workers_reports_and_keeps_the_old_ones_void(cl
         client.reporter("broken", spool=tmp_path) as reporter,
     ):
         reporter.report(name, 6, 0, 80, 20)
-    assert not list(tmp_path.iterdir())
+    assert ["+void" in path.name for path in tmp_path.iterdir()] == [True]
     report(client, "good", name, [8, 9], 0.5)
     report(client, "new", name, [0, 6, 7], 0.5, generation=generation)
     result = job.result(60)

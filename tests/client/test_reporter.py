@@ -433,13 +433,19 @@ async def test_refused_reports_are_kept_until_they_are_saved(nodes, tmp_path):
             await first.flush()
         with pytest.raises(clippool.Invalid, match="2 jobs: say which"):
             second.resend(to="new")
-        assert second.resend("old") == 1
-        await second.flush()
+        assert second.resend("old") == 2
+        with pytest.raises(Undelivered, match="void"):
+            await second.flush()
         nodes[0].refuse = {}
         nodes[0].batches.clear()
-        assert (second.resend("old", to="new"), second.resend(), second.resend()) == (1, 1, 0)
+        assert (second.resend("old", to="new"), second.resend("other"), second.resend("other")) == (1, 1, 0)
+        assert (second.resend("old", generation=4), second.resend()) == (1, 0)
     sent = [(batch.worker, *row[:4]) for batch in nodes[0].batches for row in rows_in(batch)]
-    assert sent == [("a", key_of("new"), 0, 0, 0), ("a", key_of("other"), 2, 0, 0)]
+    assert sent == [
+        ("a", key_of("new"), 0, 0, 0),
+        ("a", key_of("other"), 2, 0, 0),
+        ("a", key_of("old"), 1, 0, 4),
+    ]
     assert not list(tmp_path.iterdir())
 
 

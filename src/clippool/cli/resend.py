@@ -8,6 +8,7 @@ import typer
 import clippool
 from clippool.cli import render
 from clippool.cli.options import EXIT_ERROR, AsJson
+from clippool.model import limits
 
 if TYPE_CHECKING:
     from clippool.client import Unsaved
@@ -24,6 +25,12 @@ def resend(
         str | None,
         typer.Option(metavar="NEW", help="Send the refused ones to this job, in place of their own."),
     ] = None,
+    generation: Annotated[
+        int | None,
+        typer.Option(
+            min=0, max=limits.MAX_GENERATION, help="Send the refused ones as reruns of this `redo`."
+        ),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Send the reports that a spool holds: those that were refused, and those never sent."""
@@ -33,18 +40,36 @@ def resend(
     with clippool.Client() as client, client.reporter(spool=folder, wait_for_job_s=0) as reporter:
         # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
         _flush(reporter)
-        late_before = len(reporter.late)
-        reporter.resend(job, to=to)
-        refused = _flush(reporter) + reporter.late[late_before:]
+        _take_late(reporter)
+        reporter.resend(job, to=to, generation=generation)
+        refused = _flush(reporter) + _take_late(reporter)
+        spool = reporter._sender.outbox.spool
+    assert spool
+    left = spool.left
     if as_json:
-        render.print_json({"saved": reporter.saved, "refused": [one._asdict() for one in refused]})
+        render.print_json(
+            {"saved": reporter.saved, "refused": [one._asdict() for one in refused], "left": left}
+        )
     else:
         print(f"Saved {render.count(reporter.saved, 'report')}.")
+    for why in left[: render.MAX_SHOWN_FAILURES]:
+        render.say(why)
+    if len(left) > render.MAX_SHOWN_FAILURES:
+        render.say(f"So are {render.count(len(left) - render.MAX_SHOWN_FAILURES, 'more file')}.")
     if refused:
         render.say(f"{render.count(len(refused), 'report')} refused again, such as {refused[0]}")
         if any(one.code == "closed" for one in refused):
             render.say("A closed job takes no more. Use `clippool submit NEW --from OLD`, and --to NEW here.")
+        if any(one.code == "void" for one in refused):
+            render.say("Void reports stay in the folder. If they are reruns, give their --generation.")
+    if refused or left:
         raise typer.Exit(EXIT_ERROR)
+
+
+def _take_late(reporter: "clippool.Reporter") -> list["Unsaved"]:
+    late = reporter.late
+    reporter._sender.late.clear()
+    return late
 
 
 def _flush(reporter: "clippool.Reporter") -> list["Unsaved"]:

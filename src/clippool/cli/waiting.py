@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
 REDRAW_S = 0.5
 NOTE_EVERY_S = 10
+OUTAGE = "the cluster is not answering, so the wait goes on"
 
 
 def wait_for(handle: "JobHandle", timeout_s: float | None) -> Job:
@@ -21,27 +22,30 @@ def wait_for(handle: "JobHandle", timeout_s: float | None) -> Job:
     until = time.monotonic() + (math.inf if timeout_s is None else timeout_s)
     if not sys.stderr.isatty():
         return _wait_with_notes(handle, until)
-    job = handle.status()
+    job = _wait_with_notes(handle, until, once=True)
     return _wait_with_bar(handle, job, until) if job.progress else job
 
 
-def _wait_with_notes(handle: "JobHandle", until: float) -> Job:
+def _wait_with_notes(handle: "JobHandle", until: float, once: bool = False) -> Job:
     """Wait, and print once whatever the job needs besides reports, so that a script never hangs silently."""
-    said, job = None, None
+    said, wait_s = None, 0
     while True:
         left_s = max(until - time.monotonic(), 0)
         try:
-            job = handle.wait(min(left_s, NOTE_EVERY_S))
-        except Unavailable:
-            if job is None or left_s <= NOTE_EVERY_S:
+            job = handle.wait(min(left_s, wait_s))
+        except Unavailable as error:
+            if time.monotonic() >= until:
                 raise
+            if said != OUTAGE:
+                say(f"{handle.id}: {(said := OUTAGE)}: {error}")
             time.sleep(REDRAW_S)
             continue
-        if not job.progress or left_s <= NOTE_EVERY_S:
+        if once or not job.progress or left_s <= wait_s:
             return job
-        if job.progress.waiting_for not in (None, said):
+        if wait_s and job.progress.waiting_for not in (None, said):
             said = job.progress.waiting_for
             say(f"{job.id}: {said}")
+        wait_s = NOTE_EVERY_S
 
 
 def _wait_with_bar(handle: "JobHandle", job: Job, until: float) -> Job:

@@ -3,7 +3,8 @@
 from clippool.client.aio import AsyncClient, AsyncJobHandle
 from clippool.client.errors import StillRunning, Undelivered, Unsaved, body_of
 from clippool.client.reporter import AsyncReporter
-from clippool.client.sync import Client, JobHandle, Reporter
+from clippool.client.sync import Client, JobHandle
+from clippool.client.sync_reporter import Reporter
 
 __all__ = [
     "AsyncClient",

@@ -1,12 +1,14 @@
 """The client, on asyncio. `sync` runs this same code on a background thread."""
 
 import asyncio
+import logging
 import math
 import os
 import time
 import uuid
 from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any
 from urllib.parse import urlencode
@@ -26,7 +28,6 @@ from clippool.client.arguments import (
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import Cancelled, Incomplete, StillRunning, body_of, raise_together
-from clippool.client.link import Transport
 from clippool.client.names import job_key, plain
 from clippool.client.outbox import Outbox
 from clippool.client.records import Metrics, rows_of_records
@@ -34,11 +35,12 @@ from clippool.client.reporter import AsyncReporter, worker_name
 from clippool.client.sender import OnRecords, Sender
 from clippool.client.submits import check_is_open
 from clippool.client.tables import ReportList
+from clippool.client.waits import HeldRequest, Waits
 from clippool.client.wanted import FIRST_POLL_S, MAX_POLL_S, Batch
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge
+from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge, Unavailable
 from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal
@@ -52,20 +54,9 @@ if TYPE_CHECKING:
 DEFAULT_TIMEOUT_S = 30.0
 LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
 
+log = logging.getLogger("clippool.client")
+
 OnReceipt = Callable[[bytes, list[Refusal]], object]
-
-
-class _HeldRequest(Request):
-    """A `?wait=` call. Sent again, it asks only for the time that is left."""
-
-    __slots__ = ("held_until", "path")
-    held_until: float
-    path: str
-
-    def write_to(self, transport: Transport) -> None:
-        wait_s = min(max(self.held_until - time.monotonic(), 0), transport.max_hold_s)
-        self.message = Call(self.message.id, "GET", f"{self.path}?wait={wait_s:.3f}")
-        super().write_to(transport)
 
 
 def _call(method: str, target: str, body: bytes, nonce: str = "") -> Call:
@@ -79,6 +70,11 @@ def _as_rows(on_receipt: OnReceipt) -> OnRecords:
         on_receipt(rows_of_records(records, metrics), refused)
 
     return on_records
+
+
+def _resume(senders: set[Sender]) -> None:
+    for sender in list(senders):
+        asyncio.get_running_loop().call_soon(sender.send_next)
 
 
 class AsyncClient(AsyncClosesOnExit):
@@ -98,6 +94,8 @@ class AsyncClient(AsyncClosesOnExit):
         self.timeout = timeout
         self._channel = Channel(Access.of(url, token, ca).addresses())
         self._senders: set[Sender] = set()
+        self._channel.on_new_loop = partial(_resume, self._senders)
+        self._waits = Waits()
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
@@ -225,7 +223,7 @@ class AsyncClient(AsyncClosesOnExit):
         same for the rows of `report_rows`.
         """
         sender = self._new_sender(worker, spool, wait_for_job_s, on_receipt, on_records)
-        if sender.outbox.added:
+        if sender.outbox.pending:
             sender.send_next()
         return AsyncReporter(sender)
 
@@ -271,17 +269,30 @@ class AsyncJobHandle:
     def __repr__(self) -> str:
         return f"<job {self.id}>"
 
-    async def _read(self, held_until: float, deadline: float) -> Job:
-        request = _HeldRequest(Call(0, "GET", self._path), deadline)
-        request.path, request.held_until = self._path, held_until
-        return from_json(body_of(await self._client._ask(request)), Job)
+    async def _read(self, began: float, held_until: float, deadline: float) -> Job:
+        request = HeldRequest(self._path, self._client._waits.hold_until(began, held_until), deadline)
+        try:
+            return from_json(body_of(await self._client._ask(request)), Job)
+        except asyncio.CancelledError:
+            self._client._waits.note_cancelled(request)
+            raise
 
     async def _wait(self, wait_s: float, grace_s: float) -> Job:
         if not wait_s >= 0:
             raise Invalid(f"the time to wait must be 0 or more seconds, not {wait_s}")
-        held_until = time.monotonic() + wait_s
+        began, has_warned = time.monotonic(), False
+        held_until = began + wait_s
         while True:
-            job = await self._read(held_until, held_until + grace_s)
+            try:
+                job = await self._read(began, held_until, held_until + grace_s)
+            except Unavailable as error:
+                # A wrong URL looks like an outage. So the wait goes on, and says what it has found.
+                if self._client._channel.reached or time.monotonic() >= held_until:
+                    raise
+                if not has_warned:
+                    has_warned = True
+                    log.warning("still waiting for job %s, though no node has answered: %s", self.id, error)
+                continue
             if job.status != "running" or time.monotonic() >= held_until - 0.001:
                 return job
 

@@ -1,15 +1,23 @@
 """The thread whose event loop runs every blocking client of this process."""
 
 import asyncio
+import math
 import os
 import socket
 import threading
 from collections.abc import Coroutine
 from typing import Any, TypeVar
 
-from clippool.model.errors import ClippoolError
+from clippool.model.errors import ClippoolError, Unavailable
 
 T = TypeVar("T")
+
+PROBE_S = 0.5
+GRACE_S = 2
+
+
+class Stuck(Unavailable):
+    """The client's thread is held up, so its own time-outs cannot fire."""
 
 
 class _Loop(asyncio.SelectorEventLoop):
@@ -27,20 +35,39 @@ class Background:
         self._thread = threading.Thread(target=self.loop.run_forever, name="clippool-client", daemon=True)
         self._thread.start()
 
-    def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        if threading.current_thread() is self._thread:
+    @property
+    def is_current(self) -> bool:
+        return threading.current_thread() is self._thread
+
+    def run(self, coroutine: Coroutine[Any, Any, T], patience_s: float = math.inf) -> T:
+        """Raises `Stuck` once the thread has done nothing for `patience_s`.
+
+        It may be waiting for a lock, such as a log's, of the code that a signal's handler has interrupted.
+        """
+        if self.is_current:
             coroutine.close()
             raise ClippoolError(
                 "on_receipt runs on the client's own thread, so it cannot make a call that waits"
             )
         future = asyncio.run_coroutine_threadsafe(coroutine, self.loop)
+        done, turns = threading.Lock(), [None]
+        done.acquire()
+        future.add_done_callback(lambda _: done.release())
         try:
+            probes = 0  # since the thread's last turn; a process that was paused has made none
+            while not done.acquire(timeout=PROBE_S):
+                probes = 0 if turns else probes + 1
+                if probes * PROBE_S >= patience_s + GRACE_S:
+                    raise Stuck("the client's thread is held up, as by on_receipt or a logging handler")
+                if turns:
+                    turns.clear()
+                    self.loop.call_soon_threadsafe(turns.append, None)
             return future.result()
         finally:
             future.cancel()  # after Ctrl-C
 
 
-_lock = threading.Lock()
+_lock = threading.RLock()
 _current: Background | None = None
 # A forked child shares its parent's sockets and poller. It must never close them, even by collecting them.
 _inherited: list[object] = []
@@ -60,7 +87,7 @@ def keep_untouched(parents: object) -> None:
 def _forget_parent() -> None:
     global _current, _lock
     keep_untouched(_current)
-    _current, _lock = None, threading.Lock()
+    _current, _lock = None, threading.RLock()
 
 
 if hasattr(os, "register_at_fork"):

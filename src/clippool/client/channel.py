@@ -20,7 +20,7 @@ from clippool.client.errors import error_of
 from clippool.client.link import PING_ID, Link, Transport
 from clippool.client.plain import SLOWEST_BYTES_PER_S
 from clippool.client.ticker import Ticker, ticker_of
-from clippool.model.errors import ClippoolError, Overloaded, Unauthorized, Unavailable
+from clippool.model.errors import ClippoolError, Invalid, Overloaded, Unauthorized, Unavailable
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
 OVERDUE_S = 0.06  # a request unanswered for this long gets its node pinged
@@ -33,6 +33,8 @@ DEAD_S = 5  # a connection silent for this long is closed
 AVOID_S = 1  # after a node fails, others are preferred for this long
 RETURN_S = 30  # how often a client that has moved tries its first node, so that load evens out again
 FIRST_CONTACT_ROUNDS = 5  # tries of every URL, about a second, before a client that reached none gives up
+MAX_LONE_LINKS = 10  # to a lone URL. One more is opened while all are silent
+LONE_GAP_S = 0.06  # the silence before that, for each that was added
 MIN_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1
 # A ping queues behind an upload, so the limits on silence grow with the request's size.
@@ -98,14 +100,15 @@ class _Node:
 
 class Channel:
     def __init__(self, addresses: list[Address]) -> None:
-        # A lone URL is listed twice: a second connection may reach another process behind it.
-        self._nodes = [_Node(address) for address in addresses * (2 if len(addresses) == 1 else 1)]
+        # A lone URL is listed twice, or more often: another connection may reach another process behind it.
+        self._is_lone = len(addresses) == 1
+        self._nodes = [_Node(address) for address in addresses * (2 if self._is_lone else 1)]
         self._current = self._nodes[0]
         self._requests: dict[int, Request] = {}
         self._last_id = PING_ID
         self._loop: asyncio.AbstractEventLoop | None = None
         self._ticker = Ticker()
-        self._reached = False
+        self.reached = False
         self._rescuing = False
         self._returning = False
         self._home_at = time.monotonic()  # when it last used or tried its first node
@@ -113,20 +116,24 @@ class Channel:
         self._usual_s = 0.0
         self.due = 0.0
         self.closed = False
+        self.on_new_loop: Callable[[], None] = lambda: None
 
-    def send(self, request: Request, done: Callable[[Outcome], None]) -> None:
+    def send(self, request: Request, done: Callable[[Outcome], None], after_s: float = 0) -> None:
         """`done` is called later, once, unless the request is abandoned."""
         if self.closed:
             raise ClippoolError("the client is closed")
         loop = asyncio.get_running_loop()
         if loop is not self._loop:
-            self._bind(loop)
+            self.bind(loop)
         if not self._requests and self._current is self._nodes[0]:  # most are answered before any tick
             self.due, self._home_at = self._ticker.now + OVERDUE_S, time.monotonic()
         request.done = done
         request.message.id = self._last_id = self._last_id + 1
         self._requests[self._last_id] = request
-        self._place(request)
+        if after_s:
+            request.retry_at = time.monotonic() + after_s
+        else:
+            self._place(request)
         self._ticker.watch(self)
 
     def abandon(self, request: Request) -> None:
@@ -150,18 +157,25 @@ class Channel:
     def why_unanswered(self, request: Request) -> ClippoolError:
         if request.link and request.link.unfit:
             return request.link.unfit
-        if isinstance(request.error, Overloaded) or (request.error and self._reached):
+        if isinstance(request.error, Overloaded) or (request.error and self.reached):
             return request.error
         reasons = (str(node.error or f"{node.address.url} has not answered") for node in self._nodes)
         return Unavailable("; ".join(dict.fromkeys(reasons)))
 
-    def _bind(self, loop: asyncio.AbstractEventLoop) -> None:
+    def bind(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Serve this event loop. What the last one left unanswered is sent again."""
+        if loop is self._loop:
+            return
         if self._loop is not None and not self._loop.is_closed():
             raise ClippoolError("an AsyncClient serves one event loop at a time; use Client from threads")
         self._loop, self._ticker, self.due = loop, ticker_of(loop), 0
-        self._requests.clear()
         for node in self._nodes:
             node.link = None
+        for request in self._requests.values():
+            request.link, request.retry_at = None, 0
+        if self._requests:
+            self._ticker.watch(self)
+        self.on_new_loop()
 
     def _link_to(self, node: _Node) -> Link:
         if node.link is None:
@@ -172,7 +186,14 @@ class Channel:
         request.link = link = self._current.link or self._link_to(self._current)
         request.sent_at = self._ticker.now
         if link.transport:
-            request.write_to(link.transport)
+            self._write(request, link.transport)
+
+    def _write(self, request: Request, transport: Transport) -> None:
+        try:
+            request.write_to(transport)
+        except (TypeError, ValueError, OverflowError) as error:  # it must hold up no other request
+            refusal = Invalid(f"this call cannot be encoded: {error}")
+            asyncio.get_running_loop().call_soon(self._finish, request, refusal)
 
     def _finish(self, request: Request, outcome: Outcome) -> None:
         if self._requests.pop(request.message.id, None):
@@ -211,19 +232,20 @@ class Channel:
             request.retry_at = time.monotonic() + backoff_s * _jitter(0.5, 1)
 
     def link_ready(self, link: Link) -> None:
-        self._reached = True
+        self.reached = True
         self._node_of(link).error = None
         for request in self._requests.values():
             if request.link is link and link.transport:
-                request.write_to(link.transport)
+                self._write(request, link.transport)
 
     def link_lost(self, link: Link, error: ClippoolError) -> None:
         node = self._node_of(link)
         node.link = None
-        self._reached |= link.reached
+        self.reached |= link.reached
         self._blame(node, error)
         for request in [request for request in self._requests.values() if request.link is link]:
-            if isinstance(error, Unauthorized):
+            # A node that is cut off may not know a new token, so the others are asked too.
+            if isinstance(error, Unauthorized) and request.retries + 1 >= len(self._nodes):
                 self._finish(request, error)
             else:
                 self._retry(request, error)
@@ -279,7 +301,7 @@ class Channel:
         if not self._requests:
             self._ticker.watched.discard(self)
             return
-        hopeless = not self._reached and all(node.error for node in self._nodes)
+        hopeless = not self.reached and all(node.error for node in self._nodes)
         most_retries = FIRST_CONTACT_ROUNDS * len(self._nodes)
         overdue: dict[Link, list[Request]] = {}
         for request in list(self._requests.values()):
@@ -323,6 +345,10 @@ class Channel:
                 self._rescuing = True
                 self._link_to(node).ping(now)
                 return
+        if self._is_lone and (count := len(self._nodes)) < MAX_LONE_LINKS:
+            least_s = max(LONE_GAP_S * (count - 1), ping_timeout_s)
+            if all(node.link and node.link.silent_s(now) > least_s for node in self._nodes):
+                self._nodes.append(_Node(link.address))
 
     def _close_dead_links(self) -> None:
         for node in self._nodes:

@@ -1,66 +1,98 @@
-"""Sends the reasons for failed attempts. They only explain missing shards, so a lost one is just logged."""
+"""Sends the reasons for failed attempts. Each is repeated as a report is, or else logged."""
 
 import logging
 import time
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import error_of
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError
+from clippool.model.errors import ClippoolError, NotFound, Overloaded, Unavailable
 from clippool.model.result import Failure
 from clippool.wire.stream import Answer, Call
 
 MAX_IN_FLIGHT = 256
 MAX_WAITING = 100_000
+RETRY_S = 0.25
 
 log = logging.getLogger("clippool.reporter")
 
 
+class _Queued(NamedTuple):
+    number: int
+    job: str
+    failure: Failure
+    added_at: float
+
+
 class Failures:
-    def __init__(self, channel: Channel, timeout_s: float, on_done: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        channel: Channel,
+        timeout_s: float,
+        wait_for_job_s: float,
+        on_done: Callable[[str, Failure], None],
+    ) -> None:
         self.added = 0
         self._channel = channel
         self._timeout_s = timeout_s
+        self._wait_for_job_s = wait_for_job_s
         self._on_done = on_done
-        self._waiting: deque[tuple[int, str, Failure]] = deque()
-        self._in_flight: set[int] = set()
+        self._waiting: deque[_Queued] = deque()
+        self._in_flight: dict[int, tuple[_Queued, Request]] = {}
         self._stopped = False
 
     def add(self, job: str, failure: Failure) -> None:
         if self._stopped or len(self._waiting) >= MAX_WAITING:
             log.warning("did not record that %s shard %d failed: %s", job, failure.shard, failure.error)
             return
-        self._waiting.append((self.added, job, failure))
+        self._waiting.append(_Queued(self.added, job, failure, time.monotonic()))
         self.added += 1
         self._send_next()
 
     def are_done_to(self, position: int) -> bool:
         return min(self._in_flight, default=position) >= position and not (
-            self._waiting and self._waiting[0][0] < position
+            self._waiting and self._waiting[0].number < position
         )
+
+    def log_unsent(self) -> None:
+        if left := [*(queued for queued, _ in self._in_flight.values()), *self._waiting]:
+            _, job, failure, _ = left[0]
+            text = "did not record %d failure(s) before the reporter ended, such as %s shard %d: %s"
+            log.warning(text, len(left), job, failure.shard, failure.error)
 
     def stop(self) -> None:
         self._stopped = True
-        if self._waiting:
-            log.warning("did not record %d failure(s): the reporter was closed first", len(self._waiting))
-            self._waiting.clear()
+        for _, request in self._in_flight.values():
+            self._channel.abandon(request)
+        self._in_flight.clear()
+        self._waiting.clear()
 
     def _send_next(self) -> None:
         if self._waiting and len(self._in_flight) < MAX_IN_FLIGHT:
-            number, job, failure = self._waiting.popleft()
-            self._in_flight.add(number)
-            call = Call(0, "POST", f"/v1/jobs/{job}/failures", to_json(failure))
-            done = partial(self._answered, number, job, failure)
-            self._channel.send(Request(call, time.monotonic() + self._timeout_s), done)
+            self._send(self._waiting.popleft())
 
-    def _answered(self, number: int, job: str, failure: Failure, outcome: Outcome) -> None:
+    def _send(self, queued: _Queued, after_s: float = 0) -> None:
+        call = Call(0, "POST", f"/v1/jobs/{queued.job}/failures", to_json(queued.failure))
+        request = Request(call, time.monotonic() + after_s + self._timeout_s)
+        self._in_flight[queued.number] = queued, request
+        self._channel.send(request, partial(self._answered, queued), after_s)
+
+    def _answered(self, queued: _Queued, outcome: Outcome) -> None:
+        number, job, failure, added_at = queued
         if isinstance(outcome, Answer) and outcome.status >= 300:
             outcome = error_of(outcome)
+        if isinstance(outcome, Unavailable) or (
+            isinstance(outcome, NotFound) and time.monotonic() - added_at < self._wait_for_job_s
+        ):
+            self._send(queued, outcome.retry_after_s if isinstance(outcome, Overloaded) else RETRY_S)
+            return
         if isinstance(outcome, ClippoolError):
             log.warning("did not record that %s shard %d failed: %s", job, failure.shard, outcome)
-        self._in_flight.discard(number)
-        self._send_next()
-        self._on_done()
+        del self._in_flight[number]
+        if not self._channel.closed:
+            self._send_next()
+        self._on_done(job, failure)

@@ -4,18 +4,20 @@ import os
 import threading
 from collections import deque
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
-from clippool.client.names import job_key
-from clippool.client.records import Source, record_bytes
+from clippool.client.names import job_id_of, job_key, plain
+from clippool.client.records import Source, by_job, record_bytes
 from clippool.model.errors import ClippoolError, Invalid, Overloaded
 
 if TYPE_CHECKING:
+    from clippool.client.relay import ToParent
     from clippool.client.spool import Spool
 
 MAX_PENDING_REPORTS = 2_000_000  # of one metric: 112 MB
 MAX_BATCH_BYTES = 1_000_000  # nginx refuses a body over 1 MiB by default
 SMALL_BATCH_BYTES = 8_000
+WAKE_EVERY = 4096  # arrivals, which take more memory than the same reports in a batch
 
 _MAX_PENDING_BYTES = MAX_PENDING_REPORTS * record_bytes(())
 
@@ -65,35 +67,63 @@ class Batcher:
         return [*(batch.start for batch in self._cut), *(start for start, _ in self._open.values())]
 
     def contents(self) -> list[Batch]:
-        gathered = (Batch(source, bytes(records), start) for source, (start, records) in self._open.items())
+        gathered = (
+            Batch(source, bytes(records), start) for source, (start, records) in list(self._open.items())
+        )
         return [*self._cut, *gathered]
 
 
-class Outbox:
-    """Any thread may `add`; the rest is for the sender. A position counts the reports added so far.
+class _Arrival(NamedTuple):
+    source: Source
+    records: bytes
+    added: int  # the outbox's totals with this one, as its caller saw them
+    added_bytes: int
 
-    A report is fresh, then in flight, and then either settled or waiting to be sent again.
+
+class Outbox:
+    """Any thread may `add`; the rest is for the sender. A position counts the reports gathered so far.
+
+    A report arrives, is gathered among the fresh ones, is in flight, and then is either settled or waiting to
+    be sent again. Its arrival is one step, and the sender alone keeps the counts. So a caller may be
+    interrupted anywhere, as by Ctrl-C or a signal's handler, and the sender never waits for one.
     """
 
     def __init__(self, worker: str, spool: str | os.PathLike[str] | None) -> None:
         self.worker = worker
-        self.added = 0
         self.settled = 0
         self.closed = False
         self.spool: Spool | None = None
-        self.lock = threading.Lock()
+        self.parent: ToParent | None = None
         self.fresh = Batcher()
         self.in_flight: list[Batch] = []
         self.to_retry = Batcher()
         self._plain = Source(worker, ())
-        self._bytes = 0
-        self._sending = False
+        self._arrivals: deque[_Arrival] = deque()
+        self._arriving = threading.RLock()  # among callers only
+        self._added = self._added_bytes = self._settled_bytes = 0
+        self._is_idle = True
         if spool is not None:
             self._open_spool(spool)
 
+    def _totals(self) -> tuple[int, int]:
+        try:
+            return self._arrivals[-1][2:]
+        except IndexError:
+            return self._added, self._added_bytes
+
     @property
     def pending(self) -> int:
-        return self.added - self.settled
+        settled = self.settled
+        return self._totals()[0] - settled
+
+    @property
+    def _bytes(self) -> int:
+        return self._added_bytes - self._settled_bytes
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether ended reporters left more in the spool than fits in memory so far."""
+        return bool(self.spool and self.spool.backlog)
 
     def _open_spool(self, folder: str | os.PathLike[str]) -> None:
         try:
@@ -102,37 +132,84 @@ class Outbox:
             raise Invalid(f"a spool needs the file locks of Linux or macOS: {error}") from None
 
         self.spool = Spool(folder)
-        for entry in self.spool.adopt(_MAX_PENDING_BYTES // 2):
-            if entry.job:
-                job_key(entry.job)
-            self._queue(entry.source, entry.records)
-        self.spool.release(0)
+        self.tend_spool()
 
-    def _queue(self, source: Source, records: bytes) -> None:
-        self.fresh.add(source, records, self.added)
-        self.added += len(records) // record_bytes(source.metrics)
-        self._bytes += len(records)
+    def tend_spool(self) -> None:
+        """Take over what ended reporters left, as far as it fits, and trim what is settled."""
+        if (spool := self.spool) is None:
+            return
+        while spool.backlog and self._bytes < _MAX_PENDING_BYTES // 2:
+            if taken := spool.take(spool.backlog.popleft()):
+                for entry in taken[1]:
+                    if entry.job:
+                        job_key(entry.job)
+                    self._make_fresh(entry.source, entry.records)
+                spool.hand_over(taken[0])
+                self.position()
+        position = self.position()
+        spool.release(self._settled_before(), lambda: not self.pending)
+        if spool.is_mostly_settled(self._bytes):
+            entries = (
+                (batch.source, job_id_of(key) or "", bytes(records))
+                for batch in self.unsettled(position)
+                for key, records in by_job(batch.records, batch.source.metrics).items()
+            )
+            spool.copy_out(entries, position)
 
     def add(self, job: str, records: bytes, source: Source | None = None) -> bool:
-        """True if the sender was idle, so that the caller must start it. No `source` is this worker's, with
-        the one unnamed metric."""
-        source = source or self._plain
-        with self.lock:
-            if self.closed:
-                raise ClippoolError("the reporter is closed, and did not take this report")
-            if self._bytes + len(records) > _MAX_PENDING_BYTES:
-                most = _MAX_PENDING_BYTES // record_bytes(source.metrics)
-                raise Overloaded(
-                    f"a reporter holds at most {most:,} unsaved reports, and did not take these: "
-                    "call flush() first"
-                )
-            if not records:
-                return False
-            self._queue(source, records)
-            if self.spool:
-                self.spool.append(source, job, records, self.added)
-            idle, self._sending = not self._sending, True
-            return idle
+        """True if the caller must wake the sender. No `source` is this worker's one unnamed metric."""
+        source, job = source or self._plain, plain(job)
+        if self.closed:
+            raise ClippoolError("the reporter is closed, and did not take this report")
+        if self._totals()[1] - self._settled_bytes + len(records) > _MAX_PENDING_BYTES:
+            most = _MAX_PENDING_BYTES // record_bytes(source.metrics)
+            raise Overloaded(
+                f"a reporter holds at most {most:,} unsaved reports, and did not take these: "
+                "call flush() first"
+            )
+        if not records:
+            return False
+        if self.parent:
+            self.parent.tell("taken", source, job, records)
+        self.arrive(job, records, source)
+        if self._is_idle:
+            self._is_idle = False
+            return True
+        return len(self._arrivals) % WAKE_EVERY == WAKE_EVERY - 1
+
+    def arrive(self, job: str, records: bytes, source: Source) -> bool:
+        """Add reports, whatever the limit. True if the spool has them. The caller wakes the sender."""
+        count = len(records) // record_bytes(source.metrics)
+        with self._arriving:
+            added, added_bytes = self._totals()
+            self._arrivals.append(_Arrival(source, records, added + count, added_bytes + len(records)))
+        is_spooled = self.spool is not None and self.spool.append(source, job, records)
+        if self.closed:  # so its last flush may have missed them
+            raise ClippoolError("the reporter was closed during this report, which may not be saved")
+        return is_spooled
+
+    def take_over(self, source: Source, records: bytes) -> None:
+        """Add a child process's reports. With a spool, the child has written them there."""
+        self._make_fresh(source, records)
+
+    def _make_fresh(self, source: Source, records: bytes) -> None:
+        if records:
+            self.fresh.add(source, records, self._added)
+            self._added += len(records) // record_bytes(source.metrics)
+            self._added_bytes += len(records)
+
+    def _gather(self) -> int:
+        for _ in range(len(self._arrivals)):
+            self._make_fresh(*self._arrivals[0][:2])
+            self._arrivals.popleft()  # only now, so that `pending` never misses it
+        return self._added
+
+    def position(self) -> int:
+        """Gather what has arrived, and return the position after it."""
+        if self.spool:
+            self.spool.collect(self._gather)
+            return self._added
+        return self._gather()
 
     def is_worth_gathering(self) -> bool:
         """Whether there are fresh reports, and so few that more could join their batch."""
@@ -140,44 +217,38 @@ class Outbox:
 
     def take(self, queue: Batcher) -> Batch | None:
         """Put that queue's next batch in flight. With no fresh one, the sender counts as idle."""
-        with self.lock:
-            batch = queue.take()
-            if batch is not None:
-                self.in_flight.append(batch)
+        if queue is self.fresh:
+            self._is_idle = True  # before the last look, so that any later arrival wakes it
+            self.position()
+        if (batch := queue.take()) is not None:
+            self.in_flight.append(batch)
             if queue is self.fresh:
-                self._sending = batch is not None
-            return batch
+                self._is_idle = False
+        return batch
 
     def settle(self, batch: Batch, to_retry: bytes = b"") -> int:
         """Note the batch's answer. Returns how many reports are settled: all but those of `to_retry`."""
-        with self.lock:
-            self.in_flight.remove(batch)
-            if to_retry:
-                self.to_retry.add(batch.source, to_retry, batch.start)
-            size = len(batch.records) - len(to_retry)
-            self._bytes -= size
-            self.settled += (count := size // record_bytes(batch.source.metrics))
-            if self.spool:
-                self.spool.release(self._settled_before())
-            return count
+        self.in_flight.remove(batch)
+        if to_retry:
+            self.to_retry.add(batch.source, to_retry, batch.start)
+        size = len(batch.records) - len(to_retry)
+        self._settled_bytes += size
+        self.settled += (count := size // record_bytes(batch.source.metrics))
+        self.tend_spool()
+        return count
 
-    def is_settled_to(self, position: int) -> bool:
-        with self.lock:
-            return self._settled_before() >= position
+    def is_settled_to(self, position: float) -> bool:
+        return self._settled_before() >= position
 
     def _settled_before(self) -> int:
-        if self.settled == self.added:
-            return self.added
+        if self.settled == self._added:
+            return self._added
         return min(
-            *self.fresh.starts(), *self.to_retry.starts(), *(b.start for b in self.in_flight), self.added
+            *self.fresh.starts(), *self.to_retry.starts(), *(b.start for b in self.in_flight), self._added
         )
 
-    def unsettled(self, position: int) -> list[Batch]:
+    def unsettled(self, position: float) -> list[Batch]:
         """The batches that hold a report from before this position, oldest first."""
-        with self.lock:
-            batches = [*self.to_retry.contents(), *self.in_flight, *self.fresh.contents()]
+        batches = [*self.to_retry.contents(), *self.in_flight, *self.fresh.contents()]
+        batches += (Batch(one.source, one.records, self._added) for one in list(self._arrivals))
         return sorted((batch for batch in batches if batch.start < position), key=lambda batch: batch.start)
-
-    def refuse_more(self) -> None:
-        with self.lock:
-            self.closed = True

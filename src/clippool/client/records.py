@@ -43,8 +43,19 @@ def rows_of_records(records: bytes, metrics: Metrics) -> bytes:
     return b"".join([records[at : at + _IDS_BYTES] + records[at + _HEAD_BYTES : at + end] for at in starts])
 
 
-def for_job(records: bytes, metrics: Metrics, key: int) -> bytes:
-    """The same reports for another job. Generations belong to the old one, so they start again."""
+def by_job(records: bytes, metrics: Metrics) -> dict[int, bytearray]:
+    """The records under each job's key."""
+    size, split = record_bytes(metrics), dict[int, bytearray]()
+    for at in range(0, len(records), size):
+        key = int.from_bytes(records[at : at + 8], "little")
+        split.setdefault(key, bytearray()).extend(records[at : at + size])
+    return split
+
+
+def readdressed(records: bytes, metrics: Metrics, key: int | None, generation: int | None) -> bytes:
+    """The same reports for another job, or of another generation. None leaves each its own."""
     layout = packed(len(metrics) or 1)
-    rows = layout.iter_unpack(records)
-    return b"".join([layout.pack(key, shard, attempt, 0, *rest) for _, shard, attempt, _, *rest in rows])
+    return b"".join(
+        layout.pack(key or job, shard, attempt, own if generation is None else generation, *rest)
+        for job, shard, attempt, own, *rest in layout.iter_unpack(records)
+    )

@@ -7,16 +7,17 @@ import socket
 import weakref
 from asyncio import get_running_loop
 from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from clippool.client.blocks import AsyncClosesOnExit
 from clippool.client.errors import Unsaved
 from clippool.client.names import job_key, plain
 from clippool.client.outbox import Outbox
-from clippool.client.records import Metrics, Source, for_job, record_bytes, records_of_rows
+from clippool.client.records import Metrics, Source, readdressed, record_bytes, records_of_rows
 from clippool.client.sender import Sender, log
 from clippool.model import limits
-from clippool.model.errors import Invalid
+from clippool.model.errors import ClippoolError, Invalid
 from clippool.model.job import Failure
 from clippool.model.report import PACKED, packed, why_invalid
 from clippool.model.scores import NO_SCORE, Score, summarize_rollouts
@@ -109,6 +110,9 @@ class Reporting:
         raise NotImplementedError
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
+        raise NotImplementedError
+
+    def _wake(self) -> None:
         raise NotImplementedError
 
     @property
@@ -245,35 +249,64 @@ class Reporting:
             raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
         self._queue("", records, Source(self.worker, names, plain(unscored_of)) if names else None)
 
-    def resend(self, job: str | None = None, *, to: str | None = None) -> int:
+    def resend(self, job: str | None = None, *, to: str | None = None, generation: int | None = None) -> int:
         """Queue the refused reports that the spool kept, or only one job's, and return how many.
 
         With `to`, they go to that job in place of their own, as those of a closed or misspelt job must.
+        `generation` replaces their own. Without it, void reports stay void: they go to no other job.
         """
         outbox = self._sender.outbox
-        if outbox.spool is None:
+        if (spool := outbox.spool) is None:
             raise Invalid("only a reporter with a spool keeps refused reports")
-        from clippool.client.spool import taking_refused
+        from clippool.client import refused
 
-        paths, count = outbox.spool.refused_files(job), 0
-        if to is not None and job is None and len(paths) > 1:
-            raise Invalid(
-                f"{outbox.spool.folder} has refused reports of {len(paths)} jobs: say which to send"
-            )
-        for path in paths:
-            with taking_refused(path) as entries:
-                for entry in entries:
-                    name, records, metrics = to or entry.job, entry.records, entry.metrics
-                    key = job_key(name) if name else 0  # which also lets an error name the job
-                    self._queue(name, for_job(records, metrics, key) if to else records, entry.source)
-                    count += len(records) // record_bytes(metrics)
-                with outbox.lock:
-                    outbox.spool.sync()
+        paths, count, key = refused.files_in(spool.folder, job), 0, None if to is None else job_key(to)
+        if generation is not None:
+            generation = _whole("generation", generation, limits.MAX_GENERATION)
+        jobs = len({refused.key_in(path) for path in paths})
+        if (to is not None or generation is not None) and jobs > 1:
+            raise Invalid(f"{spool.folder} has refused reports of {jobs} jobs: say which to send")
+        try:
+            for path in paths:
+                code, given = refused.code_in(path), generation
+                if given is None and key and refused.key_in(path) != f"{key:016x}":
+                    if code == "void":
+                        spool.leave(f"{path} has reports that a redo made void, so it goes to no other job")
+                        continue
+                    # A misspelt id had the right job's generations. Those of a real job end with it.
+                    given = None if code == "unknown_job" else 0
+                count += self._resend_file(path, to and plain(to), given)
+        finally:
+            self._wake()
+        return count
+
+    def _resend_file(self, path: Path, to: str | None, generation: int | None) -> int:
+        outbox, count = self._sender.outbox, 0
+        assert outbox.spool
+        if outbox.closed:
+            raise ClippoolError("the reporter is closed")
+        if (taken := outbox.spool.take(path)) is None:
+            return 0
+        segment, entries = taken
+        try:
+            is_copied = True
+            for entry in entries:
+                name, records = to or entry.job, entry.records
+                key = job_key(name) if name else None  # which also lets an error name the job
+                if to or generation is not None:
+                    records = readdressed(records, entry.metrics, key, generation)
+                is_copied &= outbox.arrive(name, records, entry.source)
+                count += len(records) // record_bytes(entry.metrics)
+        except BaseException:
+            segment.unlock()
+            raise
+        outbox.spool.let_go(segment, is_copied)
         return count
 
     def fail(self, job: str, shard: int, error: str | BaseException, attempt: int = 0) -> None:
         """Record why an attempt gave no report. The shard stays missing, and is never scored as zero."""
         job_key(job)
+        job = plain(job)
         text = f"{type(error).__name__}: {error}" if isinstance(error, BaseException) else str(error)
         failure = Failure(
             _whole("shard", shard, limits.MAX_SHARDS - 1),
@@ -305,8 +338,11 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
 
     def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
         get_running_loop()  # off the loop, raise before the report is taken
-        if self._sender.outbox.add(job, records, source):
-            self._sender.send_next()
+        self._sender.outbox.add(job, records, source)
+        self._wake()
+
+    def _wake(self) -> None:
+        self._sender.send_next()
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
         self._sender.failures.add(job, failure)

@@ -5,12 +5,10 @@ the payload, a msgpack `Entry`. Version 1 had no `metrics`, and held reports as 
 Version 2 had no `unscored_of`.
 """
 
-import logging
-import os
 import struct
 import zlib
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from io import FileIO
 from pathlib import Path
 
 import msgspec
@@ -22,8 +20,6 @@ OLDER_MAGICS = b"clippool spool 1\n", b"clippool spool 2\n"
 
 _HEAD = struct.Struct("<II")
 _STARTS = (b"\x93", b"\x94", b"\x95")  # of each version's payload: in msgpack, an array of 3, 4 or 5
-
-log = logging.getLogger("clippool.reporter")
 
 
 class Entry(msgspec.Struct, array_like=True, gc=False):
@@ -45,16 +41,16 @@ def pack_entry(source: Source, job: str, records: bytes) -> bytes:
     return _HEAD.pack(len(payload), zlib.crc32(payload)) + payload
 
 
-def write_all(fd: int, data: bytes) -> None:
+def write_all(file: FileIO, data: bytes) -> None:
     while data:
-        data = data[os.write(fd, data) :]
+        data = data[file.write(data) :]
 
 
 def is_readable(data: bytes) -> bool:
     return any(magic.startswith(data[: len(magic)]) for magic in (MAGIC, *OLDER_MAGICS))
 
 
-def read_entries(data: bytes, path: Path) -> Iterator[Entry]:
+def read_entries(data: bytes, path: Path, warn: Callable[[str], None] = lambda _: None) -> Iterator[Entry]:
     """Every intact entry. A file with any other bytes is also copied aside, for a person to look at."""
     at, skipped = len(MAGIC), 0
     while at < len(data):
@@ -70,11 +66,12 @@ def read_entries(data: bytes, path: Path) -> Iterator[Entry]:
         at += _HEAD.size + len(payload)
     if skipped:
         copy = path.with_suffix(".damaged")
-        log.warning(
-            "%s has %d torn or damaged bytes: the rest is sent, and a copy is in %s", path, skipped, copy
-        )
-        with suppress(OSError):  # a full disk must not hold up the intact entries
+        try:
             copy.write_bytes(data)
+            kept = f"a copy is in {copy}"
+        except OSError as error:  # a full disk must not hold up the intact entries
+            kept = f"no copy could be kept ({error.strerror})"
+        warn(f"{path} has {skipped} torn or damaged bytes: the rest is sent, and {kept}")
 
 
 def _payload_at(data: bytes, at: int) -> memoryview | None:

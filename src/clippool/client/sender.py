@@ -8,6 +8,7 @@ for now waits in a queue of its own.
 import asyncio
 import logging
 import math
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -21,9 +22,11 @@ from clippool.client.failures import Failures
 from clippool.client.names import job_name
 from clippool.client.outbox import Batch, Outbox
 from clippool.client.plain import SLOWEST_BYTES_PER_S
-from clippool.client.records import Metrics, pick, record_bytes
+from clippool.client.records import Metrics, Source, by_job, pick, record_bytes
+from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
 from clippool.model.report import Refusal, packed
+from clippool.model.result import Failure
 from clippool.wire.stream import Answer, Records, Saved
 
 MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
@@ -36,6 +39,7 @@ MAX_BATCH_GAP_S = 0.25
 FIRST_RETRY_S = 0.01
 MAX_RETRY_S = 1
 LOG_GAP_S = 30
+SYNC_GAP_S = 1  # between syncs of a spool that has unsaved reports
 
 OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
 
@@ -80,21 +84,50 @@ class Sender:
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
         self._refused_count = 0
-        self.failures = Failures(channel, timeout_s, self._wake)
+        self._untold: list[tuple[Source, bytes]] = []  # refused reports that a parent process answers for
+        self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_done)
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._sync_timer: asyncio.TimerHandle | None = None
+        self._syncing: threading.Thread | None = None
         self._changed: asyncio.Event | None = None
+        self._closers = 0
         self._stopped = False
 
+    def _follow(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Go on in this event loop. The timers of the last one ended with it."""
+        self._channel.bind(loop)
+        self._loop, self._linger, self._sync_timer, self._changed = loop, None, None, None
+        if self._retry_timer:
+            self._retry_timer = loop.call_later(0, self._retry)
+
     def send_next(self) -> None:
-        if self._newest is None and not self._stopped:
+        if self._stopped:
+            return
+        if (loop := asyncio.get_running_loop()) is not self._loop:
+            self._follow(loop)
+        self.outbox.position()
+        if self.outbox.spool and not self._sync_timer and self.outbox.pending:
+            self._sync_timer = loop.call_later(SYNC_GAP_S, self._sync_spool)
+        if self._newest is None:
             now = time.monotonic()
             if now < self._next_at and self.outbox.is_worth_gathering() and not self._changed:
-                loop = asyncio.get_running_loop()
                 self._linger = self._linger or loop.call_later(self._next_at - now, self._send_now)
                 return
             self._newest = batch = self.outbox.take(self.outbox.fresh)
             if batch is not None:
                 self._sent_at = now
                 self._send(batch)
+
+    def _sync_spool(self) -> None:
+        """Let what is still unsaved outlast a power cut. A slow disk must not hold up the event loop."""
+        self._sync_timer, spool = None, self.outbox.spool
+        if self._stopped or not (spool and self.outbox.pending):
+            return
+        self._sync_timer = asyncio.get_running_loop().call_later(SYNC_GAP_S, self._sync_spool)
+        if spool.has_news and not (self._syncing and self._syncing.is_alive()):
+            self._syncing = threading.Thread(target=spool.try_to_sync, name="clippool-spool", daemon=True)
+            with suppress(RuntimeError):  # the process is exiting, which syncs it too
+                self._syncing.start()
 
     def _send_now(self) -> None:
         if self._linger:
@@ -138,6 +171,8 @@ class Sender:
             records, refused = self._settle_in_part(batch, request, refused)
         else:
             self.saved += self.outbox.settle(batch)
+        if self.outbox.parent:
+            self._tell_parent(batch.source, records, refused)
         if self._error and not self._retry_timer and not self._requests:
             self._error, self._retry_s = None, 0
             self._unknown_since.clear()
@@ -149,6 +184,28 @@ class Sender:
                 log.exception("on_receipt raised")
         if self._changed:
             self._wake()
+
+    def _tell_parent(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
+        assert self.outbox.parent
+        if refused:
+            others = set(range(len(records) // record_bytes(source.metrics))).difference(
+                one.index for one in refused
+            )
+            if raised := [one.index for one in refused if one.code != "closed"]:
+                self._untold.append((source, pick(records, source.metrics, raised)))
+            records = pick(records, source.metrics, others)
+        self.outbox.parent.tell("saved", source, "", records)
+
+    def tell_parent_of_raised(self) -> None:
+        """The program has heard of the refusals so far, so its parent process need not raise them too."""
+        while self._untold and self.outbox.parent:
+            source, records = self._untold.pop()
+            self.outbox.parent.tell("told", source, "", records)
+
+    def _failure_done(self, job: str, failure: Failure) -> None:
+        if self.outbox.parent:
+            self.outbox.parent.tell("saved", None, job, to_json(failure))
+        self._wake()
 
     def _settle_in_part(
         self, batch: Batch, request: Request, refusals: list[Refusal]
@@ -201,7 +258,7 @@ class Sender:
 
     def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
         unsaved = [_unsaved(batch, one.index, one.code, one.detail) for one in refusals]
-        kept = self._keep(batch, [one.index for one in refusals if one.code != "void"])
+        kept = self._keep(batch, refusals)
         if late := [one for one in unsaved if one.code == "closed"]:
             self.late += late
             log.warning("%d report(s) came after the job closed: %s%s", len(late), name_some(late), kept)
@@ -210,16 +267,15 @@ class Sender:
             self._refused_count += len(refused)
             log.error("%d report(s) were refused: %s%s", len(refused), name_some(refused), kept)
 
-    def _keep(self, batch: Batch, indexes: list[int]) -> str:
+    def _keep(self, batch: Batch, refusals: list[Refusal]) -> str:
         """Put refused reports where the team can send them again, and say where that is."""
-        if not (self.outbox.spool and indexes):
+        if not (self.outbox.spool and refusals):
             return ""
-        by_job: dict[int, bytearray] = {}
-        for index in indexes:
-            record = pick(batch.records, batch.source.metrics, [index])
-            by_job.setdefault(int.from_bytes(record[:8], "little"), bytearray()).extend(record)
-        for key, records in by_job.items():
-            self.outbox.spool.keep_refused(batch.source, key, bytes(records))
+        metrics = batch.source.metrics
+        for code in dict.fromkeys(one.code for one in refusals):
+            refused = pick(batch.records, metrics, [one.index for one in refusals if one.code == code])
+            for key, records in by_job(refused, metrics).items():
+                self.outbox.spool.keep_refused(batch.source, key, code, bytes(records))
         return f". To send them again: clippool resend {self.outbox.spool.folder}"
 
     def _wake(self) -> None:
@@ -228,7 +284,9 @@ class Sender:
             self._changed = None
 
     async def flush(self, timeout_s: float | None) -> None:
-        position, failures = self.outbox.added, self.failures.added
+        self.send_next()
+        position, failures = self.outbox.position(), self.failures.added
+        has_backlog = self.outbox.has_backlog
         with suppress(TimeoutError):
             async with asyncio.timeout(self._timeout_s if timeout_s is None else timeout_s):
                 while not (self.outbox.is_settled_to(position) and self.failures.are_done_to(failures)):
@@ -237,46 +295,64 @@ class Sender:
                     self._changed = self._changed or asyncio.Event()
                     self._send_now()
                     await self._changed.wait()
-        self._raise_for_unsaved(position)
+                    if has_backlog:
+                        position, has_backlog = self.outbox.position(), self.outbox.has_backlog
+        if error := self.undelivered(position):
+            raise error
 
     async def close(self, timeout_s: float | None) -> None:
-        if self.outbox.closed:
+        """A second call waits for the reports too, unless the first has ended."""
+        if self._stopped:
             return
-        self.outbox.refuse_more()
+        self.outbox.closed = True
+        self._closers += 1
         try:
             await self.flush(timeout_s)
         except asyncio.CancelledError:
-            with suppress(Undelivered):  # which is logged
-                self._raise_for_unsaved(self.outbox.added)
+            self.undelivered(math.inf)  # which logs them
             raise
         finally:
-            self._stopped = True
-            self.failures.stop()
-            self.on_close(self)
-            self._wake()
-            for request in self._requests.values():
-                self._channel.abandon(request)
-            if self.outbox.spool:
-                self.outbox.spool.close()
+            self._closers -= 1
+            if not self._closers:
+                self._stop()
 
-    def _raise_for_unsaved(self, position: int) -> None:
+    def _stop(self) -> None:
+        self._stopped = True
+        self.on_close(self)
+        self._wake()
+        for request in self._requests.values():
+            self._channel.abandon(request)
+        self.leave()
+        self.failures.stop()
+
+    def leave(self) -> None:
+        """Do what must be done before the process ends."""
+        self.failures.log_unsent()
+        if self.outbox.spool:
+            self.outbox.spool.backlog.clear()
+            self.outbox.tend_spool()
+            self.outbox.spool.close()
+
+    def undelivered(self, position: float, held_up: str = "") -> Undelivered | None:
+        """The error for what is unsent, or newly refused. `held_up` is why the event loop stands still."""
         refused, refused_count = self._refused, self._refused_count
         self._refused, self._refused_count = [], 0
         lines = [f"{refused_count:,} report(s) were refused: {name_some(refused)}"] if refused else []
         unsent: list[Unsaved] = []
         if batches := self.outbox.unsettled(position):
-            unsent = list(islice(self._unsent(batches), MAX_LISTED_REPORTS))
-            first, count = unsent[0], sum(map(len, batches))
-            where = f"; they are kept in {self.outbox.spool.folder}" if self.outbox.spool else ""
+            unsent = list(islice(self._unsent(batches, held_up), MAX_LISTED_REPORTS))
+            first, count, spool = unsent[0], sum(map(len, batches)), self.outbox.spool
+            where = f"; they are kept in {spool.folder}" if spool else ""
+            if spool and spool.is_failing:
+                where = f"; {spool.folder} cannot be written, and may lack them"
             lines.append(
                 f"{count:,} report(s) are not saved, from {first.job} shard {first.shard} on: "
                 f"{first.detail}{where}"
             )
             log.error("%s", lines[-1])
-        if lines:
-            raise Undelivered(". ".join(lines), refused, unsent)
+        return Undelivered(". ".join(lines), refused, unsent) if lines else None
 
-    def _unsent(self, batches: list[Batch]) -> Iterator[Unsaved]:
-        unanswered = (self._channel.why_unanswered(request) for request in self._requests.values())
-        why = str(self._error or next(unanswered, "no answer yet"))
+    def _unsent(self, batches: list[Batch], held_up: str) -> Iterator[Unsaved]:
+        unanswered = (self._channel.why_unanswered(request) for request in list(self._requests.values()))
+        why = str(held_up or self._error or next(unanswered, "no answer yet"))
         return (_unsaved(batch, index, "unsent", why) for batch in batches for index in range(len(batch)))

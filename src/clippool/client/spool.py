@@ -1,158 +1,266 @@
 """Reports on disk until the service has saved them, so that they outlive a killed worker or a refusal.
 
 A folder holds segments, named *.spool. Each is locked by the process that is sending it, and any other is
-free for the next reporter to take. Refused reports wait in one *.refused file for each job, which is locked
-only while it is written or taken. `segments` has the format of both.
+free for the next reporter to take. A lock only spares others from sending the same reports, so a process
+with many segments lets some go unlocked. `refused` has the folder's other files, and `segments` the format.
 """
 
-import fcntl
+import errno
 import logging
+import math
 import os
+import threading
 import time
 from collections import deque
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from io import FileIO
 from pathlib import Path
+from weakref import WeakValueDictionary
 
-from clippool.client.names import job_id_of, job_key
-from clippool.client.records import Source, record_bytes
+from clippool.client import refused
+from clippool.client.locks import count_held, lock, unlock
+from clippool.client.records import Source
 from clippool.client.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
 from clippool.model.errors import Invalid
 from clippool.model.files import sync_folder
 
 MAX_SEGMENT_BYTES = 4 * 2**20
+MAX_SPARE_SEGMENTS = 4  # of settled reports, before the unsettled ones among them are copied out
+MAX_LOCKED_FILES = 64  # in a process, besides the segments that are being written
+
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EMFILE, errno.ENFILE)
 
 log = logging.getLogger("clippool.reporter")
 
 
-@dataclass
-class _Segment:
+@dataclass(eq=False)
+class Segment:
     path: Path
-    fd: int
-    end: int = 0  # the outbox's position after this segment's last report
+    file: FileIO | None
     size: int = 0
+    end: float = math.inf  # a position of the outbox that is past this segment's last report
+
+    def unlock(self) -> None:
+        unlock(self.file)
+        self.file = None
+
+
+_unlocked: WeakValueDictionary[Path, Segment] = WeakValueDictionary()  # that this process is sending
 
 
 class Spool:
-    """Not thread-safe: the outbox's lock guards it."""
+    """Any thread may `append`, `take` and `sync`. The rest is for the sender, which never waits for those.
+
+    A report is in the outbox before it is appended. So a segment that is handed to the sender has no report
+    that the outbox has yet to get.
+    """
 
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self.folder = Path(folder).absolute()
-        self._full: deque[_Segment] = deque()
-        self._failing = False
+        self.left: list[str] = []  # why files, or parts of them, could not be sent
+        self.has_news = False  # there was an `append` since the last `sync`
+        self._writing = threading.RLock()  # a signal's handler may report
+        self._open: Segment | None = None
+        self._handed: deque[Segment] = deque()
+        self._full: list[Segment] = []
+        self.is_failing = False
         self._keeps_all = False
+        self._copy_out_after = -math.inf
         try:
             above = (folder.parent for folder in (self.folder, *self.folder.parents) if not folder.exists())
             self._folders = [self.folder, *above]
-            self.folder.mkdir(parents=True, exist_ok=True)
-            self._open: _Segment | None = self._create()
+            self._open = self._create()
         except OSError as error:
-            raise Invalid(f"cannot spool to {self.folder}: {error.strerror}") from None
+            if error.errno not in _NO_ROOM:
+                raise Invalid(f"cannot spool to {self.folder}: {error.strerror}") from None
+        own = self._open and self._open.path
+        self.backlog: deque[Path] = deque()
+        try:
+            self.backlog += sorted(
+                one for one in self.folder.iterdir() if one.suffix == ".spool" and one != own
+            )
+        except FileNotFoundError:
+            pass
+        except OSError as error:
+            self.leave(f"{self.folder} cannot be listed, so it is left unsent: {error.strerror}")
 
-    def _create(self) -> _Segment:
+    def _create(self) -> Segment:
+        self.folder.mkdir(parents=True, exist_ok=True)
         path = self.folder / f"{time.time_ns()}-{os.urandom(4).hex()}.spool"
         unlisted = path.with_suffix(".new")  # until it is locked, another reporter could take it
-        fd = os.open(unlisted, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o600)
+        if (file := lock(unlisted, os.O_CREAT | os.O_EXCL)) is None:
+            raise OSError(f"{unlisted} is in use")
         try:
-            fcntl.flock(fd, fcntl.LOCK_EX)
-            write_all(fd, MAGIC)
+            write_all(file, MAGIC)
             unlisted.rename(path)
-        except OSError:
-            os.close(fd)
-            unlisted.unlink()
+        except BaseException:
+            unlock(file)
+            unlisted.unlink(missing_ok=True)
             raise
-        return _Segment(path, fd)
+        return Segment(path, file)
 
-    def append(self, source: Source, job: str, records: bytes, end: int) -> None:
-        """A disk error is logged, not raised: the report is still in memory, and will be sent."""
-        entry = pack_entry(source, job, records)
+    @contextmanager
+    def _unless_writing(self) -> Iterator[bool]:
+        is_free = self._writing.acquire(blocking=False)
         try:
-            segment = self._open = self._open or self._create()
-            segment.end = end
-            segment.size += len(entry)
-            write_all(segment.fd, entry)
-            self._failing = False
+            yield is_free
+        finally:
+            if is_free:
+                self._writing.release()
+
+    def append(self, source: Source, job: str, records: bytes) -> bool:
+        """Whether it is written. A disk error is logged, not raised: the report will be sent from memory."""
+        entry = pack_entry(source, job, records)
+        with self._writing:
+            try:
+                segment = self._open = self._open or self._create()
+                segment.size += len(entry)
+                with suppress(ValueError):  # the reporter has just been closed, which its caller will hear
+                    if file := segment.file:
+                        write_all(file, entry)
+                self.is_failing, self.has_news = False, True
+            except OSError as error:
+                if not self.is_failing:
+                    log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
+                self.is_failing = True
+            # Nothing may follow an entry that was written in part.
+            if (last := self._open) and (self.is_failing or last.size >= MAX_SEGMENT_BYTES):
+                self._open = None
+                self._handed.append(last)
+            return not self.is_failing
+
+    def take(self, path: Path) -> tuple[Segment, list[Entry]] | None:
+        """A file that no other reporter is sending, with its entries. `hand_over` or `unlock` must follow."""
+        file = None
+        try:
+            if path in _unlocked or (file := lock(path)) is None:
+                self._note_busy(path)
+                return None
+            if is_readable(data := file.readall()):
+                return Segment(path, file, len(data)), list(read_entries(data, path, self.leave))
+            self.leave(f"{path} is not a spool of this version, so it is left unsent")
+        except FileNotFoundError:
+            pass
+        except PermissionError:
+            self.leave(f"{path} is another user's, so it is left unsent")
         except OSError as error:
-            if not self._failing:
-                log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
-            self._failing = True
-        # Nothing may follow an entry that was written in part.
-        if self._open and (self._failing or self._open.size >= MAX_SEGMENT_BYTES):
-            self._full.append(self._open)
-            self._open = None
+            self.leave(f"{path} cannot be read, so it is left unsent: {error.strerror}")
+        unlock(file)
+        return None
 
-    def adopt(self, max_bytes: int) -> Iterator[Entry]:
-        """Take over the entries that ended reporters left. They must be the first in the outbox."""
-        position = size = 0
-        for path in sorted(self.folder.glob("*.spool")):
-            if size >= max_bytes:
-                log.warning(
-                    "%s holds more than one reporter can take: the next one sends the rest", self.folder
-                )
+    def _note_busy(self, path: Path) -> None:
+        if path.stat().st_size > len(MAGIC):
+            self.left.append(f"{path} is left to the running process that has locked it")
+
+    def leave(self, why: str) -> None:
+        self.left.append(why)
+        log.warning("%s", why)
+
+    def hand_over(self, segment: Segment) -> None:
+        """Have it deleted once its reports, which must all be in the outbox, are settled."""
+        self._handed.append(segment)
+
+    def let_go(self, segment: Segment, is_copied: bool) -> None:
+        """Delete a file that was taken: now if its reports were copied, or else once they are settled."""
+        if is_copied:
+            with suppress(OSError):
+                self.sync()
+                segment.path.unlink()
+                segment.unlock()
                 return
-            fd = _lock(path)
-            if fd is None:
-                continue
-            data = path.read_bytes()
-            if not is_readable(data):
-                log.error("%s is not a spool of this version, so it is left unsent", path)
-                os.close(fd)
-                continue
-            for entry in read_entries(data, path):
-                size += len(entry.records)
-                position += len(entry.records) // record_bytes(entry.metrics)
-                yield entry
-            self._full.append(_Segment(path, fd, position))
+        self.hand_over(segment)
 
-    def release(self, position: int) -> None:
+    def collect(self, position: Callable[[], int]) -> None:
+        """Take on the segments that were handed over. `position` is past all that the outbox has."""
+        segments = [self._handed.popleft() for _ in range(len(self._handed))]
+        end = position()
+        for segment in segments:
+            segment.end = end
+            self._full.append(segment)
+            # Others add to a file of refused reports, so that one keeps its lock.
+            if count_held() > MAX_LOCKED_FILES and segment.path.suffix == ".spool":
+                _unlocked[segment.path] = segment
+                segment.unlock()
+
+    def release(self, position: int, is_all_settled: Callable[[], bool]) -> None:
         """Forget the reports before this position."""
         if self._keeps_all:
             return
         try:
-            while self._full and self._full[0].end <= position:
-                segment = self._full.popleft()
-                segment.path.unlink(missing_ok=True)
-                os.close(segment.fd)
-            if self._open and self._open.size and self._open.end <= position:
-                os.ftruncate(self._open.fd, len(MAGIC))
-                self._open.size = 0
+            self._delete([segment for segment in self._full if segment.end <= position])
+            with self._unless_writing() as is_free:
+                if is_free and (last := self._open) and last.file and last.size and is_all_settled():
+                    last.file.truncate(len(MAGIC))
+                    last.size = 0
         except OSError as error:
             log.warning(
                 "cannot trim the spool in %s; saved reports may be sent again: %s", self.folder, error
             )
 
-    def keep_refused(self, source: Source, key: int, records: bytes) -> None:
-        """Add one job's refused reports to its file. If that fails, the segments keep them."""
-        job = job_id_of(key) or ""
-        # The key tells apart ids that differ only in case, which some file systems do not.
-        path = self.folder / f"{job or 'job'}-{key:016x}.refused"
+    def _delete(self, segments: list[Segment]) -> None:
+        if gone := set(segments):
+            self._full = [segment for segment in self._full if segment not in gone]
         try:
-            while True:
-                with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600), "ab") as file:
-                    fcntl.flock(file, fcntl.LOCK_EX)
-                    # Otherwise another process has just taken the file.
-                    if (status := os.fstat(file.fileno())).st_nlink:
-                        file.write(MAGIC[status.st_size :] + pack_entry(source, job, records))
-                        file.flush()
-                        os.fsync(file.fileno())  # before the segment that has them is trimmed
-                        if not status.st_size:
-                            self._sync_names()
-                        return
-        except OSError as error:
-            log.error("cannot keep refused reports in %s, so the spool is no longer trimmed: %s", path, error)
-            self._keeps_all = True
+            for segment in segments:
+                segment.path.unlink(missing_ok=True)
+        finally:
+            for segment in segments:
+                segment.unlock()
 
-    def refused_files(self, job: str | None) -> list[Path]:
-        return sorted(self.folder.glob("*.refused" if job is None else f"*-{job_key(job):016x}.refused"))
+    def is_mostly_settled(self, unsettled_bytes: int) -> bool:
+        spare_bytes = sum(segment.size for segment in self._full) - 2 * unsettled_bytes
+        is_due = not self._keeps_all and time.monotonic() > self._copy_out_after
+        return is_due and spare_bytes > MAX_SPARE_SEGMENTS * MAX_SEGMENT_BYTES
+
+    def copy_out(self, unsettled: Iterable[tuple[Source, str, bytes]], end: int) -> None:
+        """Put the unsettled reports in place of the full segments, so that a stuck one keeps no others."""
+        old = list(self._full)
+        try:
+            copy = self._create()
+            try:
+                data = b"".join(pack_entry(*entry) for entry in unsettled)
+                assert copy.file
+                write_all(copy.file, data)
+                os.fsync(copy.file.fileno())
+                self._sync_names()
+            except OSError:
+                self._delete([copy])
+                raise
+            copy.size, copy.end = len(data), end
+            self._full.append(copy)
+            self._delete(old)
+        except OSError as error:
+            log.warning("cannot trim the spool in %s: %s", self.folder, error)
+            self._copy_out_after = time.monotonic() + 30
+
+    def keep_refused(self, source: Source, key: int, code: str, records: bytes) -> None:
+        """Keep one job's refused reports for `resend`. If that fails, the segments keep them."""
+        try:
+            if refused.add(self.folder, source, key, code, records):
+                self._sync_names()
+        except OSError as error:
+            log.error(
+                "cannot keep refused reports in %s, so the spool is no longer trimmed: %s", self.folder, error
+            )
+            self._keeps_all = True
 
     def sync(self) -> None:
         """Raises `OSError` unless every report that was appended is on disk."""
-        if self._failing:
-            raise OSError(f"cannot write to {self.folder}")
-        for segment in self._segments():
-            os.fsync(segment.fd)
+        self.has_news = False
+        # In the order in which a segment passes through them, so that none slips by.
+        for segment in dict.fromkeys([self._open, *list(self._handed), *self._full]):
+            if segment and segment.size:
+                with suppress(FileNotFoundError), FileIO(segment.path) as file:
+                    os.fsync(file.fileno())
         self._sync_names()
+
+    def try_to_sync(self) -> None:
+        try:
+            self.sync()
+        except OSError as error:
+            log.error("cannot sync the spool in %s: %s", self.folder, error)
 
     def _sync_names(self) -> None:
         """A power cut loses a synced file unless its name, and any new folder's, is synced too."""
@@ -160,60 +268,17 @@ class Spool:
             sync_folder(folder)
 
     def close(self) -> None:
-        """Leave what is unsent, durably, to the next reporter."""
-        try:
-            for segment in self._segments():
-                if segment is self._open and not segment.size:
-                    segment.path.unlink(missing_ok=True)
-                else:
-                    os.fsync(segment.fd)
-            if self._full or (self._open and self._open.size):
-                self._sync_names()
-        except OSError as error:
-            log.error("cannot sync the spool in %s: %s", self.folder, error)
-        self.disown()
-
-    def disown(self) -> None:
-        """Close the files and change nothing. A forked child must, or it would keep its parent's locks."""
-        for segment in self._segments():
-            os.close(segment.fd)
-        self._full.clear()
-        self._open = None
-
-    def _segments(self) -> list[_Segment]:
-        return [*self._full, self._open] if self._open else [*self._full]
-
-
-@contextmanager
-def taking_refused(path: Path) -> Iterator[list[Entry]]:
-    """The file's entries. It is deleted once the block ends without an error."""
-    fd = _lock(path, fcntl.LOCK_EX)
-    if fd is None:
-        yield []
-        return
-    try:
-        if not is_readable(data := path.read_bytes()):
-            raise Invalid(f"{path} is not a spool of this version")
-        yield list(read_entries(data, path))
-        path.unlink()
-    finally:
-        os.close(fd)
-
-
-def _lock(path: Path, how: int = fcntl.LOCK_EX | fcntl.LOCK_NB) -> int | None:
-    """The file's descriptor, or None if another reporter has it or has just finished it."""
-    try:
-        fd = os.open(path, os.O_RDWR)
-    except FileNotFoundError:
-        return None
-    except PermissionError:
-        log.warning("%s is another user's, so it is left unsent", path)
-        return None
-    try:
-        fcntl.flock(fd, how)
-        if os.fstat(fd).st_nlink:
-            return fd
-    except BlockingIOError:
-        pass
-    os.close(fd)
-    return None
+        """Leave what is unsent, durably, to the next reporter. A later `append` starts a new segment."""
+        with self._unless_writing() as is_free:
+            last = self._open
+            if self._full or self._handed or (last and last.size):
+                self.try_to_sync()
+            self._open = None
+            if is_free and last and not last.size:
+                with suppress(OSError):
+                    last.path.unlink()
+        for segment in filter(None, [last, *list(self._handed), *self._full]):
+            _unlocked.pop(segment.path, None)
+            segment.unlock()
+        self._handed.clear()
+        self._full = []

@@ -1,55 +1,38 @@
 """The blocking client: `aio` on a background thread. Safe in notebooks, from many threads and after a fork.
 
-A forked child gets its own connection and an empty reporter on first use. The parent sends what it queued.
+A forked child gets its own connection on first use.
 """
 
+import math
 import os
-import threading
-import weakref
-from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any
 
+from clippool.client import process
 from clippool.client.address import Access
-from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient, AsyncJobHandle, OnReceipt
+from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncJobHandle, OnReceipt
 from clippool.client.arguments import Moment, Shards
-from clippool.client.background import background, keep_untouched
+from clippool.client.background import Stuck
 from clippool.client.blocks import ClosesOnExit
-from clippool.client.errors import Undelivered
-from clippool.client.records import Source
-from clippool.client.reporter import Reporting
-from clippool.client.sender import OnRecords, Sender
+from clippool.client.errors import Undelivered, raise_together
+from clippool.client.sender import OnRecords
+from clippool.client.sync_reporter import Reporter
 from clippool.client.tables import ReportList
 from clippool.client.wanted import Batch
 from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
-from clippool.model.result import Failure, Redone, Result
+from clippool.model.result import Redone, Result
 from clippool.model.views import Explanation, Peek
 from clippool.wire.stream import Answer
 
 if TYPE_CHECKING:
     from clippool.client.compare import Comparison
 
-T = TypeVar("T")
 
-_lock = threading.RLock()
-_clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
-_reporters: "set[Reporter]" = set()  # open ones, which must outlive the caller's last reference
-
-
-def _run(coroutine: Coroutine[Any, Any, T]) -> T:
-    return background().run(coroutine)
-
-
-def _disconnect(client: AsyncClient, pid: int, loop: Any) -> None:
-    if pid == os.getpid():
-        loop.call_soon_threadsafe(client._channel.close)
-
-
-class Client(ClosesOnExit):
+class Client(process.ClientInProcess, ClosesOnExit):
     """A cluster's API. The arguments and methods are those of `AsyncClient`."""
 
     def __init__(
@@ -60,43 +43,29 @@ class Client(ClosesOnExit):
         ca: str | os.PathLike[str] | None = None,
         timeout: float = DEFAULT_TIMEOUT_S,
     ) -> None:
-        self._access = Access.of(url, token, ca)
-        self._timeout = timeout
-        self._started: AsyncClient | None = None
-        self._start()
-        _clients.add(self)
-
-    def _start(self) -> AsyncClient:
-        with _lock:
-            if self._started is None:
-                urls, token, ca = self._access
-                self._started = AsyncClient(urls, token, ca=ca, timeout=self._timeout)
-                weakref.finalize(
-                    self, _disconnect, self._started, os.getpid(), background().loop
-                ).atexit = False
-            return self._started
+        super().__init__(Access.of(url, token, ca), timeout)
 
     def __reduce__(self) -> tuple[Any, ...]:
         urls, token, ca = self._access
         return partial(Client, ca=ca, timeout=self._timeout), (urls, token)
 
     def connect(self, timeout: float | None = None) -> None:
-        _run(self._start().connect(timeout))
+        self._run(self._start().connect(timeout), timeout)
 
     def call(self, method: str, target: str, body: bytes = b"", *, timeout: float | None = None) -> Answer:
-        return _run(self._start().call(method, target, body, timeout=timeout))
+        return self._run(self._start().call(method, target, body, timeout=timeout), timeout)
 
     def submit(
         self, id: str, *, exist_ok: bool = False, timeout: float | None = None, **spec: Any
     ) -> "JobHandle":
-        _run(self._start().submit(id, exist_ok=exist_ok, timeout=timeout, **spec))
+        self._run(self._start().submit(id, exist_ok=exist_ok, timeout=timeout, **spec), timeout)
         return self.job(id)
 
     def job(self, id: str) -> "JobHandle":
         return JobHandle(self, id)
 
     def compare(self, a: str, b: str, *, paired: bool = True) -> "Comparison":
-        return _run(self._start().compare(a, b, paired=paired))
+        return self._run(self._start().compare(a, b, paired=paired))
 
     def jobs(
         self,
@@ -110,7 +79,7 @@ class Client(ClosesOnExit):
         search: str | None = None,
         owner: str | None = None,
     ) -> JobPage:
-        return _run(
+        return self._run(
             self._start().jobs(
                 limit,
                 cursor,
@@ -124,16 +93,16 @@ class Client(ClosesOnExit):
         )
 
     def cluster(self) -> ClusterView:
-        return _run(self._start().cluster())
+        return self._run(self._start().cluster())
 
     def workers(self) -> WorkerList:
-        return _run(self._start().workers())
+        return self._run(self._start().workers())
 
     def ban(self, worker: str) -> None:
-        _run(self._start().ban(worker))
+        self._run(self._start().ban(worker))
 
     def clear(self, worker: str) -> None:
-        _run(self._start().clear(worker))
+        self._run(self._start().clear(worker))
 
     def reporter(
         self,
@@ -147,11 +116,27 @@ class Client(ClosesOnExit):
         return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records)
 
     def close(self, timeout: float | None = None) -> None:
+        started = self._start()
+
+        async def close() -> None:
+            self._is_closed = True
+            await started.close(timeout)
+
         try:
-            _run(self._start().close(timeout))
+            try:
+                self._run(process.with_children(close()), timeout)
+            except Stuck as error:
+                raise_together([one.undelivered(math.inf, str(error)) for one in list(started._senders)])
+        except Undelivered:
+            for reporter in self._reporters():
+                reporter._sender.tell_parent_of_raised()
+            raise
         finally:
-            for reporter in [one for one in list(_reporters) if one._client is self]:
-                reporter._forget()
+            for reporter in self._reporters():
+                reporter._forget_if_closed()
+
+    def _reporters(self) -> list[process.ReporterInProcess]:
+        return [one for one in list(process.reporters.values()) if one._client is self]
 
 
 class JobHandle:
@@ -168,25 +153,25 @@ class JobHandle:
         return self._client._start().job(self.id)
 
     def status(self, wait: float = 0) -> Job:
-        return _run(self._handle().status(wait))
+        return self._client._run(self._handle().status(wait))
 
     def wait(self, timeout: float | None = None) -> Job:
-        return _run(self._handle().wait(timeout))
+        return self._client._run(self._handle().wait(timeout), math.inf if timeout is None else timeout)
 
     def result(self, timeout: float | None = None) -> Result:
-        return _run(self._handle().result(timeout))
+        return self._client._run(self._handle().result(timeout), math.inf if timeout is None else timeout)
 
     def close(self, expect: int | Shards | None = None) -> None:
-        _run(self._handle().close(expect))
+        self._client._run(self._handle().close(expect))
 
     def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
-        return _run(self._handle().redo(shards, workers))
+        return self._client._run(self._handle().redo(shards, workers))
 
     def make_void(self, shards: Shards = (), workers: Iterable[str] = ()) -> Redone:
-        return _run(self._handle().make_void(shards, workers))
+        return self._client._run(self._handle().make_void(shards, workers))
 
     def peek(self) -> Peek:
-        return _run(self._handle().peek())
+        return self._client._run(self._handle().peek())
 
     def wanted(self, count: int = limits.MAX_WANTED_SHARDS) -> Iterator[Batch]:
         batches = self._handle().wanted(count)
@@ -194,95 +179,14 @@ class JobHandle:
         async def next_batch() -> Batch | None:
             return await anext(batches, None)
 
-        while batch := _run(next_batch()):
+        while batch := self._client._run(next_batch()):
             yield batch
 
     def explain(self, shard: int) -> Explanation:
-        return _run(self._handle().explain(shard))
+        return self._client._run(self._handle().explain(shard))
 
     def cancel(self) -> Job:
-        return _run(self._handle().cancel())
+        return self._client._run(self._handle().cancel())
 
     def reports(self) -> ReportList:
-        return _run(self._handle().reports())
-
-
-class Reporter(Reporting, ClosesOnExit):
-    """From `Client.reporter`. One that is left open is flushed when the process exits."""
-
-    def __init__(
-        self,
-        client: Client,
-        worker: str | None,
-        spool: str | os.PathLike[str] | None,
-        wait_for_job_s: float | None,
-        on_receipt: OnReceipt | None,
-        on_records: OnRecords | None,
-    ) -> None:
-        self._client = client
-        self._arguments = (worker, spool, wait_for_job_s, on_receipt, on_records)
-        self._started: Sender | None = None
-        self._start()
-
-    def _start(self) -> Sender:
-        # Unlike atexit, this also runs when a multiprocessing child ends.
-        from multiprocessing.util import Finalize
-
-        with _lock:
-            if self._started is None:
-                self._loop = background().loop
-                self._started = self._client._start()._new_sender(*self._arguments)
-                self._at_exit = Finalize(None, self._close_at_exit, exitpriority=0)
-                _reporters.add(self)
-                if self._started.outbox.added:
-                    self._loop.call_soon_threadsafe(self._started.send_next)
-            return self._started
-
-    @property
-    def _sender(self) -> Sender:  # type: ignore[override]
-        return self._started or self._start()
-
-    def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
-        sender = self._sender
-        if sender.outbox.add(job, records, source):
-            self._loop.call_soon_threadsafe(sender.send_next)
-
-    def _queue_failure(self, job: str, failure: Failure) -> None:
-        sender = self._sender
-        self._loop.call_soon_threadsafe(sender.failures.add, job, failure)
-
-    def flush(self, timeout: float | None = None) -> None:
-        """As `AsyncReporter.flush`."""
-        _run(self._sender.flush(timeout))
-
-    def close(self, timeout: float | None = None) -> None:
-        """As `AsyncReporter.close`."""
-        try:
-            _run(self._sender.close(timeout))
-        finally:
-            self._forget()
-
-    def _forget(self) -> None:
-        self._at_exit.cancel()
-        _reporters.discard(self)
-
-    def _close_at_exit(self) -> None:
-        with suppress(Undelivered):  # which is logged
-            self.close()
-
-
-def _forget_parent() -> None:
-    global _lock
-    _lock = threading.RLock()
-    for client in _clients:
-        keep_untouched(client._started)
-        client._started = None
-    for reporter in _reporters:
-        if reporter._started and reporter._started.outbox.spool:
-            reporter._started.outbox.spool.disown()
-        reporter._started = None
-    _reporters.clear()
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(after_in_child=_forget_parent)
+        return self._client._run(self._handle().reports())

@@ -1,0 +1,154 @@
+"""Lets a process answer for what its forked children report, since a pool ends them without warning.
+
+A child sends its own reports. But first it tells its parent of each, and later that it is done with it. The
+parent sends any that is not done soon, or by its own `flush`. A repeat is harmless.
+
+All children share one socket, on which a datagram arrives whole or not at all.
+"""
+
+import asyncio
+import logging
+import os
+import socket
+from collections import Counter
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from clippool.client.names import job_key
+from clippool.client.records import Source, record_bytes
+
+TAKE_OVER_S = 0.25  # a report that is not done is taken over after one or two of these
+MAX_RECORDS_BYTES = 16 * 2**10  # in one datagram
+BUFFER_BYTES = 2**20
+MAX_STALL_S = 5  # the longest that a child waits for a parent that does not read
+MAX_READS = 10_000  # at a time, which is more than the socket holds
+
+Kind = Literal["taken", "saved", "told"]  # "told": the child's caller has heard that it is not saved
+
+log = logging.getLogger("clippool.reporter")
+
+
+class Owner(NamedTuple):
+    """Who in the parent answers for a report: that reporter while it is open, and otherwise its client."""
+
+    client: int
+    reporter: int | None
+
+
+class _News(msgspec.Struct, array_like=True, gc=False):
+    kind: Kind
+    owner: Owner
+    source: Source | None  # None if `records` is a failure's JSON
+    job: str
+    records: bytes
+
+
+_decode = msgspec.msgpack.Decoder(_News).decode
+
+
+class ToParent:
+    """A child's end, for one reporter."""
+
+    def __init__(self, line: socket.socket, owner: Owner) -> None:
+        self._line, self._owner = line, owner
+        self._stalled = False
+
+    def tell(self, kind: Kind, source: Source | None, job: str, records: bytes) -> None:
+        step = MAX_RECORDS_BYTES - (MAX_RECORDS_BYTES % record_bytes(source.metrics) if source else 0)
+        for at in range(0, len(records), step):
+            news = msgspec.msgpack.encode(_News(kind, self._owner, source, job, records[at : at + step]))
+            try:
+                # Losing other news costs only a repeat, so the sender never waits.
+                self._send(news, may_wait=kind == "taken" and not self._stalled)
+                self._stalled = False
+            except (BlockingIOError, TimeoutError):
+                if kind == "taken" and not self._stalled:
+                    self._stalled = True
+                    log.warning("the parent process is stalled, so it cannot answer for this one's reports")
+            except OSError:  # the parent has ended
+                return
+
+    def _send(self, news: bytes, may_wait: bool) -> None:
+        try:
+            self._line.send(news)
+        except BlockingIOError:
+            if not may_wait:
+                raise
+            with self._line.dup() as patient:
+                patient.settimeout(MAX_STALL_S)
+                patient.send(news)
+
+
+_Open = dict[tuple[Owner, Source | None], Counter[tuple[str, bytes]]]  # only a failure has its job here
+
+
+class Children:
+    """The parent's end. It runs on the event loop."""
+
+    def __init__(
+        self,
+        loop: asyncio.AbstractEventLoop,
+        take_over: Callable[[Owner, Source | None, str, bytes], None],
+        count_saved: Callable[[Owner, int], None],
+    ) -> None:
+        self._loop, self._take_over, self._count_saved = loop, take_over, count_saved
+        self._reading, self.line = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
+        for end, option in (self._reading, socket.SO_RCVBUF), (self.line, socket.SO_SNDBUF):
+            end.setblocking(False)
+            with suppress(OSError):
+                end.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+        self._newer: _Open = {}
+        self._older: _Open = {}
+        self._timer: asyncio.TimerHandle | None = None
+        loop.call_soon_threadsafe(loop.add_reader, self._reading.fileno(), self._read)
+
+    def disown(self) -> None:
+        """A child must, or it would never learn that its parent has ended."""
+        os.close(self._reading.detach())
+
+    def take_over_all(self) -> None:
+        self._read()
+        self._age()
+        self._age()
+
+    def _read(self) -> None:
+        with suppress(BlockingIOError):
+            for _ in range(MAX_READS):
+                self._note(_decode(self._reading.recv(4 * MAX_RECORDS_BYTES)))
+        if self._newer and not self._timer:
+            self._timer = self._loop.call_later(TAKE_OVER_S, self._tick)
+
+    def _note(self, news: _News) -> None:
+        group, items = (news.owner, news.source), [(news.job, news.records)]
+        if news.source:
+            size = record_bytes(news.source.metrics)
+            items = [("", news.records[at : at + size]) for at in range(0, len(news.records), size)]
+        if news.kind == "taken":
+            if news.job:
+                job_key(news.job)  # so that an error can name it
+            self._newer.setdefault(group, Counter()).update(items)
+            return
+        done, counters = 0, [age[group] for age in (self._older, self._newer) if group in age]
+        for item in items:
+            if counter := next((one for one in counters if one[item]), None):
+                counter[item] -= 1
+                done += 1
+        if done and news.source and news.kind == "saved":
+            self._count_saved(news.owner, done)
+
+    def _tick(self) -> None:
+        self._read()
+        self._age()
+        self._timer = self._loop.call_later(TAKE_OVER_S, self._tick) if self._older else None
+
+    def _age(self) -> None:
+        due, self._older, self._newer = self._older, self._newer, {}
+        for (owner, source), items in due.items():
+            if source is None:
+                for job, failure in items.elements():
+                    self._take_over(owner, None, job, failure)
+            elif records := b"".join(record for _, record in items.elements()):
+                self._take_over(owner, source, "", records)

@@ -1,0 +1,158 @@
+"""A spool gives up a record only once it is saved or stored elsewhere, and never holds reports up."""
+
+import asyncio
+import fcntl
+import os
+import signal
+import sys
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+from clippool import AsyncClient, Undelivered
+from clippool.client import outbox, sender, spool
+from clippool.client.records import Source
+from clippool.client.segments import MAGIC, pack_entry
+from clippool.model.report import packed
+from clippool.model.rows import REPORT
+from clippool.model.spec import key_of
+from tests.client.fake_node import TOKEN, on_fakes, rows_in, until
+from tests.client.test_reporter import report, resend, run_python
+
+
+def leave_segments(folder, count):
+    for shard in range(count):
+        record = packed(1).pack(key_of("j"), shard, 0, 0, 0, 0, 0.5, 10, 20)
+        (folder / f"{shard}.spool").write_bytes(MAGIC + pack_entry(Source("w", ()), "j", record))
+
+
+async def verb(node, *arguments):
+    env = os.environ | {"CLIPPOOL_URL": node.url, "CLIPPOOL_TOKEN": TOKEN}
+    command = [sys.executable, "-m", "clippool", "resend", *map(str, arguments)]
+    process = await asyncio.create_subprocess_exec(*command, env=env, stdout=-1, stderr=-2)
+    said = (await process.communicate())[0].decode()
+    return process.returncode, said
+
+
+async def refuse(node, folder, job, code):
+    node.refuse = {0: code}
+    with suppress(Undelivered):
+        async with AsyncClient(node.url, TOKEN) as client:
+            client.reporter(spool=folder, wait_for_job_s=0).report(job, 0, 0.5, 10, 20, generation=2)
+    node.refuse, node.batches = {}, []
+
+
+@on_fakes(1)
+async def test_a_rerun_to_a_misspelt_id_keeps_its_generation(nodes, tmp_path):
+    await refuse(nodes[0], tmp_path, "wrong", "unknown_job")
+    assert await verb(nodes[0], tmp_path, "--to", "right") == (0, "Saved 1 report.\n")
+    assert rows_in(nodes[0].batches[0])[0][:4] == (key_of("right"), 0, 0, 2)
+
+
+@on_fakes(1)
+async def test_a_void_report_is_kept_and_moves_only_with_a_generation(nodes, tmp_path):
+    await refuse(nodes[0], tmp_path, "j", "void")
+    code, said = await verb(nodes[0], tmp_path, "--to", "other")
+    assert (code, "made void" in said, nodes[0].batches) == (1, True, [])
+    assert await verb(nodes[0], tmp_path, "--generation", 3) == (0, "Saved 1 report.\n")
+    assert rows_in(nodes[0].batches[0])[0][:4] == (key_of("j"), 0, 0, 3)
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize(("data", "why"), [(b"clippool spool 9\n?", "version"), (MAGIC + b"torn", "torn")])
+@on_fakes(1)
+async def test_resend_says_what_it_leaves(nodes, tmp_path, data, why):
+    (tmp_path / "a.spool").write_bytes(data)
+    code, said = await verb(nodes[0], tmp_path)
+    assert code == 1 and why in said
+
+
+@on_fakes(1)
+async def test_a_spool_larger_than_a_reporters_memory_is_sent_whole(nodes, tmp_path, monkeypatch):
+    monkeypatch.setattr(outbox, "_MAX_PENDING_BYTES", 500)
+    leave_segments(tmp_path, 50)
+    assert await resend(nodes[0], tmp_path) == list(range(50))
+
+
+LIMITED = """
+import resource, sys, clippool
+resource.setrlimit(getattr(resource, sys.argv[3]), (int(sys.argv[4]),) * 2)
+with clippool.Client(sys.argv[1], "secret") as client, client.reporter(spool=sys.argv[2]) as reporter:
+    reporter.report("j", 300, 0.5, 10, 20)
+    reporter.resend()
+"""
+
+
+@pytest.mark.parametrize("limit", [("RLIMIT_NOFILE", 128), ("RLIMIT_FSIZE", 0)])
+@on_fakes(1)
+async def test_neither_many_files_nor_a_full_disk_keep_reports_in(nodes, tmp_path, limit):
+    await refuse(nodes[0], tmp_path, "j", "closed")
+    leave_segments(tmp_path, 300)
+    assert (await run_python(LIMITED, nodes[0].url, tmp_path, *limit)).returncode == 0
+    assert sorted(nodes[0].shards) == [0, *range(301)]
+    assert not list(tmp_path.iterdir())
+
+
+@on_fakes(1)
+async def test_a_locked_file_of_refused_reports_holds_nothing_up(nodes, tmp_path):
+    await refuse(nodes[0], tmp_path, "j", "closed")
+    nodes[0].refuse = {300: "closed"}
+    with next(tmp_path.iterdir()).open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        program = "import signal; signal.alarm(20)" + LIMITED.replace("reporter.resend()", "")
+        assert (await run_python(program, nodes[0].url, tmp_path, "RLIMIT_CORE", 0)).returncode == 0
+    nodes[0].refuse = {}
+    assert await verb(nodes[0], tmp_path, "--to", "new") == (0, "Saved 2 reports.\n")
+
+
+ORPHANING = """
+import asyncio, os, sys, time, clippool
+async def main():
+    clippool.AsyncClient(sys.argv[1], "secret").reporter(spool=sys.argv[2]).report("j", 7, 0.5, 10, 20)
+    started, writing = os.pipe()
+    if not (child := os.fork()):
+        os.close(1), os.close(2), os.close(writing), time.sleep(60), os._exit(0)
+    os.close(writing), os.read(started, 1)
+    print(child, flush=True)
+    os._exit(0)
+asyncio.run(main())
+"""
+
+
+@on_fakes(1)
+async def test_an_orphan_keeps_no_lock_of_an_async_reporter(nodes, tmp_path):
+    orphan = int((await run_python(ORPHANING, nodes[0].url, tmp_path)).stdout)
+    try:
+        assert await resend(nodes[0], tmp_path) == [7]
+    finally:
+        os.kill(orphan, signal.SIGKILL)
+
+
+@on_fakes(1)
+async def test_a_stuck_report_keeps_only_itself_on_disk(nodes, tmp_path, monkeypatch):
+    monkeypatch.setattr(spool, "MAX_SEGMENT_BYTES", 1000)
+    nodes[0].refuse = {7: "unavailable"}
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        report(reporter := client.reporter(spool=tmp_path), 7)
+        for _ in range(40):
+            reporter.report_rows(np.zeros(20, REPORT))
+            await until(lambda: reporter.pending == 1)
+        assert len(list(tmp_path.iterdir())) < 10
+        with pytest.raises(Undelivered):
+            await reporter.close(0)
+    nodes[0].refuse = {}
+    assert 7 in await resend(nodes[0], tmp_path)
+
+
+@on_fakes(1)
+async def test_a_report_that_stays_unsaved_is_synced_before_close(nodes, tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(sender, "SYNC_GAP_S", 0.01, raising=False)
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.fstat(fd).st_ino))
+    nodes[0].refuse = {0: "unavailable"}
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        report(client.reporter(spool=tmp_path), 0)
+        (segment,) = tmp_path.iterdir()
+        await until(lambda: segment.stat().st_ino in synced)
+        nodes[0].refuse = {}
