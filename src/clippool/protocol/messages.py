@@ -83,6 +83,7 @@ class AddNote(Message, tag=4):
     version: int
     key: int
     note: Note
+    names_generation: bool = False  # else, as before release 0.6.0, the note is of the receiver's generation
 
 
 # Registers. A job's `step` is the number of decisions that it has had.
@@ -275,6 +276,7 @@ class Pull(Message, tag=23):
     """
 
     jobs: list[tuple[int, int, bytes]]
+    hints: dict[int, bytes] = {}  # by key, as in `Prepare`
 
 
 class Recover(Message, tag=24):
@@ -339,7 +341,7 @@ class Extension(Message, tag=29):
 
 
 class Done(Message, tag=30):
-    pass
+    generation: int = 0  # for `AddNote`: the job's
 
 
 class Nothing(Message, tag=31):
