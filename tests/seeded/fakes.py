@@ -133,7 +133,7 @@ class Log:
         self.segment = max(disk.segments, default=0) + 1
         self.oldest_segment = min(disk.segments, default=1)
         self.backlog_bytes = 0
-        self.problem = None
+        self.problem, self.knows_its_end = None, True
         self._records, self._callbacks, self._in_flight = [], [], None
 
     def replay(self):

@@ -43,7 +43,7 @@ def test_what_was_put_is_there_after_a_restart(tmp_path):
     asyncio.run(run())
 
 
-def test_the_first_late_report_of_a_shard_stays():
+def test_every_late_report_of_a_shard_stays_in_the_order_in_which_they_came():
     async def run():
         archive, key = MemoryArchive(), key_of(0)
         await fill(archive, [0, 1])
@@ -51,10 +51,8 @@ def test_the_first_late_report_of_a_shard_stays():
         await archive.put_late([LateRows.of(key, 2000, first)])
         await archive.put_late([LateRows.of(key, 2000, second), LateRows.of(key, 2000, reports_of(3, [6]))])
         late = await MemoryArchive(archive.disk).late(key)
-        assert (
-            late.rows
-            == np.array([*second.array[:1], first.array[0], second.array[2], first.array[1]]).tobytes()
-        )
+        rivals = second.array[0], reports_of(3, [6]).array[0], first.array[0], second.array[1]
+        assert late.rows == np.array([*rivals, second.array[2], first.array[1]]).tobytes()
         assert set(late.names) == set(late.array["worker"].tolist())
         assert await archive.late(key_of(1)) is None
 
@@ -157,7 +155,11 @@ async def check_nothing_wrong(archive):
         except Unreadable:
             assert key in archive.corrupt_keys()
         assert await archive.counted(key) in (reports, None)
-        assert await archive.late(key) in (reports_of(number, [9]), None)
+        try:
+            late = await archive.late(key)
+            assert late == reports_of(number, [9]) or (late is None and archive.doubts_late)
+        except Unreadable:
+            assert archive.doubts_late
     jobs, unreadable = await archive.search(Search(9, text="job"))
     assert len(jobs) + len(unreadable) == 3 or not archive.intact
     assert set(unreadable) <= set(archive.corrupt_keys())
@@ -291,7 +293,7 @@ def test_late_reports_that_trickle_in_are_read_once_and_replicas_come_to_agree()
         for shard in [*range(150), 3, 4]:
             await one.put_late([LateRows.of(key, 2000, reports_of(shard, [shard]))])
         one = MemoryArchive(one.disk)
-        await one.put_late([LateRows.of(key, 2000, reports_of(99, [5]))])
+        await one.put_late([LateRows.of(key, 2000, reports_of(5, [5]))])
         await other.put_late(
             [LateRows.of(key, 2000, reports_of(shard, [shard])) for shard in reversed(range(150))]
         )

@@ -268,6 +268,10 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
         raise ClippoolError(
             f"the cluster has other jobs by these ids, and kept its own: {some(summary.conflicting)}"
         )
+    if summary.without_late:
+        raise ClippoolError(
+            f"too few replicas could give the late reports of these jobs: {some(summary.without_late)}"
+        )
     if summary.without_reports:
         raise ClippoolError(
             f"these jobs have a result but no counted reports: {some(summary.without_reports)}"

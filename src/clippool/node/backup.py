@@ -1,11 +1,12 @@
 """Backs closed jobs up into one file, and restores them into any running cluster.
 
 A closed job never changes, so a backup needs no pause and no snapshot. It takes the jobs of a majority of
-each partition's replicas. Open jobs are left out: their reports are still arriving.
+each partition's replicas, and merges their late reports. Open jobs are left out.
 """
 
 import asyncio
 import time
+from array import array
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import suppress
@@ -20,6 +21,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.spec import key_of
 from clippool.node import backup_file, backup_ledger
 from clippool.node.backup_file import Writer
+from clippool.node.backup_late import LateCopies
 from clippool.node.operations import Operator
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap
@@ -42,6 +44,7 @@ class Summary(msgspec.Struct):
     open: list[str] = []  # in a backup: left out, as they had not closed
     without_reports: list[str] = []  # their reports had not expired, yet no good copy was found
     conflicting: list[str] = []  # in a restore: left alone, as the cluster has another job by that id
+    without_late: list[str] = []  # in a backup: too few replicas could give their late reports
     damaged: int = 0  # jobs of which no good copy was found
 
 
@@ -52,9 +55,12 @@ async def _cluster(operator: Operator) -> tuple[dict[str, Home], PartitionMap]:
     return homes, partition_map
 
 
+def _has_expired(operator: Operator, closed: Closed) -> bool:
+    return closed.closed_ms / 1000 < time.time() - operator.config.settings.tuning.keep_reports_s
+
+
 def _lacks_reports(operator: Operator, closed: Closed, packed: PackedJob) -> bool:
-    expired_before_s = time.time() - operator.config.settings.tuning.keep_reports_s
-    return not packed.counted and closed.digest != NO_REPORTS and closed.closed_ms / 1000 >= expired_before_s
+    return not packed.counted and closed.digest != NO_REPORTS and not _has_expired(operator, closed)
 
 
 def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
@@ -75,6 +81,8 @@ class _Backup:
         self._seen: Keys = np.zeros(0, np.uint64)
         self._incomplete: set[int] = set()  # the copies so far were bad, or had no reports
         self._open: dict[int, str] = {}
+        self._written = array("Q")  # the key of each row of the file
+        self._late = LateCopies()
 
     async def run(self) -> Summary:
         copied: dict[str, set[int]] = {}  # by reducer, the partitions that were copied from it
@@ -93,15 +101,48 @@ class _Backup:
                 ):
                     continue
                 try:
-                    copied[name] = copied.get(name, set()) | await self._copy_from(home)
+                    copied[name] = copied.get(name, set()) | await self._copy_from(name, home)
                 except Unavailable as error:
                     trouble = str(error)
             if give_up_at and time.monotonic() > give_up_at:
                 raise Unavailable(f"too few replicas of {len(short)} partitions can answer: {trouble}")
             give_up_at = give_up_at or time.monotonic() + RESTART_TIMEOUT_S
-        return await self._finish([homes[name] for name in copied if name in homes])
+        summary = await self._finish([homes[name] for name in copied if name in homes])
+        summary.without_late = await self._copy_late(homes, partition_map)
+        return summary
 
-    async def _copy_from(self, home: Home) -> set[int]:
+    def _add(self, jobs: dict[int, PackedJob]) -> None:
+        self._writer.add(list(jobs.values()))
+        self._written.extend(jobs)
+
+    async def _copy_late(self, homes: dict[str, Home], partition_map: PartitionMap) -> list[str]:
+        """Merge in what each replica has beyond the first. Returns the jobs for which too few could."""
+        written = np.frombuffer(self._written, np.uint64)
+        order = written.argsort()
+        ascending = written.take(order)
+        for name in self._late.reducers() if len(written) else ():
+            keys = self._late.wanted_from(name, ascending)
+            with suppress(Unavailable):
+                while len(keys) and name in homes:
+                    page = await self._fetch(homes[name], keys[:PAGE_JOBS].tolist())
+                    numbers = order.take(ascending.searchsorted(keys[: len(page)])) + 1
+                    for number, job in zip(numbers.tolist(), page.values(), strict=True):
+                        if job and job.late:
+                            self._writer.add_late(number, job.late)
+                    self._note_late(name, _checked(page))
+                    keys = keys[len(page) :]
+        numbers = order.take(self._late.are_short(ascending, partition_map).nonzero()[0]) + 1
+        results = map(self._writer.closed, numbers.tolist())
+        return [closed.summary.id for closed in results if not _has_expired(self._operator, closed)]
+
+    def _note_late(self, name: str, jobs: dict[int, CheckedJob | None]) -> None:
+        for key, job in jobs.items():
+            if job and (
+                job.packed.late or self._late.may_have_none(name) or _has_expired(self._operator, job.closed)
+            ):
+                self._late.note_copied(name, key)
+
+    async def _copy_from(self, name: str, home: Home) -> set[int]:
         pages: list[Listing] = []
         while not pages or pages[-1].keys:
             start = int.from_bytes(pages[-1].keys[-8:], "little") + 1 if pages else 0
@@ -111,6 +152,8 @@ class _Backup:
         self._open |= pages[0].open
         keys = np.frombuffer(b"".join(page.keys for page in pages), np.uint64)
         places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
+        voting = set(pages[0].partitions).intersection(*(page.partitions for page in pages))
+        self._late.note_listing(name, keys, pages, voting)
         is_new = ~np.isin(keys, self._seen, assume_unique=True)
         keys, done = keys[is_new][places[is_new].argsort()], 0
         fetching = asyncio.create_task(self._fetch(home, keys[:PAGE_JOBS].tolist()))
@@ -121,13 +164,14 @@ class _Backup:
                 fetching = asyncio.create_task(self._fetch(home, after.tolist()))
                 page = await asyncio.to_thread(_checked, jobs)
                 whole = {k: s.packed for k, s in page.items() if s and not _lacks_reports(self._operator, *s)}
-                self._writer.add(list(whole.values()))
+                self._add(whole)
+                self._note_late(name, {key: page[key] for key in whole})
                 self._incomplete |= page.keys() - whole.keys()
                 done += len(page)
         finally:
             fetching.cancel()
             self._seen = np.sort(np.append(self._seen, keys[:done]))
-        return set(pages[0].partitions).intersection(*(page.partitions for page in pages))
+        return voting
 
     async def _fetch(self, home: Home, keys: list[int]) -> dict[int, PackedJob | None]:
         """Export these jobs from one reducer. It may return only the first few."""
@@ -142,7 +186,7 @@ class _Backup:
         for at in range(0, len(incomplete), PAGE_JOBS):
             best = await self._best_copies(homes, incomplete[at : at + PAGE_JOBS])
             found = [saved for saved in best.values() if saved]
-            self._writer.add([saved.packed for saved in found])
+            self._add({key: saved.packed for key, saved in best.items() if saved})
             summary.damaged += len(best) - len(found)
             summary.without_reports += [
                 s.closed.summary.id for s in found if _lacks_reports(self._operator, *s)

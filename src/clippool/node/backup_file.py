@@ -17,12 +17,16 @@ from clippool.migration.values import OldClosed, load, sound_reports
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
 from clippool.model.spec import key_of
+from clippool.protocol.late import ranked
+from clippool.protocol.values import Closed
 from clippool.storage.encoding import (
     CheckedJob,
     PackedJob,
     checked,
     pack_closed,
     pack_reports,
+    unpack_closed,
+    unpack_reports,
 )
 from clippool.storage.folder import either_copy, twice, verified, with_checksum
 
@@ -65,6 +69,22 @@ class Writer:
         rows = [(number, *_row(number, job)) for number, job in enumerate(jobs, first)]
         self._db.executemany("INSERT INTO jobs VALUES (?, ?, ?, ?)", rows)
         self.header.jobs += len(rows)
+
+    def closed(self, number: int) -> Closed:
+        return unpack_closed(self._read_back(number, "closed"))
+
+    def _read_back(self, number: int, column: str) -> bytes:
+        [[stored]] = self._db.execute(f"SELECT {column} FROM jobs WHERE number = ?", [number])
+        if (data := verified(stored)) is None:
+            raise Invalid("the backup does not read back as it was written")
+        return data[_PLACE.size :]
+
+    def add_late(self, number: int, late: bytes) -> None:
+        """Merge these late reports into those of the job that was added as that row."""
+        if (held := self._read_back(number, "late")) != late:
+            both = ranked([unpack_reports(one) for one in (held, late) if one])
+            stored = _row(number, PackedJob(b"", None, pack_reports(both, with_stamps=True)))[-1]
+            self._db.execute("UPDATE jobs SET late = ? WHERE number = ?", [stored, number])
 
 
 @contextlib.contextmanager

@@ -80,7 +80,7 @@ def _take_late(replica: Replica, frame: Append, places: list[int]) -> tuple[list
     kind = kind_of(frame.metrics, frame.assigned)
     details, jobs, closed_ms, rows = replica.state.outlines.take_late(frame, places, kind, replica.epochs)
     if rows:
-        _keep_late(replica, jobs, closed_ms, rows, len(frame.metrics) or 1)
+        _keep_late(replica, frame, jobs, closed_ms, rows, len(frame.metrics) or 1)
     return details, len(jobs) // 8
 
 
@@ -109,10 +109,8 @@ def _carry_out(
         if is_open:
             conflicting += _merge_widened(replica, frame, places, metrics, now)
         else:
-            wide = _widened(take_rows(frame, places), frame.metrics, metrics)
-            keys = wide["job"].tobytes()
-            wide["job"] = np.frombuffer(frame.workers, np.uint64).take(places)
-            _keep_late(replica, keys, times, wide.tobytes(), len(metrics) or 1)
+            keys, wide = _as_kept(frame, places, metrics)
+            _keep_late(replica, frame, keys, times, wide.tobytes(), len(metrics) or 1)
     if numbers is None:
         return votes, details
     return np.array(votes).take(numbers).tolist(), np.array(details, object).take(numbers).tolist()
@@ -150,11 +148,22 @@ def _merge_widened(
     return [int(places[at]) for at in differing]
 
 
-def _keep_late(replica: Replica, jobs: bytes, closed_ms: bytes, rows: bytes, metrics: int) -> None:
+def _as_kept(frame: Append, places: Places, metrics: tuple[str, ...]) -> tuple[bytes, Rows]:
+    """The keys of these rows' jobs, and the rows with their workers' keys in place of those."""
+    wide = _widened(take_rows(frame, places), frame.metrics, metrics)
+    keys = wide["job"].tobytes()
+    wide["job"] = np.frombuffer(frame.workers, np.uint64).take(places)
+    return keys, wide
+
+
+def _keep_late(
+    replica: Replica, frame: Append, jobs: bytes, closed_ms: bytes, rows: bytes, metrics: int
+) -> None:
     """A kept row has its worker's key in place of its job's."""
     workers, names = memoryview(rows).cast("Q")[:: len(rows) // len(jobs)], replica.state.names.by_key
     keys = set(workers) if len(workers) < FEW_ROWS else distinct(np.asarray(workers)).tolist()
-    replica.keep_late(LateRows(jobs, closed_ms, rows, {key: names[key] for key in keys}, metrics))
+    stamps = frame.stamp.to_bytes(8, "little") * (len(jobs) // 8)
+    replica.keep_late(LateRows(jobs, closed_ms, rows, {key: names[key] for key in keys}, metrics, stamps))
 
 
 def _widened(rows: Rows, given: tuple[str, ...], names: tuple[str, ...]) -> Rows:

@@ -1,4 +1,7 @@
-"""Reports that arrived after their job closed. They are kept as they came, and sorted when read."""
+"""Reports that arrived after their job closed. They are kept as they came, and sorted when read.
+
+Every rival for a shard is kept, since which one counts depends on the job that takes them over.
+"""
 
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
@@ -8,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
-from clippool.protocol.values import Reports, row_dtype
+from clippool.protocol.values import CONFLICTING, Reports, row_dtype
 
 LateOfJob = tuple[int, int, Reports]  # a job's key, when it closed, and reports
 
@@ -21,12 +24,13 @@ class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
     rows: bytes  # as `row_dtype(metrics)`
     names: dict[int, str]  # of at least its workers
     metrics: int
+    stamps: bytes = b""  # of each row, as uint64. Releases before 0.6 kept none
 
     @classmethod
     def of(cls, key: int, closed_ms: int, reports: Reports) -> "LateRows":
         count = len(reports.array)
         jobs, times = key.to_bytes(8, "little") * count, closed_ms.to_bytes(8, "little") * count
-        return cls(jobs, times, reports.rows, reports.names, reports.metrics)
+        return cls(jobs, times, reports.rows, reports.names, reports.metrics, reports.stamps)
 
 
 class Grouped:
@@ -37,6 +41,7 @@ class Grouped:
         order = jobs.argsort(kind="stable") if wanted is None else (jobs == np.uint64(wanted)).nonzero()[0]
         jobs, self.metrics = jobs.take(order), batches[0].metrics
         self.rows = _taken(b"".join([one.rows for one in batches]), order, self.metrics)
+        self.stamps = _stamps(batches).take(order)
         self.starts = np.append(True, jobs[1:] != jobs[:-1])[: len(jobs)].nonzero()[0]  # of each job's rows
         self.keys = jobs.take(self.starts)
         times = np.frombuffer(b"".join([one.closed_ms for one in batches]), np.uint64)
@@ -44,6 +49,10 @@ class Grouped:
         self.names: dict[int, str] = {}
         for one in batches:
             self.names |= one.names
+
+    def reports(self, start: int, end: int) -> Reports:
+        rows, stamps = self.rows[start:end].tobytes(), self.stamps[start:end].tobytes()
+        return Reports(rows, self.names, self.metrics, stamps)
 
     def spans(self) -> Iterable[tuple[int, int]]:
         return pairwise([*self.starts.tolist(), len(self.rows)])
@@ -62,7 +71,7 @@ def by_job(batches: Iterable[LateRows], wanted: int | None = None) -> list[LateO
         (
             key,
             closed_ms,
-            first_by_shard([Reports(group.rows[start:end].tobytes(), group.names, group.metrics)]),
+            ranked([group.reports(start, end)]),
         )
         for group in grouped(batches, wanted)
         for key, closed_ms, (start, end) in zip(
@@ -71,15 +80,31 @@ def by_job(batches: Iterable[LateRows], wanted: int | None = None) -> list[LateO
     ]
 
 
-def first_by_shard(parts: Sequence[Reports]) -> Reports:
-    """The first row for each shard, from one job's rows in any order."""
-    packed, metrics = b"".join([part.rows for part in parts]), parts[0].metrics
+def ranked(parts: Sequence[Reports]) -> Reports:
+    """One job's late rows without exact repeats: by shard, then the lowest attempt, then the earliest."""
+    if not (parts := [part for part in parts if part.rows]):
+        return Reports()
+    packed, metrics, stamps = b"".join([part.rows for part in parts]), parts[0].metrics, _stamps(parts)
     rows = np.frombuffer(packed, row_dtype(metrics))
     if len(rows) > 1:
-        rows = _taken(packed, np.unique(rows["shard"], return_index=True)[1], metrics)
+        order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), rows["shard"]))
+        shards = rows["shard"].take(order)
+        if (is_next_alike := shards[1:] == shards[:-1]).any():
+            is_kept = ~(np.append(is_next_alike, False) | np.append(False, is_next_alike))
+            contested = (~is_kept).nonzero()[0]
+            whole = _taken(packed, order.take(contested), metrics).view((np.void, rows.itemsize))
+            is_kept[contested.take(np.unique(whole, return_index=True)[1])] = True
+            order = order.compress(is_kept)
+        rows, stamps = _taken(packed, order, metrics), stamps.take(order)
     workers = set(rows["worker"].tolist())
     names = {worker: part.names[worker] for part in parts for worker in part.names.keys() & workers}
-    return Reports(rows.tobytes(), names, metrics)
+    return Reports(rows.tobytes(), names, metrics, stamps.tobytes() if stamps.any() else b"")
+
+
+def _stamps(parts: Sequence[Reports | LateRows]) -> NDArray[np.uint64]:
+    """Rows with no stamps count as the earliest."""
+    stamps = [one.stamps or bytes(len(one.rows) // row_dtype(one.metrics).itemsize * 8) for one in parts]
+    return np.frombuffer(b"".join(stamps), np.uint64)
 
 
 def _taken(packed: bytes, places: NDArray[np.intp], metrics: int) -> Rows:

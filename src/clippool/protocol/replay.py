@@ -5,6 +5,7 @@ on.
 """
 
 from collections.abc import Callable, Iterable
+from functools import cache
 
 from clippool.protocol.intake import merge_frame
 from clippool.protocol.job import JobReplica
@@ -36,19 +37,23 @@ def replay(
 ) -> tuple[DiskHistory, set[int]]:
     """Returns the latest disk history, and the keys of the jobs that could not be rebuilt.
 
-    `has_reports` says whether the archive has a job's counted reports. Repair copies a result without them,
-    so the log may hold this replica's only copy.
+    `has_reports` says whether the archive can read a job's counted reports. If not, the log may hold their
+    only copy.
     """
-    history, misfits, results = DiskHistory(), set[int](), dict[int, Closed]()
+    history, misfits = DiskHistory(), set[int]()
+    bare: dict[int, Closed | None] = {}  # the archive's jobs that lack reports, with the results it can read
 
+    @cache
     def is_archived(key: int) -> bool:
         try:
-            closed = state.closed(key)
+            if not (closed := state.closed(key)):
+                return False
         except Unreadable:  # the archive has a damaged copy, which repair will replace
+            closed = None
+        if (closed and closed.digest == NO_REPORTS) or has_reports(key):
             return True
-        if closed and closed.digest != NO_REPORTS and not has_reports(key):
-            results[key] = closed
-        return bool(closed) and key not in results
+        bare[key] = closed
+        return False
 
     for record in records:
         match record:
@@ -69,15 +74,18 @@ def replay(
             case Checkpoint():
                 history = record.history
             case _:
-                if not is_archived(record.key) and not _apply(state, record, now):
+                is_closed = record.key in state.unarchived or is_archived(record.key)
+                if not is_closed and not _apply(state, record, now):
                     misfits.add(record.key)
                 # A whole copy replaces any earlier records that are gone.
                 elif isinstance(record, Copy) and record.register:
                     misfits.discard(record.key)
-    for key, closed in results.items():
-        if key in state.jobs:
+    for key, closed in bare.items():
+        if key in state.jobs and closed:
             state.decide(Decide(key, 0, closed), now)
-    return history, misfits - results.keys()
+        elif key in state.jobs:
+            state.set_aside(state.jobs[key])
+    return history, misfits - bare.keys()
 
 
 def _apply(state: State, record: AddNote | Prepare | Accept | Decide | Copy, now: float) -> bool:

@@ -9,6 +9,13 @@ from clippool.protocol.values import CONFLICTING
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
 
+def differ(ones: Cells, others: Cells) -> NDArray[np.bool_]:
+    """For each pair of reports, whether they conflict."""
+    differs: NDArray[np.bool_] = (ones["values"] != others["values"]).any(axis=(1, 2))
+    differs |= ones["unscored"] != others["unscored"]
+    return differs
+
+
 def resolve(held: Cells, dtype: np.dtype[np.void], duplicates: Cells, bases: NDArray[np.int64] | int) -> None:
     """Keep the winning report of each duplicated shard. `bases` is where each one's table starts."""
     wanted = duplicates.view(dtype)["row"]["shard"].astype(np.int64) + bases
@@ -23,7 +30,6 @@ def resolve(held: Cells, dtype: np.dtype[np.void], duplicates: Cells, bases: NDA
     rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)
     winners = cells.take(starts)
     beaten_by = winners.take(contested.searchsorted(places)).view(dtype)["row"]
-    differs = (rows["values"] != beaten_by["values"]).any(axis=(1, 2)) | (rows["attempt"] >= CONFLICTING)
-    differs |= rows["unscored"] != beaten_by["unscored"]
+    differs = differ(rows, beaten_by) | (rows["attempt"] >= CONFLICTING)
     winners.view(dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
     held[contested] = winners

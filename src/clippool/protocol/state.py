@@ -3,7 +3,9 @@
 import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable
+from contextlib import suppress
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,7 +20,7 @@ from clippool.protocol.names import Names
 from clippool.protocol.outlines import Outlines
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.tables import Table, Tables, gate_dtype
-from clippool.protocol.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports
+from clippool.protocol.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports, Unreadable
 from clippool.protocol.work import LARGE_CELLS, OPENING_WORK, cells_of, work_of
 
 MAX_CACHED_BYTES = 8 * 2**20  # of closed jobs' JSON, which takes about three times that once decoded
@@ -59,6 +61,13 @@ class Unarchived:
         self.closed, self.reports, self.segment = closed, reports, segment
 
 
+class SetAside(NamedTuple):
+    """What the log has of a closed job whose archived result cannot be read. That will say which count."""
+
+    candidates: list[Reports]
+    segment: float
+
+
 class State:
     """`lookup` is the archive's, and may raise `Unreadable`."""
 
@@ -67,6 +76,7 @@ class State:
         self.tables: dict[int, Tables] = {}  # by their number of metrics
         self.names, self.disturbance = Names(), Disturbance()
         self.unarchived: dict[int, Unarchived] = {}
+        self._set_aside: dict[int, SetAside] = {}
         self.late: list[LateRows] = []  # also not archived yet
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
@@ -176,6 +186,23 @@ class State:
             for part in reports.slices():
                 table.merge(part, now)
 
+    def set_aside(self, job: JobReplica) -> None:
+        candidates = [one.reports for one in (job.register.accepted, job.register.submitted) if one]
+        if job.entry:
+            candidates.append(job.table.snapshot(self.names)[0])
+        self._set_aside[job.key] = SetAside(candidates, job.segment)
+        self.drop(job)
+
+    def take_up_mended(self) -> None:
+        """Queue for the archive the reports that were set aside, of the results that it can now read."""
+        for key, (candidates, segment) in list(self._set_aside.items()):
+            with suppress(Unreadable):
+                closed = self._lookup(key)
+                del self._set_aside[key]
+                for reports in candidates:
+                    if closed and reports.digest() == closed.digest:
+                        self.unarchived[key] = Unarchived(closed, reports, segment)
+
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]
         if job.entry:
@@ -231,5 +258,7 @@ class State:
         self.outlines = Outlines(self.closed, _closed_gate)
 
     def oldest_needed_segment(self) -> float:
-        held = (one.segment for some in (self.jobs, self.unarchived) for one in some.values())
+        held = (
+            one.segment for some in (self.jobs, self.unarchived, self._set_aside) for one in some.values()
+        )
         return min(self.segment, self.late_segment, *held)

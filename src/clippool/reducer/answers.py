@@ -7,12 +7,11 @@ from contextlib import suppress
 from clippool.model.codec import to_json
 from clippool.protocol import values
 from clippool.protocol.admission import Admission
-from clippool.protocol.late import by_job
+from clippool.protocol.late import by_job, ranked
 from clippool.protocol.messages import Busy, Decide, Fetch, Fetched, Find, Found, Nothing, Submit, Watch
 from clippool.protocol.outcome import running, summary_of
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.search import matches_closed, matches_open
-from clippool.protocol.tables import merged
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Listed, Reports, Unreadable
 from clippool.reducer.driver import Driver
@@ -95,7 +94,7 @@ class Answers:
                 for reply in submitters.pop(key, ()):
                     reply(Decide(key, 0, value))
 
-    async def _counted(self, key: int) -> Reports | None:
+    async def counted(self, key: int) -> Reports | None:
         """The job's counted reports. A large set is cached briefly, so that all its slices take one read."""
         if (unarchived := self._state.unarchived.get(key)) and unarchived.reports and unarchived.reports.rows:
             return unarchived.reports
@@ -103,7 +102,7 @@ class Answers:
             self._reads[key] = asyncio.ensure_future(self._archive.counted(key))
         read, reports = self._reads[key], None
         try:
-            return (reports := await read)
+            return (reports := await asyncio.shield(read))
         finally:
             if timer := self._read_timers.pop(key, None):
                 timer.cancel()
@@ -122,7 +121,7 @@ class Answers:
             if not fetch.late:
                 if not self._state.closed(key):
                     return None
-                if not (reports := await self._counted(key)):
+                if not (reports := await self.counted(key)):
                     # Until it has recovered, a disk that an operator brings back may still have them.
                     return Fetched(None) if self._replica.votes_on(key, self._replica.map.version) else None
                 end = len(reports.rows) if sender == self._peers.name else fetch.start + values.SLICE_BYTES
@@ -130,11 +129,16 @@ class Answers:
                     reports.rows[fetch.start : end], {} if fetch.start else reports.names, reports.metrics
                 )
                 return Fetched(part, len(reports.rows))
-            if self._replica.votes_on(key, fetch.version):
-                late = [reports for _, _, reports in by_job(self._state.late, key)]
-                stored = await self._archive.late(key)
-                return Fetched(merged([stored, *late] if stored else late))
+            return await self._late(key) if self._replica.votes_on(key, fetch.version) else None
         return None
+
+    async def _late(self, key: int) -> Fetched | None:
+        late = [reports for _, _, reports in by_job(self._state.late, key)]
+        try:
+            answer = Fetched(ranked([await self._archive.late(key) or Reports(), *late]))
+        except Unreadable:
+            return None
+        return None if self._archive.doubts_late else answer
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:
         search, epochs = find.search, self._replica.epochs

@@ -60,6 +60,7 @@ class Archiver:
     async def archive_if_due(self) -> None:
         """Closed jobs wait `GATHER_S`, so that a burst of closes ends first and shares its syncs."""
         state, now = self._state, self._now()
+        state.take_up_mended()
         if not state.unarchived and not state.late:
             self._due_at = math.inf
         elif now >= self._due_at or self._waiting_bytes() > MAX_PUT_BYTES:
@@ -72,6 +73,7 @@ class Archiver:
         """On return, the archive has every job that was closed here when the call began."""
         state = self._state
         async with self._turn:
+            state.take_up_mended()
             late, late_segment = state.late[:], self._log.segment  # their jobs go first
             for keys in self._portions():
                 jobs = [(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys]

@@ -28,6 +28,7 @@ from clippool.storage.repair import AskNews, News, Repair, seal, unseal
 MAX_BEHIND_S = 20 * SLOW_TICK_S  # a healthy reducer has every job that its siblings archived before that
 STALL_S = 2 * SLOW_TICK_S  # the others may have closed jobs without a process that stood still this long
 SWEEP_EVERY_S = 20 * SLOW_TICK_S
+COMPARE_LATE_EVERY_S = 5 * SLOW_TICK_S  # a difference is copied once it has been seen twice
 TRY_AGAIN_S = 2 * SLOW_TICK_S
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
 
@@ -68,6 +69,7 @@ class CatchUp:
         self._cut_off_from: set[str] = set()
         self._sweeps_wanted, self._sweeps_done = 1, 0
         self._sweep_at = -math.inf
+        self._archive.note_expired(self.expired_before_ms())
         archiver.on_bare = self._bare.update
         self._archive.on_corrupt = self._on_corrupt
         peers.handle_extension("repair", self._answer_repair)
@@ -76,14 +78,14 @@ class CatchUp:
     def start(self) -> None:
         self._tasks.every(SLOW_TICK_S, self._follow_all)
         self._tasks.every(SLOW_TICK_S / 2, self._sweep)
-        self._tasks.every(SWEEP_EVERY_S, self._compare_late)
+        self._tasks.every(COMPARE_LATE_EVERY_S, self._compare_late)
 
     # Health
 
     @property
     def lacks_copies(self) -> bool:
         """Whether it lacks closed jobs or their reports, or cannot rule that out."""
-        if self._sweeps_done < self._sweeps_wanted or self._is_just_back():
+        if self._sweeps_done < self._sweeps_wanted or self._archive.doubts_late or self._is_just_back():
             return True
         if any(one.has_missed and self._peers.is_started(name) for name, one in self._followed.items()):
             return True
@@ -94,8 +96,13 @@ class CatchUp:
         """It has the jobs that closed before then, or all of them that any running replica can give."""
         others = {n: self._followed.get(n) or Followed() for n in placement.reducers if n != self._peers.name}
         vouched = sorted((one.vouched_at for one in others.values()), reverse=True)
-        checked = [one.checked_at for name, one in others.items() if self._peers.is_started(name)]
+        checked = [one.checked_at for name, one in others.items() if self._may_be_running(name)]
         return max([math.inf, *vouched][placement.quorum - 1], min(checked, default=math.inf))
+
+    def _may_be_running(self, reducer: str) -> bool:
+        """After a stall, siblings say for a moment that they do not hear this reducer."""
+        peers = self._peers
+        return peers.is_started(reducer) or not (peers.is_live(reducer) or peers.is_lost(reducer))
 
     def _is_just_back(self) -> bool:
         is_stalled = self._now() - self._ticked_at > STALL_S
@@ -162,6 +169,9 @@ class CatchUp:
                 or followed.compared is not shared
             ):
                 await self._take_news(name, followed, shared, with_unarchived=is_in_doubt)
+            if is_in_doubt:
+                await self._archiver.archive_unless_stuck()
+                await self.repair.copy_late(name, [partition for partition, _ in shared])
             await self._copy_bare()
             if doubts == self._doubts:
                 followed.checked_at, followed.has_missed, followed.not_before = checked_at, False, next_at
@@ -248,13 +258,9 @@ class CatchUp:
                 self._sweeps_done, self._sweep_at = wanted, self._now() + SWEEP_EVERY_S
 
     async def _compare_late(self) -> None:
-        """A quorum already holds each late report, so the last copy waits until both ends have time."""
-
-        def idle_holders_of(partition: int) -> list[str]:
-            return [name for name in self._running_holders_of(partition) if not self.pacer.is_busy(name)]
-
-        if not (self.pacer.is_busy(self._replica.name) or self._replica.abstains or self.lacks_copies):
-            await self._slow_repair.copy_lasting_late(idle_holders_of)
+        """Finds the late reports that were missed with no sign of it, such as over one broken link."""
+        if not self._replica.abstains:
+            await self._slow_repair.copy_lasting_late(self._running_holders_of)
 
     # Calls
 

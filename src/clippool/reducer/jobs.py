@@ -22,6 +22,7 @@ from clippool.model.submission import Submission, check_goal
 from clippool.model.takeover import check_rollouts, spec_taking_over
 from clippool.protocol.closing import check_expected
 from clippool.protocol.judging import out_of_range
+from clippool.protocol.late import ranked
 from clippool.protocol.messages import (
     AddNote,
     Busy,
@@ -37,12 +38,12 @@ from clippool.protocol.names import distinct
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State
-from clippool.protocol.tables import merged
 from clippool.protocol.taking_over import taken_over
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
     RETRY_S,
+    SLOW_TICK_S,
     TRANSFER_S_PER_BYTE,
     TRANSFER_S_PER_SHARD,
 )
@@ -340,14 +341,19 @@ class Jobs:
         return replace(first.reports, rows=rows.getvalue())
 
     async def late(self, closed: Closed) -> Reports:
-        """The job's late reports, from a quorum. Each was saved on a quorum before it was refused."""
-        placement = self._quorum.placement(key := key_of(closed.summary.id))
-        fetch = Fetch(key, late=True, version=self._maps.current.version)
-        asked = [self._fetch(name, closed, fetch) for name in placement.reducers if self._peers.is_live(name)]
-        answers = [answer for answer in await asyncio.gather(*asked) if answer]
-        if len(answers) < placement.quorum:
-            raise self._quorum.unavailable(key)
-        return merged([answer.reports for answer in answers if answer.reports]) or Reports()
+        """The job's late reports, `ranked`, from a quorum. Each was saved on one before it was answered."""
+        key = key_of(closed.summary.id)
+        for pause_s in 0, SLOW_TICK_S:  # the first read may be what finds damage, which is soon mended
+            await asyncio.sleep(pause_s)
+            placement = self._quorum.placement(key)
+            fetch = Fetch(key, late=True, version=self._maps.current.version)
+            live = filter(self._peers.is_live, placement.reducers)
+            answers = await asyncio.gather(*(self._fetch(name, closed, fetch) for name in live))
+            whole = [answer.reports or Reports() for answer in answers if answer]
+            if len(whole) >= placement.quorum:
+                distinct_sets = [one for at, one in enumerate(whole) if one not in whole[:at]]
+                return await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
+        raise self._quorum.unavailable(key)
 
     async def _fetch(self, holder: str, closed: Closed, fetch: Fetch) -> Fetched | None:
         timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD

@@ -71,6 +71,7 @@ class Log(Protocol):
     segment: int  # a record appended now lands in this segment or a later one
     oldest_segment: int
     backlog_bytes: int
+    knows_its_end: bool  # if not, the last records that earlier runs confirmed may be gone unnoticed
 
     @property
     def problem(self) -> str | None:

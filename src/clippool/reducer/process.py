@@ -62,9 +62,8 @@ class Reducer:
         state.segment = ports.log.oldest_segment
         records, is_log_whole = ports.log.replay()
         self.started_at = self._now()
-        counted = ports.archive.index("counted")
         history, misfits = replay(
-            state, map(decode_record, records), self.started_at, lambda key: counted.get(key) is not None
+            state, map(decode_record, records), self.started_at, ports.archive.can_read_counted
         )
         self._history = history
         self.tasks = tasks = Tasks(ports.clock.wall_ns)
@@ -100,6 +99,8 @@ class Reducer:
         history, archive = self._history, self.ports.archive
         if not is_log_whole or misfits:
             self.archiver.first_sound_segment = self.ports.log.segment
+        if not self.ports.log.knows_its_end:
+            history.whole = {partition: (since, "") for partition, (since, _) in history.whole.items()}
         everything = set(history.whole)
         damage = {
             "its log is damaged": everything if not is_log_whole else set(),

@@ -41,6 +41,7 @@ from clippool.server.reading import JobReader
 from clippool.server.routing import Router
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
+from clippool.storage.log_end import LogEnd
 from clippool.wire.sockets import tls_context
 
 SHUTDOWN_GRACE_S = 1.0
@@ -99,9 +100,8 @@ async def _serve(settings: ReducerSettings) -> None:
     loop, name = asyncio.get_running_loop(), f"{settings.node}/{settings.index}"
     loop.set_exception_handler(_on_loop_error)
     node = next(node for node in settings.nodes if node.name == settings.node)
-    log = FileLog(
-        Path(settings.data_dir, "wal"), lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error)
-    )
+    wal = Path(settings.data_dir, "wal")
+    log = FileLog(wal, lambda error: _die(EXIT_LOG_UNTRUSTED, "the log failed", error), LogEnd(wal))
     archive = DiskArchive(Path(settings.data_dir, "archive"), lambda: _die(1, "the archive is damaged", None))
     store = EtcdStore(settings.nodes, settings.ledger_tls, settings.node, TRUST_LEDGER_S)
     network = TcpNetwork(name, settings.secret, settings.tls)

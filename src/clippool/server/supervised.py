@@ -45,6 +45,9 @@ class Listing(msgspec.Struct):
     places: bytes  # uint64: jobs are read fastest in this order
     partitions: list[int]  # those in which it votes
     open: dict[int, str]  # ids by key, in the first listing
+    # uint64: for each key, a digest of the job's late reports, or 0. None from a release before 0.6
+    late: bytes | None = None
+    doubts_late: bool = False  # it may lack some, after damage
 
 
 class Export(msgspec.Struct, tag="export"):
@@ -119,8 +122,10 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
         await reducer.archiver.archive()
     version = reducer.replica.map.version
     voting = [partition for partition, epoch in enumerate(reducer.replica.epochs) if epoch <= version]
-    keys, places = reducer.ports.archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
-    return Listing(keys.tobytes(), places.tobytes(), voting, open_ids)
+    archive = reducer.ports.archive
+    keys, places = archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
+    late = await asyncio.to_thread(archive.index("late").get_many, keys)
+    return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), archive.doubts_late)
 
 
 async def _restore_all(reducer: Reducer, jobs: list[PackedJob]) -> list[Outcome]:

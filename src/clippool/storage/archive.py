@@ -20,7 +20,7 @@ from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
-from clippool.storage.late import LateReports
+from clippool.storage.late import Chain, LateReports
 from clippool.storage.results import Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
@@ -28,6 +28,7 @@ from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
 READER_THREADS = 3
 LATE_SEGMENT_FACTOR = 4  # their records are small and many
 CHECKED_AT_START_BYTES = 8 * 2**20  # at the end of each store's last two segments
+CHECKED_CHAINS = 128  # of late reports, in one step
 CHECK_FILES_EVERY_S = 0.5
 SCRUB_STEP_PAUSE_S = 0.05  # 5 MB a second
 SCRUB_BUSY_PAUSE_S = 1.0  # it gives way to jobs, but never stops
@@ -68,9 +69,11 @@ class Archive:
         self._counted = Counted(
             SegmentStore(folder_of("counted"), segment_records), self._results, lambda: self.on_corrupt()
         )
-        self._late = LateReports(
-            SegmentStore(folder_of("late"), LATE_SEGMENT_FACTOR * segment_records), lambda: self.on_corrupt()
+        late = SegmentStore(
+            folder_of("late"), LATE_SEGMENT_FACTOR * segment_records, must_exist=len(self) > 0, replaces=False
         )
+        self._late = LateReports(late, lambda: self.on_corrupt())
+        self._may_hide_holes = not late.intact  # in chains of late reports, where the scrub would not look
         self._parts = self._results, self._late, self._counted
         self._expired_before_ms = 0
         self._has_surveyed = False
@@ -150,7 +153,7 @@ class Archive:
             self._counted.unchecked.add(self._results.store.active)
 
     async def put_late(self, late: Sequence[LateRows]) -> None:
-        """Store late reports durably. Each shard keeps its first. They expire with the counted reports."""
+        """Store late reports durably. They expire with the counted reports."""
         await self._write(lambda: self._late.add(late))
 
     async def counted(self, key: int) -> Reports | None:
@@ -171,22 +174,66 @@ class Archive:
 
     async def has_counted(self, key: int) -> bool:
         """Whether a copy of the job's counted reports is here, and passes its checksum."""
-        return await self._read(lambda: self._counted.record(key) is not None)
+        return await self._read(lambda: self.can_read_counted(key))
+
+    def can_read_counted(self, key: int) -> bool:
+        """The same, but it blocks."""
+        return self._counted.record(key) is not None
 
     async def late(self, key: int) -> Reports | None:
+        """The job's late reports, `ranked`. Raises `Unreadable`. Some may be missing while `doubts_late`."""
         found = await self._read(lambda: self._late.read(key))
-        return found[1] if found and found[0].closed_ms >= self._expired_before_ms else None
+        if found and not found.is_whole:
+            raise Unreadable(f"the late reports of job {key:016x} are damaged")
+        return found.reports if found else None
+
+    @property
+    def doubts_late(self) -> bool:
+        """Whether damage may have cost late reports that other replicas have."""
+        return self._late.is_in_doubt
+
+    async def survey_late(self) -> int:
+        """Find the damaged late reports. Returns what `settle_late` needs."""
+        for partition in self._late.digests.partitions() if self._may_hide_holes else ():
+            keys = self._late.digests.entries(partition)[0].tolist()
+            for at in range(0, len(keys), CHECKED_CHAINS):
+                await self._read(partial(self._read_chains, keys[at : at + CHECKED_CHAINS]))
+        self._may_hide_holes = False
+        return self._late.doubts
+
+    def _read_chains(self, keys: Sequence[int]) -> list[Chain | None]:
+        return list(self._late.read_many(keys))
+
+    async def settle_late(self, doubts: int) -> None:
+        """Call once every other replica's late reports have been copied since `survey_late`."""
+        await self._write(lambda: self._late.settle(doubts))
+
+    def broken_late(self) -> dict[int, int]:
+        """The jobs whose late reports are known to be damaged, and when each closed."""
+        return self._late.broken()
+
+    async def note_lost_late(self, jobs: Sequence[tuple[int, int]]) -> None:
+        """`jobs` is from another archive's `broken_late`."""
+        kept = [job for job in jobs if job[1] >= self._expired_before_ms]
+        await self._write(lambda: self._late.note_lost(kept))
 
     def _packed_late(self, keys: Sequence[int]) -> Iterator[Record | None]:
         for found in self._late.read_many(keys):
-            yield found[0]._replace(payload=pack_reports(found[1])) if found else None
+            if found and found.is_whole:
+                yield Record(found.key, found.closed_ms, 0, pack_reports(found.reports, with_stamps=True))
+            else:
+                yield None
 
     async def search(self, search: Search) -> Matches:
         return await self._read(lambda: self._results.search(search))
 
+    def note_expired(self, before_ms: int) -> None:
+        """Reports of jobs closed before then are not served, and their absence is no damage."""
+        self._expired_before_ms = self._late.expired_before_ms = before_ms
+
     async def expire(self, before_ms: int) -> None:
         """Drop the reports of jobs closed before then, and give their disk space back."""
-        self._expired_before_ms = before_ms
+        self.note_expired(before_ms)
 
         def expire_one(store: SegmentStore, remove: Callable[[int], object]) -> bool:
             for number, span in list(store.spans.items()):

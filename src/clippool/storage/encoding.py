@@ -52,20 +52,20 @@ def unpack_closed(packed: bytes) -> Closed:
     return _decode_closed(decompress(packed))
 
 
-def pack_reports(reports: Reports) -> bytes:
+def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
     """Packs column by column, since most columns are constant and compress at almost no cost.
 
     A large set is a list of such slices, since one long copy would hold the GIL.
     """
     size = row_dtype(reports.metrics).itemsize
     words, step = np.frombuffer(reports.rows, np.uint64).reshape(-1, size // 8), SLICE_BYTES // size
-    slices = [
-        _compress(
-            _encode(Reports(words[at : at + step].T.tobytes(), {} if at else reports.names, reports.metrics)),
-            REPORTS_LEVEL,
+    slices = []
+    for at in range(0, len(words) or 1, step):
+        stamps = reports.stamps[8 * at : 8 * (at + step)] if with_stamps else b""
+        part = Reports(
+            words[at : at + step].T.tobytes(), {} if at else reports.names, reports.metrics, stamps
         )
-        for at in range(0, len(words) or 1, step)
-    ]
+        slices.append(_compress(_encode(part), REPORTS_LEVEL))
     return slices[0] if len(slices) == 1 else _encode((len(reports.rows), slices))
 
 
@@ -77,17 +77,18 @@ def unpack_reports(packed: bytes) -> Reports:
     if is_one_slice(packed):
         return _unpack_slice(packed)
     size, slices = msgspec.msgpack.decode(packed, type=tuple[int, list[memoryview]])
-    rows, names = io.BytesIO(bytes(size)), dict[int, str]()
+    rows, names, stamps = io.BytesIO(bytes(size)), dict[int, str](), []
     for part in map(_unpack_slice, slices):
         rows.write(part.rows)
         names |= part.names
-    return Reports(rows.getvalue(), names, part.metrics)
+        stamps.append(part.stamps)
+    return Reports(rows.getvalue(), names, part.metrics, b"".join(stamps))
 
 
 def _unpack_slice(packed: bytes | memoryview) -> Reports:
     stored = _decode_reports(zstd.decompress(packed))
     columns = np.frombuffer(stored.rows, np.uint64).reshape(row_dtype(stored.metrics).itemsize // 8, -1)
-    return Reports(columns.T.tobytes(), stored.names, stored.metrics)
+    return Reports(columns.T.tobytes(), stored.names, stored.metrics, stored.stamps)
 
 
 class PackedJob(NamedTuple):

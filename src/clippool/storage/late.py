@@ -1,19 +1,23 @@
 """Reports that came after their job closed.
 
 They trickle in, so they are appended as they come, and sorted when they are read. Each record has a job's
-new rows, and the place of its previous record. The tag is a digest of the shards of all its rows so far,
-repeats included, so two replicas whose tags agree hold the same. Where they differ, `merge` drops the
-repeats.
+new rows, and the place of its previous record. The tag is a digest of all its rows so far, repeats
+included, so two replicas whose tags agree hold the same. Where they differ, `merge` drops the repeats.
+
+Damage may hide any job's newest records. So it puts the whole store in doubt, until that has been compared
+with every other replica. A chain with a hole stays broken until a whole copy is merged into it.
 """
 
 import heapq
+import logging
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from clippool.model.rows import Rows
-from clippool.protocol.late import Grouped, LateOfJob, LateRows, first_by_shard, grouped
+from clippool.protocol.late import Grouped, LateOfJob, LateRows, grouped, ranked
 from clippool.protocol.values import Reports
 from clippool.storage.index import Index, Keys, mixed
 from clippool.storage.segment import Record
@@ -21,6 +25,9 @@ from clippool.storage.store import SegmentStore
 
 MAX_UNSORTED_BYTES = 16 * 2**20  # while a job's records are read, which may hold any number of repeats
 MAX_READ_AHEAD_BYTES = 4 * 2**20
+NOWHERE = 1  # a place that no record can have
+
+logger = logging.getLogger(__name__)
 
 
 class ChainLink(msgspec.Struct, array_like=True, gc=False):
@@ -28,19 +35,33 @@ class ChainLink(msgspec.Struct, array_like=True, gc=False):
     rows: bytes  # in any order
     names: dict[int, str]
     metrics: int
+    stamps: bytes = b""
+
+
+class Chain(NamedTuple):
+    """What can be read of a job's late reports."""
+
+    key: int
+    closed_ms: int
+    reports: Reports
+    is_whole: bool
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(ChainLink).decode
 
 
 def _hashes(rows: Rows) -> Keys:
-    hashes: Keys = mixed(rows["shard"].astype(np.uint64))
+    words = rows.view(np.uint64).reshape(len(rows), rows.itemsize // 8)
+    hashes: Keys = mixed(mixed(words ^ mixed(np.arange(words.shape[1], dtype=np.uint64))).sum(axis=1))
     return hashes
 
 
 class LateReports:
     def __init__(self, store: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._on_corrupt = store, on_corrupt
+        self.expired_before_ms = 0
+        self._broken: dict[int, int] = {}  # by key, when the job closed
+        self.doubts, self._doubts_settled = int(not store.intact), 0
         self.digests = Index(shares_values=True)
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
         for partition in self.digests.partitions():
@@ -49,11 +70,25 @@ class LateReports:
             for key, digest in zip(keys[void].tolist(), digests[void].tolist(), strict=True):
                 self.digests.discard(key, digest)
 
-    def read(self, key: int) -> tuple[Record, Reports] | None:
-        """The job's last record, and all its reports. If any record is corrupt, None until repair."""
+    @property
+    def is_in_doubt(self) -> bool:
+        return self._doubts_settled < self.doubts
+
+    def settle(self, doubts: int) -> None:
+        """Call once all other replicas have been copied from, with `doubts` as it was before that."""
+        if doubts == self.doubts:
+            self.store.set_intact(True)
+        self._doubts_settled = max(doubts, self._doubts_settled)
+
+    def broken(self) -> dict[int, int]:
+        broken = self._broken.copy().items()
+        return {key: ms for key, ms in broken if ms >= self.expired_before_ms and self.store.index.get(key)}
+
+    def read(self, key: int) -> Chain | None:
+        """None if the job has no late reports here, or they have expired."""
         return self._read(key, {})
 
-    def read_many(self, keys: Sequence[int]) -> Iterator[tuple[Record, Reports] | None]:
+    def read_many(self, keys: Sequence[int]) -> Iterator[Chain | None]:
         """Quick for neighbouring keys, whose records lie side by side in each batch.
 
         So their chains are followed together, newest record first. A system call for each record would hand
@@ -74,25 +109,33 @@ class LateReports:
     def _link(self, key: int, place: int) -> tuple[Record, ChainLink] | None:
         return (record, _decode(record.payload)) if (record := self.store.read(key, place)) else None
 
-    def _read(self, key: int, ahead: dict[int, tuple[Record, ChainLink]]) -> tuple[Record, Reports] | None:
+    def _read(self, key: int, ahead: dict[int, tuple[Record, ChainLink]]) -> Chain | None:
         if not (head := self.store.index.get(key)):
             return None
-        place, last, parts, unsorted_bytes = head, None, list[Reports](), 0
-        while place:
-            if not (found := ahead.get(place) or self._link(key, place)):
-                if self.store.index.discard(key, head):
-                    self.digests.discard(key, self.digests.get(key) or 0)
-                    self._on_corrupt()
-                return None
-            last, link = last or found[0], found[1]
-            parts.append(Reports(link.rows, link.names, link.metrics))
+        place, closed_ms, parts, unsorted_bytes = head, None, list[Reports](), 0
+        while place and (found := ahead.get(place) or self._link(key, place)):
+            closed_ms, link = found[0].closed_ms, found[1]
+            parts.append(Reports(link.rows, link.names, link.metrics, link.stamps))
             if (unsorted_bytes := unsorted_bytes + len(link.rows)) > MAX_UNSORTED_BYTES:
-                parts, unsorted_bytes = [first_by_shard(parts[::-1])], 0
+                parts, unsorted_bytes = [ranked(parts[::-1])], 0
             place = link.previous
-        return (last, first_by_shard(parts[::-1])) if last else None
+        if closed_ms is None:
+            closed_ms = int(self.store.row_at(head)["closed_ms"].max(initial=0))
+        if place and self.store.index.get(key) != head:  # it was mended or dropped meanwhile
+            return self._read(key, {})
+        if closed_ms < self.expired_before_ms:
+            return None
+        if not place:
+            self._broken.pop(key, None)
+        elif key not in self._broken:
+            logger.error("the late reports of job %016x are damaged, and will be copied again", key)
+            self._broken[key] = closed_ms
+            self.doubts += 1
+            self._on_corrupt()
+        return Chain(key, closed_ms, ranked(parts[::-1]), not place)
 
     def note_corrupt(self, key: int, _place: int) -> None:
-        """Reading the job drops its chain if the corrupt record is still part of it."""
+        """Reading the job shows whether the corrupt record is still part of its chain."""
         self.read(key)
 
     def add(self, batches: Iterable[LateRows]) -> None:
@@ -115,7 +158,7 @@ class LateReports:
     def _links(self, group: Grouped) -> list[bytes]:
         """A record may name more workers than its rows have, but never more than it has rows."""
         rows, size, workers = group.rows.tobytes(), group.rows.itemsize, group.rows["worker"].copy().data
-        names, metrics = group.names, group.metrics
+        names, metrics, stamps = group.names, group.metrics, group.stamps.tobytes()
         return [
             _encode(
                 ChainLink(
@@ -123,6 +166,7 @@ class LateReports:
                     rows[start * size : end * size],
                     names if len(names) <= end - start else {key: names[key] for key in workers[start:end]},
                     metrics,
+                    stamps[start * 8 : end * 8],
                 )
             )
             for previous, (start, end) in zip(
@@ -132,14 +176,27 @@ class LateReports:
 
     def merge(self, offered: Sequence[LateOfJob]) -> None:
         """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
-        it."""
+        or mends it."""
         records, held = [], self.read_many([key for key, _, _ in offered])
         for (key, closed_ms, reports), found in zip(offered, held, strict=True):
-            both = first_by_shard([found[1], reports] if found else [reports])
-            if (digest := int(_hashes(both.array).sum())) != (found[0].tag if found else 0):
-                link = ChainLink(0, both.rows, both.names, both.metrics)
+            both = ranked([found.reports, reports] if found else [reports])
+            digest = int(_hashes(both.array).sum())
+            if digest != (self.digests.get(key) or 0) or (found and not found.is_whole):
+                link = ChainLink(0, both.rows, both.names, both.metrics, both.stamps)
                 records.append(Record(key, closed_ms, digest, _encode(link)))
+        if self.is_in_doubt and self.store.intact:  # one replica's copy hides the hole, but may not fill it
+            self.store.set_intact(False)
         self._append(records)
+        for record in records:
+            self._broken.pop(record.key, None)
+
+    def note_lost(self, jobs: Sequence[tuple[int, int]]) -> None:
+        """Another replica had late reports of these jobs, and cannot read them. Having none is no answer."""
+        link = _encode(ChainLink(NOWHERE, b"", {}, 1))
+        unknown = [(key, closed_ms) for key, closed_ms in jobs if not self.store.index.get(key)]
+        self._append(Record(key, closed_ms, NOWHERE, link) for key, closed_ms in unknown)
+        for key, _ in unknown:
+            self.read(key)
 
     def _append(self, records: Iterable[Record]) -> None:
         table = self.store.append(list(records))

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from clippool.model.files import sync_folder
 from clippool.storage.blocks import FORMAT, Contents, read_segment, records_in
+from clippool.storage.log_end import LogEnd
 from clippool.storage.log_writer import LogWriter, path_of
 from clippool.wire.frames import LENGTH
 
@@ -43,9 +44,14 @@ def _is_intact(segments: dict[int, Contents], oldest: int) -> bool:
 
 
 class FileLog:
-    """`on_failure` is called when a write fails, after which nothing in the page cache can be trusted."""
+    """`on_failure` is called when a write fails, after which nothing in the page cache can be trusted.
 
-    def __init__(self, folder: Path, on_failure: Callable[[OSError], None]) -> None:
+    With no `end`, a last block that was confirmed and then lost goes unnoticed.
+    """
+
+    def __init__(
+        self, folder: Path, on_failure: Callable[[OSError], None], end: LogEnd | None = None
+    ) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         for made in (folder.parent, folder.parent.parent):
             sync_folder(made)
@@ -57,13 +63,16 @@ class FileLog:
         _remove([path_of(folder, number) for number in earlier if number < self.oldest_segment])
         _remove(folder.glob("*.spare"))
         earlier = {number: found for number, found in earlier.items() if number >= self.oldest_segment}
-        self._intact = _is_intact(earlier, self.oldest_segment)
+        confirmed = end.read() if end else None
+        self.knows_its_end = confirmed is not None
+        last = max(((number, found.end) for number, found in earlier.items() if found.end), default=(0, 0))
+        self._intact = _is_intact(earlier, self.oldest_segment) and last >= (confirmed or last)
         self._payloads = [payload for found in earlier.values() for payload in found.payloads]
         self._format = max([2, *(found.format for found in earlier.values())])
         # After damage, a gap in the numbers keeps the log from looking whole until its old part is dropped.
         self.segment = max(earlier, default=0) + (1 if self._intact else 2)
         unended = {n: found for n, found in earlier.items() if self._intact and not found.is_ended}
-        self._writer = LogWriter(folder, self.segment, unended)
+        self._writer = LogWriter(folder, self.segment, unended, end)
         self.backlog_bytes = 0
         self._loop = asyncio.get_running_loop()
         self._parts: list[bytes] = []

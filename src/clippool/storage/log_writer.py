@@ -15,6 +15,7 @@ from pathlib import Path
 from clippool.model.files import sync_folder
 from clippool.storage import blocks
 from clippool.storage.blocks import SECTOR_BYTES, Contents, Framer, aligned
+from clippool.storage.log_end import LogEnd
 
 SEGMENT_BYTES = 16 * 2**20  # of a file, and of its records before they are compressed
 # Replicas log the same records. Each ends a segment at a random share of its size, from this one up, so that
@@ -33,8 +34,10 @@ def path_of(folder: Path, segment: int) -> Path:
 class LogWriter:
     """`unended` is the segments of earlier runs that lack their last block."""
 
-    def __init__(self, folder: Path, segment: int, unended: dict[int, Contents]) -> None:
-        self.segment = segment
+    def __init__(
+        self, folder: Path, segment: int, unended: dict[int, Contents], end: LogEnd | None = None
+    ) -> None:
+        self.segment, self._end = segment, end
         self.full: str | None = None  # why it waits for room
         self._folder, self._unended = folder, unended
         self._descriptor, self._format = -1, 0
@@ -54,6 +57,8 @@ class LogWriter:
         for piece in self._framer.block(self._at, oldest, payload):
             self._write_at(self._at, piece)
             self._at += len(piece)
+        if self._end:
+            self._end.write(self.segment, self._at)
         self._record_bytes += len(records)
         self._filled = max(self._filled, self._at)
 
@@ -122,6 +127,8 @@ class LogWriter:
             self._open(self._format)
             os.posix_fallocate(self._descriptor, 0, self._size)
             os.fsync(self._descriptor)
+            if self._end:
+                self._end.reserve()
             sync_folder(self._folder)
         except OSError as error:
             self.full = f"room on its disk: {error.strerror}"

@@ -83,6 +83,7 @@ class FetchedItems(msgspec.Struct):
     done: int  # how many of the keys this answers
     has_more_later: bool  # some that it lacks are still on their way to its archive
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
+    broken: list[tuple[int, int]] = []  # late reports that it had, and cannot read: a key, and that time
 
 
 class AskNews(msgspec.Struct):
@@ -169,7 +170,7 @@ class Repair:
             with _unless_disk_fails():
                 return seal(await self._archive.export_slice(request.key, request.start))
         if isinstance(request, ComparePartitions):
-            if request.kind == "results":
+            if request.kind != "counted":
                 await self._flush()
             own = self._archive.index(request.kind).digests(request.partitions)
             return seal(
@@ -187,7 +188,9 @@ class Repair:
         most = MAX_FETCHED_BYTES if request.takes_slices and request.kind == "counted" else math.inf
         large = [(key, closed_ms, len(packed)) for key, closed_ms, packed in items if len(packed) > most]
         items = [item for item in items if len(item[2]) <= most]
-        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large))
+        broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
+        told = [(key, broken[key]) for key in sorted(lacking & broken.keys())]
+        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large, told))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -198,13 +201,17 @@ class Repair:
         listed = differs[starts.searchsorted(keys, "right") - 1]
         return Differing(keys[listed].tobytes(), values[listed].tobytes(), last)
 
+    async def _differing(self, donor: str, kind: Kind, partitions: Sequence[int]) -> list[int]:
+        wanted = sorted(set(partitions))
+        survey = seal(ComparePartitions(kind, wanted, self._archive.index(kind).digests(wanted)))
+        differing: list[int] = unseal(await self._ask(donor, survey), list[int])
+        return differing
+
     async def _missing(
         self, donor: str, kind: Kind, partitions: Sequence[int]
     ) -> AsyncIterator[tuple[Keys, Keys]]:
         """The entries of the donor's index that ours lacks."""
-        index, start, wanted = self._archive.index(kind), 0, sorted(set(partitions))
-        survey = seal(ComparePartitions(kind, wanted, index.digests(wanted)))
-        wanted = unseal(await self._ask(donor, survey), list[int])
+        index, start, wanted = self._archive.index(kind), 0, await self._differing(donor, kind, partitions)
         while wanted and start <= LAST_KEY:
             keys, values = index.scan(wanted, start, MAX_COMPARED_KEYS)
             last = int(keys[-1]) if len(keys) == MAX_COMPARED_KEYS else LAST_KEY
@@ -240,6 +247,9 @@ class Repair:
                 raise body
             reply = unseal(body, FetchedItems)
             items = reply.items
+            if reply.broken:
+                with _unless_disk_fails():
+                    await self._archive.note_lost_late(reply.broken)
             for key, closed_ms, size in reply.large:
                 items.append((key, closed_ms, await self._fetch_in_slices(donor, key, size)))
             given = {item[0] for item in items}
@@ -310,7 +320,28 @@ class Repair:
         copied = self._late_copied.setdefault(donor, set())
         async for chunks, _ in self._missing(donor, "late", partitions):
             await self._copy(donor, "late", chunks.tolist())
+        wanted = set(partitions)
+        await self._copy(
+            donor, "late", sorted(k for k in self._archive.broken_late() if k >> PARTITION_SHIFT in wanted)
+        )
         copied.update(partitions)
+
+    async def mend_late(self, holders_of: Holders) -> int:
+        """After damage, copy late reports from every holder. Returns how many of them did not answer."""
+        if not self._archive.doubts_late:
+            return 0
+        with _unless_disk_fails():
+            doubts, silent = await self._archive.survey_late(), 0
+            for holder, partitions in self._partitions_by_holder(holders_of).items():
+                try:
+                    await self.copy_late(holder, partitions)
+                except Unavailable:
+                    silent += 1
+            if not silent:
+                await self._archive.settle_late(doubts)
+                if lost := len(self._archive.broken_late()):
+                    logger.error("no replica has a good copy of the late reports of %d closed jobs", lost)
+        return silent
 
     def forget_late_copies(self) -> None:
         """Make the next `copy_reports` compare all late reports. Any thread may call it."""
@@ -331,9 +362,12 @@ class Repair:
     async def _copy_lasting_late(self, donor: str, partitions: list[int]) -> None:
         """Copy the late reports that still differ at a second comparison.
 
-        Late rows keep coming, so most differences are brief. The partitions take turns, each twice in a
-        row.
+        Late rows keep coming, so most differences are brief. The partitions that differ take turns,
+        each twice in a row.
         """
+        if not (partitions := await self._differing(donor, "late", partitions)):
+            self._late_turns.pop(donor, None)
+            return
         index, last = self._archive.index("late"), self._late_turns.get(donor, _LateTurn(0, _numbers(b"")))
         at = bisect_left(partitions, last.start)
         ring = partitions[at:] + partitions[:at]
@@ -353,7 +387,7 @@ class Repair:
         """
         silent: set[str] = set()
         rest, lost = await self._copy_from_any("results", self._archive.corrupt_keys(), holders_of, silent)
-        waiting = len(rest)
+        waiting = len(rest) + await self.mend_late(holders_of)
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
                 rest, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)

@@ -83,8 +83,7 @@ class Results:
         if place is None or self.store.read(key, place):
             return False
         self.note_corrupt(key, place)
-        table = self.store.table(place >> 32)
-        rows = table[table["offset"] == place & 0xFFFFFFFF]
+        rows = self.store.row_at(place)
         return bool(((rows["closed_ms"] == closed.closed_ms) & (rows["tag"] == closed.accepted_ms)).any())
 
     def add(self, jobs: Sequence[tuple[int, Closed, bytes]]) -> None:

@@ -60,8 +60,17 @@ def file_name(number: int, kind: str = "data") -> str:
 
 
 class SegmentStore:
-    def __init__(self, folder: Folder, segment_records: int = MAX_SEGMENT_RECORDS) -> None:
-        self.folder, self._segment_records = folder, segment_records
+    """With `must_exist`, an empty folder is damage. Without `replaces`, a key needs all its records."""
+
+    def __init__(
+        self,
+        folder: Folder,
+        segment_records: int = MAX_SEGMENT_RECORDS,
+        *,
+        must_exist: bool = False,
+        replaces: bool = True,
+    ) -> None:
+        self.folder, self._segment_records, self._replaces = folder, segment_records, replaces
         self.index = Index()  # of places
         self.spans: dict[int, Span] = {}  # of the segments that have records
         self.active = 0
@@ -70,8 +79,10 @@ class SegmentStore:
         self._void_before = np.zeros(PARTITIONS, np.uint64)
         self._deferred: deque[Callable[[], None]] = deque()  # writes that opening the store needs, in order
         self._is_damaged = False  # found while opening, and not yet in the manifest
+        self._rotten = -1  # the last segment in which a record was found bad while it grew
         sizes = folder.sizes()
         self._manifest = self._read_manifest(sizes)
+        self._manifest.intact &= bool(sizes) or not must_exist
         for partition, place in self._manifest.dropped.items():
             self._void_before[partition] = place
         self.index.load(self._load(sizes))
@@ -130,6 +141,8 @@ class SegmentStore:
         for number, length in sorted(lengths.items()):
             name, size = file_name(number), sizes.get(file_name(number), 0)
             table = self._stored_table(number) if size == length > 0 else None
+            if table is None and length and size < length:
+                table = self._table_if_mended(number, sizes)
             if table is None:
                 rows, end, whole = segment.scan(self.folder, name, size, length)
                 table = np.array(rows, TABLE)
@@ -158,6 +171,20 @@ class SegmentStore:
             self._deferred.append(partial(self._start_segment, lengths, self.active + 1))
             self.active, self._end = self.active + 1, MARK_BYTES
             self._rows[self.active] = bytearray()
+
+    def _table_if_mended(self, number: int, sizes: dict[str, int]) -> Rows | None:
+        """The table of a segment that was cut short or deleted, if all that it lost was stored again."""
+        if not self._replaces or (table := self._stored_table(number)) is None:
+            return None
+        lost = table["key"][table["offset"] + HEADER_BYTES + table["size"] > sizes.get(file_name(number), 0)]
+        for later, length in self._manifest.lengths.items():
+            if later > number and len(lost):
+                if (known := self._stored_table(later)) is None:
+                    name = file_name(later)
+                    rows = segment.scan(self.folder, name, sizes.get(name, 0), length)[0]
+                    known = np.array(rows, TABLE)
+                lost = lost[~np.isin(lost, known["key"])]
+        return None if len(lost) else table
 
     def _widen(self, number: int, table: Rows) -> None:
         if len(table):
@@ -189,9 +216,26 @@ class SegmentStore:
             raise FileNotFoundError(f"{self.folder}/{file_name(number)} is damaged, and so is its table")
         return np.array(rows, TABLE)
 
+    def row_at(self, place: int) -> Rows:
+        """The record's row, which outlasts damage to the record. Empty if its segment was removed."""
+        table = self.table(place >> 32)
+        return table.compress(table["offset"] == place & 0xFFFFFFFF)
+
     def read(self, key: int, place: int) -> Record | None:
         """None if it fails its checksum."""
-        return segment.read(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key)
+        if not (record := segment.read(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key)):
+            self._note_rot(place >> 32)
+        return record
+
+    def _note_rot(self, number: int) -> None:
+        """A growing segment is sealed before the next write. Its table then says whose the bad records
+        were, which the next start could not tell from the segment, and would take for lost jobs."""
+        if number == self.active:
+            self._rotten = number
+
+    def _seal_if_rotten(self) -> None:
+        if self._rotten == self.active:
+            self.seal()
 
     def read_slice(self, key: int, place: int, start: int, size: int) -> Slice | None:
         return segment.read_slice(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key, start, size)
@@ -229,6 +273,7 @@ class SegmentStore:
         if not records:
             return np.zeros(0, TABLE)
         self._catch_up()
+        self._seal_if_rotten()
         if self.active_records >= self._segment_records or self._end >= MAX_SEGMENT_BYTES:
             self.seal()
         table, data = segment.pack(records, self._end)
@@ -295,15 +340,19 @@ class SegmentStore:
             first = int(table["offset"][start])
             stop = max(start + 1, int(ends.searchsorted(first + READ_AHEAD_BYTES)))
             data = self.folder.read(file_name(number), first, int(ends[stop - 1]) - first)
-            yield [
+            bad = [
                 (key, number << 32 | at)
                 for key, _, _, at, _ in table[start:stop].tolist()
                 if not segment.parse(data, key, at - first)
             ]
+            if bad:
+                self._note_rot(number)
+            yield bad
             start = stop
 
     def check_files(self) -> None:
         self._catch_up()
+        self._seal_if_rotten()
         if not self.folder.read(name := file_name(self.active), 0, 1):
             raise FileNotFoundError(f"{self.folder}/{name}")
 

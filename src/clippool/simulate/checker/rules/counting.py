@@ -57,7 +57,12 @@ def maybe_late(job: JobHistory, history: History) -> list[Sent]:
     if not (source := source_of(job, history)):
         return []
     in_time = [sent for sent in standing(source) if sent.call.t0 < job.views[0].t1]
-    return [s for s in in_time if s.shard not in source.counted and is_taken(job, s.shard, s.worker)]
+    # A rival of a counted report comes in only where that one is left out.
+    left_out = {
+        one["shard"] for one in source.counted_reports if not is_taken(job, one["shard"], one["worker"])
+    }
+    settled = source.counted - left_out
+    return [s for s in in_time if s.shard not in settled and is_taken(job, s.shard, s.worker)]
 
 
 @for_closed_jobs

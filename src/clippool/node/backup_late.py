@@ -1,0 +1,65 @@
+"""Which replicas' late reports a backup has. Only a quorum is sure to hold each, so it needs a quorum's.
+
+Replicas nearly always agree. A copy that was taken from one stands for all that list the same digest.
+"""
+
+from array import array
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.protocol.partitions import PARTITIONS, PartitionMap
+from clippool.server.supervised import Listing
+from clippool.storage.index import Keys, mixed, partitions_of
+
+
+class _Listed(NamedTuple):
+    keys: Keys  # ascending: the jobs of which it has late reports, or may have
+    marks: Keys  # each stands for a job and for those reports
+    vouches: set[int]  # the partitions in which it has lost none
+    is_exact: bool  # if not, it runs a release that lists no digests
+
+
+class LateCopies:
+    def __init__(self) -> None:
+        self._listed: dict[str, _Listed] = {}
+        self._copied = array("Q")  # marks
+
+    def reducers(self) -> list[str]:
+        return list(self._listed)
+
+    def note_listing(self, reducer: str, keys: Keys, pages: Sequence[Listing], voting: set[int]) -> None:
+        if is_exact := all(page.late is not None for page in pages):
+            digests = np.frombuffer(b"".join(page.late or b"" for page in pages), np.uint64)
+        else:  # a digest that no other replica shares
+            digests = np.full(len(keys), hash(reducer) % 2**63 | 1, np.uint64)
+        keys, digests = keys[digests != 0], digests[digests != 0]
+        vouches = set() if any(page.doubts_late for page in pages) else voting
+        self._listed[reducer] = _Listed(keys, mixed(keys) ^ digests, vouches, is_exact)
+
+    def may_have_none(self, reducer: str) -> bool:
+        """Whether a job of its listing may come without late reports, though none were damaged."""
+        return not self._listed[reducer].is_exact
+
+    def note_copied(self, reducer: str, key: int) -> None:
+        listed = self._listed[reducer]
+        if (at := listed.keys.searchsorted(np.uint64(key))) < len(listed.keys) and listed.keys[at] == key:
+            self._copied.append(listed.marks[at])
+
+    def wanted_from(self, reducer: str, jobs: Keys) -> Keys:
+        """Those of the jobs for which it has late reports that were not copied yet."""
+        listed = self._listed[reducer]
+        keys = listed.keys[~np.isin(listed.marks, np.array(self._copied, np.uint64))]
+        return keys[np.isin(keys, jobs)]
+
+    def are_short(self, jobs: Keys, partition_map: PartitionMap) -> NDArray[np.bool_]:
+        """For each job, whether the late reports of fewer than a quorum were copied."""
+        partitions, votes = partitions_of(jobs), np.zeros(len(jobs), np.uint8)
+        for reducer, listed in self._listed.items():
+            vouches = np.isin(np.arange(PARTITIONS), list(listed.vouches)).take(partitions)
+            votes += vouches & ~np.isin(jobs, self.wanted_from(reducer, jobs))
+        quorums = np.array([partition_map.placement(partition).quorum for partition in range(PARTITIONS)])
+        short: NDArray[np.bool_] = votes < quorums.take(partitions)
+        return short

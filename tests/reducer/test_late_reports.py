@@ -1,0 +1,162 @@
+"""Late reports are kept as counted ones are: every rival, on every replica, or else known to be lost."""
+
+import asyncio
+import math
+
+import pytest
+
+from clippool.model.errors import Unavailable
+from clippool.model.report import packed
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import Submission
+from clippool.protocol.messages import Extension, Heartbeat
+from clippool.protocol.values import CONFLICTING
+from clippool.reducer.pacer import Pacer
+from clippool.storage.segment import MARK_BYTES
+from tests.reducer.staging import restart, run, submit, until
+from tests.reducer.test_catching_up import drop_frames, pause, resume
+
+KEY, NODES = key_of("old"), ("n0", "n1", "n2")
+
+
+async def send(world, worker, shard, estimate=0.5, attempt=0, name="n1/0"):
+    row = packed().pack(KEY, shard, attempt, 0, 0, 0, estimate, math.inf, 1)
+    receipt = await world.call(lambda reducer: reducer.ingest.save(worker, row, ()), name)
+    return [one.code for one in receipt.refused] + ["conflicting"] * len(receipt.conflicting)
+
+
+async def close_with_shard_0(world):
+    await submit(world, "old", shards=5)
+    assert await send(world, "first", 0) == []
+    closed = await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
+    await asyncio.sleep(2)
+    return closed
+
+
+async def taken_over(world, job_id="new", name="n1/0", **spec):
+    async def take(reducer):
+        asked = Submission.of(Spec(shards=5, deadline_s=600, from_job="old", **spec))
+        await reducer.jobs.submit(job_id, asked)
+        return await reducer.jobs.counted(await reducer.jobs.cancel(job_id))
+
+    if isinstance(reports := await world.call(take, name), Exception):
+        raise reports
+    return {
+        int(row["shard"]): reports.names[int(row["worker"])] + "!" * int(row["attempt"] >= CONFLICTING)
+        for row in reports.array
+    }
+
+
+async def held_by(world, node):
+    late = await world.call(lambda reducer: reducer.ports.archive.late(KEY), f"{node}/0")
+    return late.array["shard"].tolist() if late else []
+
+
+def test_every_rival_is_kept_and_the_job_that_takes_them_over_chooses():
+    async def scenario(world):
+        await close_with_shard_0(world)
+        for worker, estimate, attempt in ("broken", 0.1, 1), ("good", 0.9, 0), ("wild", 7, 0):
+            assert await send(world, worker, 1, estimate, attempt) == ["closed"]
+            await asyncio.sleep(2)
+        for node in NODES:
+            restart(world, node, empty=True)
+            await until(lambda: not world.waiting())
+        assert await taken_over(world, "a") == {0: "first", 1: "good!"}
+        assert await taken_over(world, "b", without_workers=["good"]) == {0: "first", 1: "wild!"}
+        left = await taken_over(world, "c", without_workers=["good"], value_range=(0, 1))
+        assert left == {0: "first", 1: "broken"}
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("missed_by", NODES)
+def test_the_earliest_rival_counts_though_a_replica_got_it_last(missed_by, monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        through = "n1/0" if missed_by != "n1" else "n0/0"
+        with monkeypatch.context() as patch:
+            drop_frames(patch, f"{missed_by}/0", unless=Heartbeat)
+            assert await send(world, "early", 1, name=through) == ["closed"]
+        await asyncio.sleep(1)
+        assert await send(world, "later", 1, name=through) == ["closed"]
+        assert (await taken_over(world, "a"))[1] == "early"
+        await asyncio.sleep(10)
+        assert (await taken_over(world, "b"))[1] == "early"
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("how", ["paused", "frames lost"])
+def test_a_busy_replica_copies_the_late_reports_that_it_missed(how, monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        monkeypatch.setattr(Pacer, "is_busy", lambda *_: True)
+        with monkeypatch.context() as patch:
+            drop_frames(patch, "n0/0", unless=Heartbeat | Extension)
+            if how == "paused":
+                pause(world, "n0/0")
+            assert await send(world, "slow", 1) == ["closed"]
+            await asyncio.sleep(2)
+        if how == "paused":
+            resume(world, "n0/0")
+            await asyncio.sleep(0.1)
+            await until(lambda: not world.waiting())
+        else:
+            await asyncio.sleep(8)
+        assert await held_by(world, "n0") == [1]
+
+    run(scenario)
+
+
+async def with_a_chain(world):
+    await close_with_shard_0(world)
+    for shard in range(1, 5):
+        assert await send(world, "slow", shard) == ["closed"]
+        await asyncio.sleep(2)
+    for process in world.processes.values():  # so that only the archives have them
+        process.reducer.archiver.first_sound_segment = process.reducer.ports.log.segment + 1
+        process.reducer.ports.log.segment += 1
+    await asyncio.sleep(2)
+
+
+def spoil(world, node, what):
+    folder = world.machines[node].disks[f"{node}/0"].archive.folders["late"]
+    name = max(name for name in folder.files if name.endswith(".data"))
+    if what == "folder":
+        folder.files.clear(), folder.synced.clear()
+    else:
+        at = MARK_BYTES if what == "first record" else len(folder.files[name]) - 200
+        folder.write(name, at, bytes(200), sync=True)
+
+
+@pytest.mark.parametrize("what", ["first record", "last record", "folder"])
+def test_damaged_late_reports_are_mended_before_the_replica_is_healthy(what):
+    async def scenario(world):
+        await with_a_chain(world)
+        for node in NODES:
+            spoil(world, node, what)
+            restart(world, node)
+            await until(lambda: not world.waiting())
+            assert await held_by(world, node) == [1, 2, 3, 4]
+        assert len(await taken_over(world)) == 5
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("what", ["first record", "last record", "folder"])
+def test_a_damaged_replica_does_not_vouch_for_late_reports_until_it_has_asked_the_others(what):
+    async def scenario(world):
+        await with_a_chain(world)
+        pause(world, "n2/0")
+        spoil(world, "n0", what)
+        world.kill("n0/0", is_noticed=True)
+        world.boot(world.machines["n0"])
+        await asyncio.sleep(3)
+        with pytest.raises(Unavailable):
+            await taken_over(world)
+        assert "n0/0" in world.waiting()
+        resume(world, "n2/0")
+        await until(lambda: not world.waiting())
+        assert len(await taken_over(world)) == 5
+
+    run(scenario)
