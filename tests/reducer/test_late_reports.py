@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from clippool.model.errors import Unavailable
+from clippool.model.errors import Expired, Unavailable
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
@@ -86,6 +86,31 @@ def test_the_earliest_rival_counts_though_a_replica_got_it_last(missed_by, monke
     run(scenario)
 
 
+def test_a_differing_report_for_a_counted_shard_is_kept_and_said_to_conflict():
+    async def scenario(world):
+        await close_with_shard_0(world)
+        assert await send(world, "first", 0) == []
+        await asyncio.sleep(2)
+        assert await held_by(world, "n1") == []
+        assert await send(world, "second", 0, 0.8) == ["conflicting"]
+        for node in NODES:
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        assert await taken_over(world, "a") == {0: "first"}
+        assert await taken_over(world, "b", without_workers=["first"]) == {0: "second"}
+
+    run(scenario)
+
+
+def test_one_replica_cannot_call_a_differing_report_saved():
+    async def scenario(world):
+        await close_with_shard_0(world)
+        pause(world, "n0/0"), pause(world, "n2/0")
+        assert "unavailable" in await send(world, "second", 0, 0.8)
+
+    run(scenario)
+
+
 @pytest.mark.parametrize("how", ["paused", "frames lost"])
 def test_a_busy_replica_copies_the_late_reports_that_it_missed(how, monkeypatch):
     async def scenario(world):
@@ -158,5 +183,23 @@ def test_a_damaged_replica_does_not_vouch_for_late_reports_until_it_has_asked_th
         resume(world, "n2/0")
         await until(lambda: not world.waiting())
         assert len(await taken_over(world)) == 5
+
+    run(scenario)
+
+
+def test_late_reports_that_no_replica_can_read_are_called_lost():
+    async def scenario(world):
+        await with_a_chain(world)
+        for node in NODES:
+            spoil(world, node, "first record")
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        for node in NODES:
+            with pytest.raises(Expired, match="late reports of job old"):
+                await taken_over(world)
+            restart(world, node, empty=True)
+            await until(lambda: not world.waiting())
+        with pytest.raises(Expired, match="late reports of job old"):
+            await taken_over(world)
 
     run(scenario)

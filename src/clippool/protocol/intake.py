@@ -1,13 +1,16 @@
 """How a replica takes frames of reports: by native calls if they fit a gate, and else by `judging`."""
 
 from array import array
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import compress
 from typing import Any
 
 import numpy as np
 from msgspec.structs import astuple, replace
+from numpy.typing import NDArray
 
 from clippool.model.rows import Rows, report_dtype
 from clippool.protocol._place import without
@@ -17,8 +20,10 @@ from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Ack, Append, Nothing, Vote
 from clippool.protocol.names import distinct
 from clippool.protocol.replica import Replica
+from clippool.protocol.rivals import differ
 from clippool.protocol.state import State, kind_of
 from clippool.protocol.tables import NEVER
+from clippool.protocol.values import CONFLICTING, Reports, Unreadable, row_dtype
 
 Places = list[int] | Numbers  # of rows in their frame
 
@@ -146,6 +151,46 @@ def _merge_widened(
         raise RuntimeError(f"rows judged fit for job key {rows['job'][refused[0]]} were not taken")
     replica.out.records.append(wide)
     return [int(places[at]) for at in differing]
+
+
+def take_rivals(
+    replica: Replica, frame: Append, ack: Ack, key: int, numbers: list[int], counted: Reports | None
+) -> None:
+    """Settle one job's `COUNTED` votes, which are at `numbers` in `ack`, by the reports that it counted.
+
+    A row is kept as late unless it is known to be the counted one.
+    """
+    outline = None
+    with suppress(Unreadable):
+        outline = replica.state.outlines.get(key) if replica.votes_on(key, frame.version) else None
+    if not outline:
+        for at in numbers:
+            ack.votes[at] = Vote.RETRY
+        return
+    places, metrics = np.take(ack.rows, numbers), outline.spec.metric_names if outline.spec.metrics else ()
+    rows = _as_kept(frame, places, metrics)[1].view(row_dtype(len(metrics) or 1))
+    is_new = np.ones(len(rows), bool)
+    if counted and counted.rows:
+        held = counted.array
+        held = held.take(_positions(held["shard"], rows["shard"]), mode="clip")
+        differs = differ(rows, held) & (rows["shard"] == held["shard"])
+        ack.conflicting = sorted([*ack.conflicting, *places[differs].tolist()])
+        is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
+        for field in "shard", "worker", "sample":
+            is_new |= rows[field] != held[field]
+    if count := int(is_new.sum()):
+        replica.state.names.learn(frame.names)  # they may have been pruned since the frame came
+        keys, times = array("Q", [key] * count).tobytes(), array("Q", [outline.closed_ms] * count).tobytes()
+        _keep_late(replica, frame, keys, times, rows[is_new].tobytes(), len(metrics) or 1)
+        for at in compress(numbers, is_new):
+            ack.votes[at] = Vote.RIVAL
+
+
+def _positions(ascending: NDArray[np.uint32], wanted: NDArray[np.uint32]) -> Places:
+    """numpy's search would first copy the whole column, which may have a million shards."""
+    if len(wanted) < FEW_ROWS:
+        return [bisect_left(ascending, shard) for shard in wanted.tolist()]
+    return ascending.searchsorted(wanted)
 
 
 def _as_kept(frame: Append, places: Places, metrics: tuple[str, ...]) -> tuple[bytes, Rows]:

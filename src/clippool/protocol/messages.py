@@ -56,10 +56,11 @@ class Vote(IntEnum):
     LATE = 2  # its job closed without the shard, and it is kept
     AHEAD = 3  # of the job's generation
     RETRY = 4
-    COUNTED = 5  # its job closed with the shard. This vote and those below need no quorum
+    COUNTED = 5  # its job closed with the shard. This vote and the next three need no quorum
     VOID = 6
     INVALID = 7
     NOT_ASSIGNED = 8
+    RIVAL = 9  # its job closed with another report for the shard, and it is kept. Saved, from a quorum
 
 
 class Ack(Message, tag=2):
@@ -228,6 +229,7 @@ class Fetch(Message, tag=16):
 class Fetched(Message, tag=17):
     reports: Reports | None
     total_bytes: int = 0  # of the counted reports
+    is_lost: bool = False  # it had late reports of the job, and no replica could mend them
 
 
 class Find(Message, tag=18):

@@ -14,7 +14,7 @@ from clippool.protocol.partitions import majority
 
 Places = NDArray[np.int64]  # of rows in their batch
 
-_SAVED, _RETRY = int(Vote.SAVED), int(Vote.RETRY)
+_SAVED, _RETRY, _RIVAL = int(Vote.SAVED), int(Vote.RETRY), int(Vote.RIVAL)
 
 
 class Votes(NamedTuple):
@@ -31,7 +31,7 @@ def _verdict(votes: tuple[tuple[int, str], ...], clean_acks: int, quorum: int) -
     kinds = [vote for vote, _ in votes]
     if clean_acks + kinds.count(_SAVED) >= quorum:
         return _SAVED, ""
-    if (strongest := max(votes))[0] > _RETRY:
+    if (strongest := max((one for one in votes if one[0] != _RIVAL), default=(_RETRY, "")))[0] > _RETRY:
         return strongest
     return next((one for one in votes if kinds.count(one[0]) >= quorum), (_RETRY, ""))
 

@@ -137,7 +137,7 @@ class Answers:
         try:
             answer = Fetched(ranked([await self._archive.late(key) or Reports(), *late]))
         except Unreadable:
-            return None
+            answer = Fetched(None, is_lost=True)
         return None if self._archive.doubts_late else answer
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:

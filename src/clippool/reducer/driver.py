@@ -15,6 +15,7 @@ from clippool.protocol.intake import take_frames
 from clippool.protocol.messages import (
     Accept,
     Accepted,
+    Ack,
     AddNote,
     Append,
     Copy,
@@ -28,6 +29,7 @@ from clippool.protocol.messages import (
     ReadJob,
     Reconcile,
     Reject,
+    Vote,
     Working,
     encode,
 )
@@ -61,6 +63,7 @@ class Driver:
         self.pooler = Pooler(self._on_pooled, ports, tasks)
         self._snapshots = Snapshots(replica.state, tasks)
         self.on_decided: list[Callable[[int, Decision], None]] = []
+        self.on_counted: Callable[[Append, Ack, Reply], None]  # finishes an answer that needs the archive
         self._on_result = on_result
         self._peers, self._log, self._now = peers, ports.log, ports.clock.now
         self._loop = asyncio.get_running_loop()
@@ -154,7 +157,11 @@ class Driver:
         if self._frames:
             waiting, self._frames = self._frames, []
             acks = take_frames(self.replica, [frame for frame, _ in waiting], self._now())
-            self._answers += zip([reply for _, reply in waiting], acks, strict=True)
+            for (frame, reply), ack in zip(waiting, acks, strict=True):
+                if isinstance(ack, Ack) and Vote.COUNTED in ack.votes:
+                    self.on_counted(frame, ack, reply)
+                else:
+                    self._answers.append((reply, ack))
 
     def flush_soon(self) -> None:
         if not self._is_flush_due:

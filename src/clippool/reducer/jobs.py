@@ -342,17 +342,19 @@ class Jobs:
 
     async def late(self, closed: Closed) -> Reports:
         """The job's late reports, `ranked`, from a quorum. Each was saved on one before it was answered."""
-        key = key_of(closed.summary.id)
+        key = key_of(job_id := closed.summary.id)
         for pause_s in 0, SLOW_TICK_S:  # the first read may be what finds damage, which is soon mended
             await asyncio.sleep(pause_s)
             placement = self._quorum.placement(key)
             fetch = Fetch(key, late=True, version=self._maps.current.version)
             live = filter(self._peers.is_live, placement.reducers)
             answers = await asyncio.gather(*(self._fetch(name, closed, fetch) for name in live))
-            whole = [answer.reports or Reports() for answer in answers if answer]
+            whole = [answer.reports or Reports() for answer in answers if answer and not answer.is_lost]
             if len(whole) >= placement.quorum:
                 distinct_sets = [one for at, one in enumerate(whole) if one not in whole[:at]]
                 return await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
+            if sum(bool(answer and answer.is_lost) for answer in answers) == len(placement.reducers):
+                raise Expired(f"no replica has the late reports of job {job_id} any more; a backup may")
         raise self._quorum.unavailable(key)
 
     async def _fetch(self, holder: str, closed: Closed, fetch: Fetch) -> Fetched | None:

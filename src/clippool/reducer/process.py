@@ -32,6 +32,7 @@ from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.rejoin import Rejoin
+from clippool.reducer.rivals import Rivals
 from clippool.reducer.status import Status
 from clippool.reducer.tasks import Tasks
 
@@ -78,6 +79,7 @@ class Reducer:
         self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, peers, ports)
+        Rivals(driver, self._answers.counted, tasks, ports.clock.now)
         self._catch_up = catch_up = CatchUp(driver, archiver, peers, ports, tasks, tuning)
         self._rejoin = Rejoin(
             driver, history, supervision_id, archiver, catch_up, maps, peers, ports, tasks, self._on_recovered
