@@ -163,5 +163,8 @@ def each_metric_stands_alone(rng):
     job.settings["metrics"]["seconds"] = {"judge": True}
     judged = job.pool(assignment="random")
     convicted = slow & (np.bincount(job.workers)[job.workers] > 1)
+    for own in job.settings.get("groups", {}).values():  # only a group's other workers can outvote one
+        if slow[own].mean() > 0.45 or (~slow[own]).sum() < 3:
+            convicted &= ~np.isin(job.workers, job.workers[own])
     assert set(judged.suspect_workers) >= set(map(str, job.workers[convicted]))
     assert set(flagged(judged, "downweighted")) >= set(np.flatnonzero(convicted))

@@ -216,8 +216,8 @@ def test_a_change_to_any_figure_comes_with_a_new_estimator_version():
         result.rollouts,
     )
     assert (result.estimator_version, hashlib.sha256(to_json(figures)).hexdigest()[:16]) == (
-        3,
-        "1209c7b5c3aa1b76",
+        5,
+        "cc01b4060755ab68",
     )
 
 

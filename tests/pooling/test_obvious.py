@@ -1,6 +1,7 @@
 """The estimator against a slow, obvious reading of its steps 1, 3, 4 and 6, one report at a time.
 
-Its jobs were dealt at random. It takes the layout and the absurd reports as the estimator found them.
+Its jobs were dealt at random, and no group excuses anyone.
+It takes the layout and the absurd reports as the estimator found them.
 """
 
 import math
@@ -12,7 +13,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from clippool.pooling import counted
+from clippool.pooling import counted, estimator
 from clippool.pooling.survey import layouts
 from tests.pooling.hostile import brittle_case, hostile_case
 
@@ -105,13 +106,15 @@ class Obvious:
         for group in self.groups:
             if weight := sum(self.size[shard] * kept[shard] for shard in group):
                 means.append(sum(self.size[shard] * kept[shard] * self.x[shard] for shard in group) / weight)
-                planned = 1 if self.settings["equal_groups"] else sum(self.size[shard] for shard in group)
+                usual = weight / sum(kept[shard] for shard in group)
+                planned = 1 if self.settings["equal_groups"] else usual * len(group)
                 shares.append(planned * min(sum(kept[shard] for shard in group), 1))
         return np.average(means, weights=shares)
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_the_obvious_pooler_agrees(seed):
+def test_the_obvious_pooler_agrees(seed, monkeypatch):
+    monkeypatch.setattr(estimator, "in_groups", lambda judge, lost: False)
     rng, real, fits, with_cuts = np.random.default_rng(seed), counted.fit, [], 0
 
     def fitting(*arguments):

@@ -15,8 +15,7 @@ from clippool.model.result import Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.model.stop import Stop
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
+from clippool.pooling import arguments_of, pool_counted
 from clippool.stopping import Rule, Scores, estimator_version_of, pool_to_goal
 
 # Another processor or numpy build may round the last digits differently.
@@ -37,8 +36,13 @@ _HISTORY = {
 # A job that is not final publishes no figure but these.
 _COUNTS = ("coverage", "counted", "missing")
 _FIGURES = ("estimate", "stderr", "interval")
-# By estimator version. Version 3 is still current for jobs with no goal.
-_RELEASES: dict[int | None, str] = {1: "clippool 0.3", 2: "clippool 0.4", 3: "clippool 0.5.0"}
+# By estimator version. Release 0.5.1 made version 4 for a job with a goal, and 3 for the others.
+_RELEASES: dict[int | None, str] = {
+    1: "clippool 0.3",
+    2: "clippool 0.4",
+    3: "clippool 0.5",
+    4: "clippool 0.5.1",
+}
 
 
 class Mismatch(msgspec.Struct, frozen=True):
@@ -58,7 +62,7 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
 def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
     """Recompute a closed job's result, with every metric and group, from its counted reports.
 
-    Of a result that another estimator pooled, only the counts and the status are checked.
+    Of a result that another estimator pooled, only what both estimators share is checked.
     """
     if job.result is None:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
@@ -87,9 +91,9 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
         is_covered = all((one.rollout_coverage or 0) >= job.spec.min_coverage for one in parts)
         is_covered |= pooled.closed_by == "stopped"
         stored["status"], recomputed["status"] = job.status, "final" if is_covered else "incomplete"
-    if not is_current and version == ESTIMATOR_VERSION and job.result.stop:
-        of_result, of_look = _figures_of_look(job.spec, job.result, job.result.stop, reports)
-        stored, recomputed = stored | of_result, recomputed | of_look
+    if job.status == "final" and version in (3, 4):
+        of_result, of_reports = _figures_of_0_5(job.spec, job.result, reports)
+        stored, recomputed = stored | of_result, recomputed | of_reports
     mismatches = [
         Mismatch(name, stored.get(name), recomputed.get(name))
         for name in stored | recomputed
@@ -98,21 +102,28 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
     release = (
         None if is_current else _RELEASES.get(version, f"a later release, with estimator version {version}")
     )
+    if version == 3 and job.spec.stop:
+        release = "clippool 0.5.0"
     return Verdict(
         id=job.id, matches=not mismatches, reports=len(reports), mismatches=mismatches, recompute_with=release
     )
 
 
-def _figures_of_look(
-    spec: Spec, result: Result, stop: Stop, reports: Sequence[CountedReport]
+def _figures_of_0_5(
+    spec: Spec, result: Result, reports: Sequence[CountedReport]
 ) -> tuple[dict[str, Any], dict[str, Any]]:
-    """As stored and as recomputed. An earlier rule of looks has other intervals, but the same estimates."""
-    rule = Rule(spec)
-    look = rule.look(rule.order[: stop.shards], *_scores_and_names(spec, reports))
-    names, paired = ("estimate", "stderr", "stop.difference"), look.difference
-    stored = result.estimate, result.stderr, stop.difference
-    recomputed = look.pooled.estimate, look.pooled.stderr, paired and paired.difference
-    return dict(zip(names, stored, strict=True)), dict(zip(names, recomputed, strict=True))
+    """As stored and as recomputed. Its intervals were others, but a plain estimate is still the same."""
+    scores, name_of = scores_and_names(spec, reports)
+    if result.stop:
+        rule = Rule(spec)
+        pooled = rule.look(rule.order[: result.stop.shards], scores, name_of).pooled
+    else:
+        pooled = pool_reports(spec, reports)
+    names = ["plain_mean", "rollouts"]
+    if not any(one.flags.get("downweighted") or one.precision_share for one in (result, pooled)):
+        names.append("estimate")
+    stored, recomputed = ({name: getattr(one, name) for name in names} for one in (result, pooled))
+    return stored, recomputed
 
 
 def values_of(spec: Spec, reports: Sequence[CountedReport]) -> NDArray[np.float64]:
@@ -129,7 +140,7 @@ def worker_keys(reports: Sequence[CountedReport]) -> NDArray[np.uint64]:
     return np.array([key_of(one.worker) if one.worker else 0 for one in reports], np.uint64)
 
 
-def _scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scores, Callable[[int], str]]:
+def scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scores, Callable[[int], str]]:
     by_shard = {one.shard: one for one in reversed(reports)}
     reports = [by_shard[shard] for shard in sorted(by_shard)]
     keys = worker_keys(reports)
@@ -142,7 +153,7 @@ def _scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Sco
 
 def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
-    scores, name_of = _scores_and_names(spec, reports)
+    scores, name_of = scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
         return pool_to_goal(spec, scores, name_of)
     shards, values, keys, unscored = scores

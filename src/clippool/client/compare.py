@@ -1,25 +1,24 @@
 """The difference between two final jobs, for each metric and group. Loads numpy."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Literal, NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import asdict, replace
-from numpy.typing import NDArray
 
-from clippool.client.audit import pool_reports, values_of, worker_keys
+from clippool.client.audit import scores_and_names
 from clippool.client.errors import Incomplete
-from clippool.client.pairing import Match, Tasks, check_same_scale, headlines, match
-from clippool.model.coverage import rollouts_run
+from clippool.client.pairing import Match, Tasks, check_same_scale, headlines, match, strata_of
 from clippool.model.errors import Conflict
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
-from clippool.pooling import ESTIMATOR_VERSION
-from clippool.pooling.pairs import MIN_PAIRS, Floats, Ints, Paired, Pairs, Side, Strata
+from clippool.pooling import arguments_of
+from clippool.pooling.pairs import MIN_PAIRS, Paired, Pairs
+from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import unmet_share, widened
 
 Z_975 = 1.96
@@ -98,42 +97,24 @@ class Comparison(Difference, frozen=True, kw_only=True):
 
 
 class _Counted(NamedTuple):
-    """A job, with its counted reports as columns."""
+    """A job, with its counted reports judged by this release's estimator."""
 
     job: Job
-    judged: Result  # whose flags say which reports to trust
-    shards: Ints
-    samples: Ints
-    values: Floats
-    ran: Floats
-    workers: NDArray[np.uint64]
+    tasks: Tasks
+    side_at: Callable[[int], Side | None]
 
     @classmethod
     def of(cls, job: Job, reports: Reports) -> "_Counted":
-        result, values = _final(job), values_of(job.spec, reports)
-        return cls(
-            job,
-            result if result.estimator_version == ESTIMATOR_VERSION else pool_reports(job.spec, reports),
-            np.array([one.shard for one in reports], np.int64),
-            np.array([one.sample for one in reports], np.uint64).view(np.int64),
-            values,
-            rollouts_run(values[:, :, 2], np.array([one.unscored for one in reports])),
-            worker_keys(reports),
-        )
+        result, past = _final(job), np.zeros(job.spec.shards, bool)
+        past[[*result.skipped, *result.unused]] = True
+        shards = np.array([one.shard for one in reports], np.int64)
+        samples = np.array([one.sample for one in reports], np.uint64).view(np.int64)
+        scores, name_of = scores_and_names(job.spec, reports)
+        sides = pool_sides(*scores, name_of, arguments_of(job.spec))[1]
+        return cls(job, Tasks(job.spec, shards, samples, past), sides)
 
-    def scores(self, metric: str | None) -> Floats:
-        """By shard; NaN where there is none."""
-        estimate, _, n = self.values[:, list(self.job.spec.metrics or ()).index(metric) if metric else 0].T
-        scores = np.full(self.job.spec.shards, math.nan)
-        scores[self.shards[n > 0]] = estimate[n > 0]
-        return scores
-
-    def side(self, metric: str | None) -> Side:
-        spec = self.job.spec
-        column = list(spec.metrics or ()).index(metric) if metric else 0
-        return Side.of(
-            spec, _figures(self.judged, metric), self.shards, self.values[:, column], self.ran, self.workers
-        )
+    def side(self, metric: str | None) -> Side | None:
+        return self.side_at(list(self.job.spec.metrics or ()).index(metric) if metric else 0)
 
 
 def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports | None) -> Comparison:
@@ -151,18 +132,18 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
     unmet = 0.0
     if a_reports is not None and b_reports is not None:
         x, y = _Counted.of(a, a_reports), _Counted.of(b, b_reports)
-        matched = match(Tasks(a.spec, x.shards, x.samples), Tasks(b.spec, y.shards, y.samples))
+        matched = match(x.tasks, y.tasks)
         if not (why := _why_unpaired(x, y, matched)):
             why = "too few tasks have a score in both jobs"
-            strata, groups = _strata(x, y, matched)
+            at, strata, groups = strata_of(x.tasks, y.tasks, matched)
             by_shard = "shards" in (a.spec.weighting, b.spec.weighting)
             for name, own in wanted.items():
-                if unpaired := found[name]:
-                    pairs = Pairs(x.side(own[0]), y.side(own[1]), matched.at, strata, by_shard)
+                if (unpaired := found[name]) and (before := x.side(own[0])) and (after := y.side(own[1])):
+                    pairs = Pairs(before, after, at, strata, by_shard)
                     found[name] = _paired(unpaired, pairs, groups)
                     if not name:
-                        pairing = _pairing(x, y, own, matched, pairs.left_out)
-                        unmet = _unmet_share(x, y, pairs, strata, by_shard)
+                        pairing = _pairing(a, b, matched, pairs)
+                        unmet = _unmet_share(x, y, pairs, by_shard)
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
     headline = _after_looks(headline, a, b, unmet)
@@ -178,17 +159,16 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
     )
 
 
-def _unmet_share(a: _Counted, b: _Counted, pairs: Pairs, strata: Strata, by_shard: bool) -> float:
+def _unmet_share(a: _Counted, b: _Counted, pairs: Pairs, by_shard: bool) -> float:
     """A pair weighs the smaller of its sizes. Past a stop, only the spec limits a shard's."""
-    stopped = [_final(one.job).closed_by == "stopped" for one in (a, b)]
+    stopped = [bool(one.tasks.past.any()) for one in (a, b)]
     if not any(stopped):
         return 0.0
     largest = min(
-        min(one.job.spec.rollouts_per_shard or math.inf, math.inf if is_stopped else float(one.ran.max()))
-        for one, is_stopped in zip((a, b), stopped, strict=True)
+        side.limit if is_stopped else float(side.unclipped.max())
+        for side, is_stopped in zip(pairs.sides, stopped, strict=True)
     )
-    kept, shares = pairs.scored, strata.shares / strata.shares.sum()
-    return unmet_share(strata.of_pair[kept], shares, pairs.weights[kept], 1 if by_shard else largest)
+    return unmet_share(pairs.group, pairs.shares, pairs.weights, 1 if by_shard else largest)
 
 
 def _after_looks(found: Difference, a: Job, b: Job, unmet: float) -> Difference:
@@ -229,10 +209,11 @@ def _how_it_stopped(job: Job) -> str | None:
 
 def _why_unpaired(a: _Counted, b: _Counted, matched: Match) -> str:
     """Empty if the jobs can be paired. Raises if their names show that they ran other tasks."""
-    pairs, smaller = len(matched.at[0]), min(len(a.shards), len(b.shards))
+    pairs = int((np.isin(matched.at[0], a.tasks.shards) & np.isin(matched.at[1], b.tasks.shards)).sum())
+    smaller = min(len(a.tasks.shards), len(b.tasks.shards))
     if matched.by == "shard" and a.job.spec.shards != b.job.spec.shards:
         return "the jobs differ in size"
-    if all(2 * apart.sum() > len(apart) for apart in matched.apart):
+    if all(2 * matched.apart(side) > one.job.spec.shards for side, one in enumerate((a, b))):
         raise Conflict(
             f"jobs {a.job.id} and {b.job.id} ran different tasks: only {pairs:,} of {smaller:,} share a "
             "name. To compare their estimates all the same, pass --unpaired, or paired=False"
@@ -240,16 +221,14 @@ def _why_unpaired(a: _Counted, b: _Counted, matched: Match) -> str:
     return "the jobs did not count the same tasks" if pairs < max(MIN_PAIRS, smaller / 2) else ""
 
 
-def _pairing(
-    a: _Counted, b: _Counted, metrics: tuple[str | None, str | None], matched: Match, left_out: Ints
-) -> dict[str, Any]:
+def _pairing(a: Job, b: Job, matched: Match, pairs: Pairs) -> dict[str, Any]:
     """The fields of a `Comparison` that only a paired one has."""
-    i, j = matched.at
-    before, after = a.scores(metrics[0])[i], b.scores(metrics[1])[j]
-    moved = np.where(np.isin(i, left_out), 0, np.nan_to_num(np.abs(after - before)))
+    i, j = pairs.at
+    before, after = pairs.sides[0].estimate[i], pairs.sides[1].estimate[j]
+    moved = np.abs(after - before) * pairs.trusted
     changed = [
         Change(
-            name=a.job.spec.name_of(i[at]) or b.job.spec.name_of(j[at]) or f"shard {i[at]}",
+            name=a.spec.name_of(i[at]) or b.spec.name_of(j[at]) or f"shard {i[at]}",
             shard_a=int(i[at]),
             shard_b=int(j[at]),
             a=float(before[at]),
@@ -261,10 +240,10 @@ def _pairing(
     ]
     return {
         "paired_by": matched.by,
-        "left_out": ShardSet.of(left_out.tolist()),
+        "left_out": ShardSet.of(i[~pairs.trusted].tolist()),
         "changed": changed,
-        "only_in_a": int(matched.apart[0].sum()),
-        "only_in_b": int(matched.apart[1].sum()),
+        "only_in_a": matched.apart(0),
+        "only_in_b": matched.apart(1),
     }
 
 
@@ -318,55 +297,19 @@ def _unpaired(
     )
 
 
-def _strata(a: _Counted, b: _Counted, matched: Match) -> tuple[Strata, list[str]]:
-    """The first job's groups, or if it has none, the second's. A pair is in the group of that job's shard."""
-    lead, at, apart = 0 if a.job.spec.groups or not b.job.spec.groups else 1, matched.at, matched.apart
-    own, spec = (a, b)[lead], (b, a)[lead].job.spec
-    names, index = list(own.job.spec.groups or ()), own.job.spec.group_index()
-    other = np.full(spec.shards, -1)
-    if spec.groups and set(spec.groups) == set(names):
-        other = np.array([names.index(name) for name in spec.groups])[spec.group_index()]
-    other[at[1 - lead]] = index[at[lead]]
-    shares = np.array([own.judged.by_group[name].share for name in names] or [1.0])
-    in_both = np.bincount(index, ~apart[lead]) / np.bincount(index)
-    shares *= in_both > 0 if own.job.spec.equal_groups else in_both
-    past = _past_stops(a, b, matched)
-    if not own.job.spec.equal_groups:  # a stopped job's shares are those of the shards up to its stop
-        shares /= np.bincount(index, ~_past_stop(own.job)) / np.bincount(index)
-    # A task that only one job planned or reached goes in an extra group, which no figure covers.
-    index[apart[lead] | past[lead]] = other[apart[1 - lead] | past[1 - lead]] = len(shares)
-    return Strata(index[at[lead]], (other, index) if lead else (index, other), shares), names
-
-
-def _past_stop(job: Job) -> NDArray[np.bool_]:
-    past, result = np.zeros(job.spec.shards, bool), _final(job)
-    past[[*result.skipped, *result.unused]] = True
-    return past
-
-
-def _past_stops(a: _Counted, b: _Counted, matched: Match) -> list[NDArray[np.bool_]]:
-    """For each job's shards: whether either job stopped before that task. The rest are a fair sample."""
-    own = [_past_stop(a.job), _past_stop(b.job)]
-    if matched.by == "shard":
-        return [own[0] | own[1]] * 2
-    unpaired = [~np.isin(np.arange(len(past)), at) for past, at in zip(own, matched.at, strict=True)]
-    return [own[side] | (unpaired[side] & own[1 - side].any()) for side in (0, 1)]
-
-
 def _paired(unpaired: Difference, pairs: Pairs, groups: list[str]) -> Difference:
     """Each figure paired, where there are enough pairs for it."""
 
     def merged(estimates: tuple[float, float], found: Paired) -> Difference:
         return Difference(estimate_a=estimates[0], estimate_b=estimates[1], paired=True, **found._asdict())
 
-    by_group = {}
-    for at, name in enumerate(groups):
+    by_group, (*parts, whole), (first, second) = {}, pairs.figures(), pairs.means()
+    for name, found, *means in zip(groups, parts, first.tolist(), second.tolist(), strict=False):
         known = unpaired.by_group.get(name)
-        if found := pairs.difference([at]):
-            by_group[name] = merged((known.estimate_a, known.estimate_b) if known else pairs.means(at), found)
+        if found:
+            by_group[name] = merged((known.estimate_a, known.estimate_b) if known else tuple(means), found)
         elif known:
             by_group[name] = known
-    whole = pairs.difference(range(len(groups) or 1))
     return replace(
         merged((unpaired.estimate_a, unpaired.estimate_b), whole) if whole else unpaired, by_group=by_group
     )

@@ -1,5 +1,7 @@
 """Which metrics and which tasks of two jobs go together in a comparison. Loads numpy."""
 
+from collections.abc import Iterator
+from itertools import product
 from typing import Literal, NamedTuple
 
 import numpy as np
@@ -9,35 +11,49 @@ from clippool.model.errors import Conflict
 from clippool.model.job import Job
 from clippool.model.samples import SCOPE_BITS, sample_key
 from clippool.model.spec import Spec
+from clippool.pooling.gaps import Gaps
+from clippool.pooling.pairs import Strata
 
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
 
 class Tasks(NamedTuple):
-    """What one job says of the tasks that it counted."""
+    """What one job says of its tasks."""
 
     spec: Spec
-    shards: Ints
+    shards: Ints  # that it counted
     samples: Ints  # each report's `sample_key`, or 0
+    past: Mask  # by shard: whether the job stopped before it
 
-    def names(self) -> list[tuple[str, str]]:
-        """Each named shard's own name, and its group."""
-        groups = list(self.spec.groups or [""])
-        pairs = zip(self.spec.shard_names or (), self.spec.group_index().tolist(), strict=False)
-        return [(name.removeprefix(f"{groups[at]}/"), groups[at]) for name, at in pairs]
-
-    def keys_of_names(self) -> Ints | None:
-        """As `samples`, from the spec. None unless it names every counted shard."""
-        if not self.spec.shard_names or self.shards.max() >= len(self.spec.shard_names):
+    def keys_of_names(self) -> tuple[Ints, Ints] | None:
+        """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
+        names, groups = self.spec.shard_names, list(self.spec.groups or [""])
+        if not names or self.shards.max() >= len(names):
             return None
-        return np.array([sample_key(*one) for one in self.names()], np.uint64).view(np.int64)[self.shards]
+        keys = np.zeros((2, self.spec.shards), np.uint64)
+        for shard, (name, at) in enumerate(zip(names, self.spec.group_index().tolist(), strict=False)):
+            keys[:, shard] = sample_key(name.removeprefix(f"{groups[at]}/"), groups[at]), sample_key(name)
+        return keys[0].view(np.int64), keys[1].view(np.int64)
+
+    def keys_of_samples(self) -> Ints | None:
+        """By shard, and 0 for none. None unless most reports have one."""
+        keys = np.zeros(self.spec.shards, np.int64)
+        keys[self.shards] = self.samples
+        return keys if 2 * np.count_nonzero(self.samples) > len(self.samples) else None
 
 
 class Match(NamedTuple):
+    """Each field but the first has a part for each job."""
+
     by: Literal["sample", "shard"]
-    at: tuple[Ints, Ints]  # each pair's shard in each job
-    apart: tuple[Mask, Mask]  # by shard: whether the other job did not plan its task
+    at: tuple[Ints, Ints]  # the shards of the tasks that both are known to have planned, counted or not
+    alone: tuple[Ints, Ints]  # the other shards whose task is known
+    unnamed: tuple[Ints, Ints]  # and the rest. Each may have been any task
+
+    def apart(self, side: int) -> int:
+        """How many of a job's tasks the other cannot have planned."""
+        return max(len(self.alone[side]) - len(self.unnamed[1 - side]), 0)
 
 
 def headlines(a: Job, b: Job) -> tuple[str | None, str | None]:
@@ -65,35 +81,75 @@ def check_same_scale(a: Job, b: Job, names: tuple[str | None, str | None]) -> No
 def match(a: Tasks, b: Tasks) -> Match:
     """The shards of each job that ran the same task: by name where both jobs name theirs."""
     by: Literal["sample", "shard"] = "shard"
-    keys = a.shards, b.shards
-    if named := _keys(a, b):
-        for way in (named, (named[0] >> SCOPE_BITS, named[1] >> SCOPE_BITS)):
-            is_unique = all(len(np.unique(one)) == len(one) for one in way)
-            if is_unique and (by == "shard" or len(np.intersect1d(*way)) > len(np.intersect1d(*keys))):
-                by, keys = "sample", way
-    _, i, j = np.intersect1d(*keys, return_indices=True)
-    at = a.shards[i], b.shards[j]
-    if by == "shard":
-        return Match(by, at, (np.zeros(a.spec.shards, bool), np.zeros(b.spec.shards, bool)))
-    return Match(by, at, (_apart(a, at[0], b), _apart(b, at[1], a)))
+    keys, best = (np.arange(a.spec.shards) + 1, np.arange(b.spec.shards) + 1), -1
+    for way in _keys(a, b):
+        first, second = (one[one != 0] for one in way)
+        is_unique = all(len(np.unique(one)) == len(one) for one in (first, second))
+        if is_unique and (shared := len(np.intersect1d(first, second))) > best:
+            by, keys, best = "sample", way, shared
+    named = [np.flatnonzero(one) for one in keys]
+    _, i, j = np.intersect1d(keys[0][named[0]], keys[1][named[1]], return_indices=True)
+    at, alone = (named[0][i], named[1][j]), (np.delete(named[0], i), np.delete(named[1], j))
+    return Match(by, at, alone, (np.flatnonzero(keys[0] == 0), np.flatnonzero(keys[1] == 0)))
 
 
-def _keys(a: Tasks, b: Tasks) -> tuple[Ints, Ints] | None:
-    """Keys of one kind if both jobs have that kind, since a spec shortens a long name."""
-    if a.samples.all() and b.samples.all():
-        return a.samples, b.samples
-    first, second = (one.samples if (keys := one.keys_of_names()) is None else keys for one in (a, b))
-    return (first, second) if first.all() and second.all() else None
+def _keys(a: Tasks, b: Tasks) -> Iterator[tuple[Ints, Ints]]:
+    """The ways to read both jobs' names. Of those that match equally many tasks, the first is taken."""
+    names, samples = (a.keys_of_names(), b.keys_of_names()), (a.keys_of_samples(), b.keys_of_samples())
+    if names[0] and names[1]:
+        yield names[0][1], names[1][1]
+    # A name may have a suite in only one job. Where both name their suites, math/7 is not swe/7.
+    has_suites = all(one.spec.groups and one.spec.shard_names for one in (a, b))
+    kinds = (
+        [keys for keys in (own and own[0], sent) if keys is not None]
+        for own, sent in zip(names, samples, strict=True)
+    )
+    for first, second in product(*kinds):
+        yield first, second
+        if not has_suites:
+            yield first >> SCOPE_BITS, second >> SCOPE_BITS
 
 
-def _apart(own: Tasks, paired: Ints, other: Tasks) -> Mask:
-    apart = np.zeros(own.spec.shards, bool)
-    if all(len(one.spec.shard_names or ()) == one.spec.shards for one in (own, other)):
-        planned = {name for name, _ in other.names()}
-        apart[:] = [name not in planned for name, _ in own.names()]
-    # Names aside, the other job's missing shards may be these tasks, if it has enough of them.
-    alone = np.setdiff1d(own.shards, paired)
-    if len(alone) - apart[alone].sum() > other.spec.shards - len(other.shards):
-        apart[alone] = True
-    apart[paired] = False
-    return apart
+def strata_of(a: Tasks, b: Tasks, matched: Match) -> tuple[tuple[Ints, Ints], Strata, list[str]]:
+    """The tasks that both jobs planned and neither stopped before, their groups, and the groups' names."""
+    lead = int(_grouping(b) > _grouping(a))
+    spec, other = (a, b)[lead].spec, (b, a)[lead]
+    names, index = list(spec.groups or ()), spec.group_index()
+    size, is_due = len(names) or 1, ~a.past[matched.at[0]] & ~b.past[matched.at[1]]
+    at = matched.at[0][is_due], matched.at[1][is_due]
+    # The groups of the other job's shards, or -1 where only a pair could say.
+    places = {name: place for place, name in enumerate(names)}
+    theirs = np.array([places.get(name, -1 if names else 0) for name in other.spec.groups or [""]])
+    theirs = theirs[other.spec.group_index()]
+
+    def gaps_of(is_past: tuple[Mask, Mask]) -> Gaps:
+        """A shard with no name is taken for one of the other job's unpaired tasks, while there are any."""
+        (alone, unnamed), (their_alone, their_unnamed) = (
+            [shards[~is_past[side][shards]] for shards in (matched.alone[side], matched.unnamed[side])]
+            for side in (lead, 1 - lead)
+        )
+        in_both = max(min(len(unnamed) - len(their_alone), len(their_unnamed) - len(alone)), 0)
+        is_placed = theirs[their_alone] >= 0
+        placed, gaps = their_alone[is_placed], Gaps.none()
+        for shards, side, group, quota in (
+            (alone, lead, index[alone], len(their_unnamed)),
+            (placed, 1 - lead, theirs[placed], len(unnamed)),
+            (unnamed, None, index[unnamed], in_both + int((~is_placed).sum())),
+        ):
+            if quota:
+                none = np.full(len(shards), -1)
+                gaps = gaps.adding(
+                    (shards if side == 0 else none, shards if side == 1 else none), group, quota
+                )
+        return gaps
+
+    whole = gaps_of((np.zeros_like(a.past), np.zeros_like(b.past)))
+    planned = np.bincount(index[matched.at[lead]], minlength=size) + whole.counts(size)
+    return at, Strata(index[at[lead]], gaps_of((a.past, b.past)), planned, spec.equal_groups), names
+
+
+def _grouping(tasks: Tasks) -> tuple[bool, int, list[str], list[bytes]]:
+    """The job for which this is greater lends its groups, so that the order of the two changes nothing."""
+    spec, names = tasks.spec, sorted(tasks.spec.groups or ())
+    rest = [one.tobytes() for one in (spec.group_index(), tasks.shards, tasks.samples)]
+    return spec.equal_groups and bool(names), len(names), names + (spec.shard_names or []), rest

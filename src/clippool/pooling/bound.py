@@ -13,7 +13,7 @@ import numpy as np
 
 from clippool.model.limits import MAX_ESTIMATE
 from clippool.pooling import precision
-from clippool.pooling.mean import mean_of
+from clippool.pooling.mean import mean_of, mean_size
 from clippool.pooling.reports import WITNESSES, Floats, most, total
 from clippool.pooling.survey import LENIENT, STRICT, Survey
 from clippool.pooling.trust import FENCE_END, Judge
@@ -50,7 +50,7 @@ def _limits(judge: Judge, reports: int) -> Limits:
         low = np.maximum(low, lead > 0)
         losing, gaining = (np.where(lead > 0, lead > 2, own) for own in (losing, gaining))
     high = touched = 1.0  # step 5 may excuse anyone
-    if judge.survey.settings.assignment == "random":
+    if not judge.survey.may_have_suites:
         high, touched = judge.trust(LENIENT), judge.leaning(LENIENT, is_touched=True)
 
     def allowed(side: int) -> Floats:
@@ -79,7 +79,7 @@ def clip_bound(judges: list[Judge], limits: Limits, estimate: float, is_whole: b
 def _move(judge: Judge, limits: Limits, estimate: float) -> float:
     """Among the neighbours that have this judge's layout."""
     survey, reports, settings = judge.survey, judge.reports, judge.survey.settings
-    fence = judge.suite_fence(LENIENT) if settings.assignment == "unknown" else judge.fence[LENIENT]
+    fence = judge.suite_fence(LENIENT) if survey.may_have_suites else judge.fence[LENIENT]
 
     def keep(fence: float, side: int, allowed: Floats) -> Floats:
         allowed = allowed[reports.rows] if isinstance(allowed, np.ndarray) else allowed
@@ -104,7 +104,7 @@ def _move(judge: Judge, limits: Limits, estimate: float) -> float:
             return abs(by_size - target) + move
 
     cap = max(precision.precision_cap(judge, LENIENT), 1e-120)
-    lightest, heaviest = (survey.size * precision.clipped(judge, side) for side in (STRICT, LENIENT))
+    lightest, heaviest = (precision.weights(judge, side) for side in (STRICT, LENIENT))
     pull *= cap
     if settings.weighting == "auto":
         pull = min(pull, per_distance * precision.OWN_ERRORS * math.sqrt(cap))
@@ -134,7 +134,7 @@ def _span(
     reports, groups = survey.reports, survey.reports.groups
     kept_low, kept_high = keep[0] * reports.each(trust.low), keep[1] * reports.each(trust.high)
     low, high, top = full[0] * kept_low, full[1] * kept_high, full[1] * keep[1]
-    mean = mean_of(survey, (kept_low + kept_high) / 2, full[0])
+    mean = mean_of(survey, middle := (kept_low + kept_high) / 2, full[0])
     anywhere = abs(mean.of_job) + survey.shift + reach
     # What each worker can lose or regain beyond that, if it is one of the two.
     losing, regained = trust.low - trust.if_losing, trust.if_touched - trust.high
@@ -151,23 +151,41 @@ def _span(
 
     weight = sure(low, top)
     is_steady, planned, change = weight > 1e-6 * mean.weight, 1.0, 0.0
-    if groups.several:  # the changed group's share moves with its mean size, and with a plan that is implied
+    if groups.several:
         ones = np.ones(reports.count)
-        is_steady &= sure(kept_low * ones, ones) >= 1
-        resized = groups.planned * (survey.max_size - 1) / np.maximum(groups.counts - 1, 1)
-        planned, change = survey.planned, (resized + survey.max_size) * (not survey.settings.equal_groups)
+        believed, planned = sure(kept_low * ones, ones), mean.planned
+        is_steady &= believed >= 1
+        resize = drift = 0.0  # what each report, and all of a group's, can add to its share or take from it
+        if not survey.settings.equal_groups:
+            # A group's mean size is a weighted mean too. The changed group's plan may also be an implied one.
+            per_rollout = groups.planned / np.maximum(believed, 1)
+            change = per_rollout * (survey.max_size - 1) + survey.max_size
+            resize = np.abs(survey.size - groups.each(mean_size(survey, middle, survey.size)))
+            resize *= groups.each(per_rollout)
+            touchable = np.maximum(trust.low - trust.if_gaining, np.maximum(losing, regained))
+            drift = groups.sum((kept_high - middle) * resize) + np.minimum(
+                groups.sum(reports.each(touchable) * resize), 2 * most(touchable * reports.worker_sum(resize))
+            )
+            span = groups.planned * (groups.max(survey.size) + groups.max(-survey.size))
+            drift = np.where(is_steady, np.minimum(drift, span), span)
+        least, planned = planned - drift, planned + drift
     elif not is_steady:
         return mean.of_job, anywhere
     leverage = (planned + change) / groups.ops.where(is_steady, weight, np.inf)
     residual = np.abs(survey.offset - groups.each(mean.of_group)) * groups.each(leverage)
     by_all = total(np.maximum(high - mean.weights, mean.weights - low) * residual)
-    whole = reports.worker_sum(residual := top * residual)
+    residual = top * residual
+    if groups.several:
+        apart = np.abs(mean.of_group - mean.of_job)
+        resize = resize * groups.each(apart * is_steady)
+        by_all += total((kept_high - middle) * resize)
+    whole = reports.worker_sum(residual + keep[1] * resize if groups.several else residual)
     by_loser = np.maximum(losing, regained) * whole
     by_gainer = np.maximum(trust.low - trust.if_gaining, regained) * whole
     by_new, share = leverage * (pull + heaviest * (abs(mean.of_group) + survey.shift)), 1.0
     if groups.several:
         # A group that is not steady may lose its share, or have it at any score that could count.
-        apart, at_stake = np.abs(mean.of_group - mean.of_job), ~is_steady * planned
+        at_stake = ~is_steady * planned
         farthest = groups.max(np.abs(survey.offset - mean.of_job) * (top > 0))
         cost, is_open = at_stake * (farthest + apart), groups.max((high > low) | (kept_high > kept_low))
         is_touchable = (losing > 0) | (regained > 0)
@@ -175,7 +193,8 @@ def _span(
         touched = reports.worker_sum(groups.each(cost)) * is_touchable
         by_loser, by_gainer = by_loser + touched, by_gainer + touched
         by_new += change * apart + ~is_steady * (planned + change) * (anywhere + apart)
-        share = groups.total(planned * mean.known - at_stake * is_open) - most(change + at_stake)
+        sure_share = np.where(is_steady, np.maximum(least, 0.0), mean.planned * mean.known * ~is_open)
+        share = groups.total(sure_share) - most(change + at_stake)
         share -= 2 * most(reports.worker_sum(groups.each(at_stake)) * is_touchable)
     with_removal = reports.each(by_loser) + reports.each(trust.if_losing) * residual
     moved = float(by_all + most(with_removal) + most(by_gainer) + most(by_new))

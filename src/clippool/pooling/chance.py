@@ -5,9 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from clippool.pooling.estimator import Fit
-from clippool.pooling.mean import mean_of
+from clippool.pooling.mean import Mean, mean_of
 from clippool.pooling.precision import precision_cap
-from clippool.pooling.reports import TINY, Floats, most
+from clippool.pooling.reports import TINY, WITNESSES, Floats, count, most, total
 from clippool.pooling.survey import HERE
 
 Z_975 = 1.959963984540054
@@ -55,11 +55,24 @@ class Chance:
         is_tied = (4 * ties >= 3 * groups.counts) & (2 * groups.sum(1.0 * survey.has_claim) < groups.counts)
         odd = most(survey.root * survey.distance * (self.fit.kept > 0))
         unit = ends[1] - ends[0] if ends else abs(survey.centre) or 1.0
-        return is_tied * (min(odd, unit) if odd > noise * survey.cap else unit)
+        if odd <= noise * survey.cap:
+            return is_tied * unit
+        if not ends and most(1.0 * is_tied):
+            unit = groups.ops.maximum(unit, self._step())
+        return is_tied * groups.ops.minimum(odd, unit)
 
-    def read(self, kept: Floats, full: Floats) -> Reading:
+    def _step(self) -> Floats:
+        """How far from each group's mean the job's other rollouts lie: exact, if scores take two values."""
+        survey, weights = self.fit.judge.survey, self.fit.judge.survey.size * self.fit.kept
+        level, weights = self.fit.means - survey.centre, weights / total(weights)
+        mean, n = total(weights * survey.offset), survey.believed_n
+        spread = total(weights * (np.square(survey.offset - mean) + np.square(self.error) * (n - 1)))
+        apart = survey.reports.groups.ops.maximum(abs(mean - level), total(weights * np.abs(survey.offset)))
+        return (spread + (mean - level) * (mean - level)) / (apart + TINY)
+
+    def read(self, kept: Floats, full: Floats, size: Floats | None = None) -> Reading:
         survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
-        mean, maximum, sqrt = mean_of(survey, kept, full), groups.ops.maximum, groups.ops.sqrt
+        mean, maximum, sqrt = mean_of(survey, kept, full, size), groups.ops.maximum, groups.ops.sqrt
         parts = mean.weights / groups.each(mean.weight)
         terms = parts * (survey.offset - groups.each(mean.of_group))
         squares, shards = terms * terms, 1 / maximum(groups.sum(parts * parts), 1e-12)  # Kish's number
@@ -73,14 +86,15 @@ class Chance:
         if self.is_fixed:  # the fixed-effect model, as asked for
             seen, claimed, tails, unseen = 0 * seen, (mean.known > 0) / mean.weight, 0 * seen, 0 * seen
         freedom, rollout_freedom = maximum(shards - 1, 1), self.rollout_freedom
-        planned, means, unknown = survey.planned / groups.total(survey.planned), mean.of_group, 1 - mean.known
+        planned, means, unknown = mean.planned / groups.total(mean.planned), mean.of_group, 1 - mean.known
         if groups.several:
-            # A group of one shard that claims no error can only be compared with the others.
-            seen = seen + np.square(means - mean.of_job) * ((shards < 1.01) & (claimed == 0))
+            own_freedom, is_single = freedom, (shards < 1.01) & (mean.known > 0)
+            if count(is_single) and not self.is_fixed:
+                seen, own_freedom = _with_borrowed_spread(mean, is_single, shards, seen, claimed)
             square = np.square(planned * mean.known / max(groups.total(planned * mean.known), TINY))
             portion = square * seen / (groups.total(square * seen) or 1.0)
             satterthwaite = 1 / (groups.total(portion * portion / freedom) or 1 / groups.total(freedom))
-            freedom = groups.with_job(freedom, satterthwaite)
+            freedom = groups.with_job(own_freedom, satterthwaite)
             rollout_freedom = groups.with_job(rollout_freedom, groups.total(rollout_freedom))
             seen, claimed = (groups.with_job(own, groups.total(square * own)) for own in (seen, claimed))
             tails, unseen = (groups.with_job(own, most(square * own)) for own in (tails, unseen))
@@ -94,3 +108,25 @@ class Chance:
         return Reading(
             means, stderr, Z_975 * stderr if self.is_fixed else margin, unknown, planned, parts, terms
         )
+
+
+def _with_borrowed_spread(
+    mean: Mean, is_single: Floats, shards: Floats, seen: Floats, claimed: Floats
+) -> tuple[Floats, Floats]:
+    """Each group's variance and degrees of freedom. A group of one shard does not show how its tasks differ.
+
+    Several such groups are read as one. One or two are taken to scatter as the other groups' shards do.
+    """
+    means, singles = mean.of_group, count(is_single)
+    degrees = (shards - 1) * (~is_single & (mean.known > 0))
+    if singles >= WITNESSES or total(degrees) < 1:
+        own = np.square(means - total(means * is_single) / singles) * singles / max(singles - 1, 1)
+        usual, freedom = total(own * is_single) / singles, singles - 1.0
+        weights = np.square(mean.planned) * is_single  # those that weigh most may scatter most
+        usual = max(usual, total(weights * own) / total(weights))
+    else:
+        freedom = total(degrees)
+        usual = total(degrees * shards * seen) / freedom
+    # One that claims no error can only be compared with the job.
+    borrowed = np.maximum(usual, np.square(means - mean.of_job) * (claimed == 0))
+    return np.where(is_single, borrowed, seen), np.maximum(np.where(is_single, freedom, shards - 1), 1)

@@ -21,15 +21,18 @@ from clippool.pooling.estimator import Weighed, fit, judges_of, on_log_scale, ve
 from clippool.pooling.fixed_tasks import for_these_tasks
 from clippool.pooling.flags import accused, flags
 from clippool.pooling.interval import Interval
+from clippool.pooling.mean import mean_size
 from clippool.pooling.precision import precision_cap
 from clippool.pooling.reports import Groups, Ints, Mask, Range, Reports, Settings, Workers, count, most, total
 from clippool.pooling.survey import HERE
 
-# Raise it with any change that alters a result's bits: `clippool verify` recomputes stored results.
-ESTIMATOR_VERSION = 3
+# Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
+ESTIMATOR_VERSION = 5
 
 MAX_SUSPECTS = 1000
 _NONE = ShardSet()
+
+OnInterval = Callable[[int, Interval], None]
 
 
 class Plan(Struct, frozen=True):
@@ -77,11 +80,13 @@ def pool_counted(
     equal_groups: bool = False,
     judged: Collection[str] = (),
     conflicting: ShardSet = _NONE,
+    on_interval: OnInterval | None = None,
 ) -> Result:
     """Pool valid reports, sorted by shard and one per shard. Never raises.
 
     `values` has the shape (reports, metrics, 3): estimate, precision and n, where an n of 0 is no score.
     Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
+    `on_interval` is given the place and the interval of each metric that has an estimate.
     """
     planned, of_report = np.array([total_shards]), None
     if group is not None and len(group_names):
@@ -90,7 +95,9 @@ def pool_counted(
         total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
     )
     settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups)
-    return pool_planned(shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting)
+    return pool_planned(
+        shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting, on_interval
+    )
 
 
 def pool_planned(
@@ -103,6 +110,7 @@ def pool_planned(
     plan: Plan,
     settings: Settings,
     conflicting: ShardSet,
+    on_interval: OnInterval | None = None,
 ) -> Result:
     """As `pool_counted`, but `group` has one value for each report."""
     counted = ShardSet.of_sorted(shard)
@@ -113,7 +121,10 @@ def pool_planned(
     unscored = np.zeros(len(shard)) if unscored is None else np.asarray(unscored, float)
     workers = Workers(np.ascontiguousarray(worker))
     with np.errstate(over="ignore", under="ignore"):
-        figures, named = _pool_metrics(shard, values, unscored, group, workers, plan, settings)
+        figures, named, intervals = _pool_metrics(shard, values, unscored, group, workers, plan, settings)
+        if on_interval:
+            for at, interval in intervals.items():
+                on_interval(at, interval)
     first = structs.asdict(figures[0])
     first["flags"] = first["flags"] | {"conflicting": conflicting, "invalid": _NONE}
     first["coverage"] = len(shard) / plan.total_shards
@@ -143,8 +154,8 @@ def _pool_metrics(
     workers: Workers,
     plan: Plan,
     settings: Settings,
-) -> tuple[list[MetricResult], Mask]:
-    """Each metric's figures, and which workers to name."""
+) -> tuple[list[MetricResult], Mask, dict[int, Interval]]:
+    """Each metric's figures, which workers to name, and the intervals behind the figures."""
     values = np.ascontiguousarray(
         values.transpose(1, 2, 0)
     )  # by metric and column, for the processor's cache
@@ -173,7 +184,7 @@ def _pool_metrics(
     verdict = verdict_of([own for _, own in tested], k)
     limits = limits_of_verdict([own for own, _ in tested], k)
 
-    figures, named = [], np.zeros(len(workers.keys), bool)
+    figures, named, intervals = [], np.zeros(len(workers.keys), bool), {}
     for at in range(len(n)):
         found = MetricResult(
             coverage=(judges[at][0].reports.count if at in judges else 0) / plan.total_shards,
@@ -181,12 +192,13 @@ def _pool_metrics(
         )
         if at in weighed and (fitted := fit(weighed[at], verdict)):
             reports, interval = fitted.judge.reports, interval_of(fitted)
+            intervals[at] = interval
             is_whole = len(reports.groups.present) == len(groups.present)
             bound = clip_bound(judges[at], limits, fitted.estimate, is_whole)
             found = structs.replace(found, clip_bound=bound, **_figures(interval, plan))
             named[reports.worker[accused(interval)]] = True
         figures.append(found)
-    return figures, named
+    return figures, named, intervals
 
 
 def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
@@ -196,14 +208,8 @@ def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     if is_missing := interval.allow_for_missing(absent_shards, absent_groups):
         fixed.allow_for_missing(absent_shards, absent_groups)
     groups, low, high, ends = reports.groups, interval.low, interval.high, reports.value_range
-    may_be_rates = 0 <= fit.estimate <= 1
-    if (
-        not ends
-        and may_be_rates
-        and (most(-low) > 0 or most(high) > 1)
-        and reports.are_pass_rates()[~fit.false].all()
-    ):
-        ends = 0.0, 1.0
+    if not ends and (most(-low) > 0 or most(high) > 1):
+        ends = reports.range_of_passes(~fit.false)
     if ends:
         low, high = groups.ops.maximum(low, ends[0]), groups.ops.minimum(high, ends[1])
 
@@ -241,8 +247,9 @@ def _by_group(interval: Interval, plan: Plan, low: Any, high: Any) -> dict[str, 
     groups, chance = reports.groups, interval.chance
     rollouts: Any = np.ones(len(plan.group_shards))
     if not survey.settings.equal_groups:
-        rollouts = plan.group_shards * (groups.total(survey.planned) / groups.total(groups.planned))
-        rollouts[groups.present] = survey.planned
+        planned = groups.planned * mean_size(survey, fit.kept, survey.size)
+        rollouts = plan.group_shards * (groups.total(planned) / groups.total(groups.planned))
+        rollouts[groups.present] = planned
     shares = rollouts / total(rollouts)
     means = np.clip(fit.means, -groups.max(-reports.x), groups.max(reports.x))
     scored = np.round(groups.sum(reports.n / (reports.n + reports.unscored)) / groups.planned, 12)

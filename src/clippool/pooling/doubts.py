@@ -55,8 +55,7 @@ def _if_cut_are_honest(interval: Interval) -> None:
         full = fit.full * np.where(large, reports.rollouts / survey.size, 1.0)
         if survey.settings.weighting == "precision":
             full = np.where(large & survey.has_claim, np.minimum(reports.precision, full), full)
-        interval.undecided |= large
-        interval.hold_reading("n_clipped", interval.read(np.where(large, 1.0, fit.kept), full))
+        interval.consider_sizes(large, full)
 
 
 def _if_size_follows_score(interval: Interval) -> None:

@@ -3,6 +3,8 @@
 import math
 from copy import copy
 
+import numpy as np
+
 from clippool.pooling.chance import t_975
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import count, total
@@ -19,7 +21,7 @@ def for_these_tasks(interval: Interval) -> Interval:
     variance, claims = total(errors * errors), survey.claimed
     if claims < reports.count:
         # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
-        is_silent = ~survey.has_claim & ((reports.n < 2) | ((reports.x != 0) & (reports.x != 1)))
+        is_silent = ~survey.has_claim & ((reports.n < 2) | ~np.isin(reports.x, reports.scale_ends))
         terms = share * chance.terms * is_silent
         variance, claims = variance + total(terms * terms), claims + count(is_silent)
     ends = reports.value_range or (min(survey.ascending[0], 0.0), max(survey.ascending[-1], 1.0))

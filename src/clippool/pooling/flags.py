@@ -4,7 +4,7 @@ import numpy as np
 
 from clippool.pooling.doubts import unexplained
 from clippool.pooling.interval import Interval
-from clippool.pooling.precision import precision_cap
+from clippool.pooling.precision import clipped, precision_cap
 from clippool.pooling.reports import WITNESSES, Mask, count
 from clippool.pooling.survey import ABSURD_N, HERE
 from clippool.pooling.trust import FENCE
@@ -25,12 +25,14 @@ def flags(interval: Interval) -> dict[str, Mask]:
     certain = ~survey.has_claim
     if survey.settings.weighting != "precision" and count(certain):
         # No spread is routine in a single rollout, at an end of the range, or where many shards have none.
-        low, high = reports.value_range or (0.0, 1.0)
-        unusual = certain & (reports.n > 1) & ((reports.x != low) & (reports.x != high) | outlying)
+        unusual = certain & (reports.n > 1) & (~np.isin(reports.x, reports.scale_ends) | outlying)
         is_rare = count(unusual) < WITNESSES + reports.count // 200
         certain &= downweighted | unusual & is_rare & (survey.distance > survey.noise[HERE])
+    is_clipped = certain | (survey.claim > precision_cap(judge, HERE))
+    if fit.precision_share:  # the estimate rests on the claims, so every claim that was lowered counts
+        is_clipped |= ~survey.has_claim | (survey.claim > clipped(judge, HERE))
     return {
-        "precision_clipped": certain | (survey.claim > precision_cap(judge, HERE)),
+        "precision_clipped": is_clipped,
         "n_clipped": reports.rollouts
         > (np.inf if survey.settings.weighting == "shards" else survey.max_size),
         "downweighted": downweighted,

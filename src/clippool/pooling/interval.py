@@ -4,13 +4,23 @@ Nothing here moves the estimate. As in a `Reading`, the ends are for every group
 """
 
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from clippool.model.result import Doubt, DoubtCause, RangeBasis
 from clippool.pooling.chance import Chance, Reading
 from clippool.pooling.estimator import Fit
+from clippool.pooling.mean import mean_size
 from clippool.pooling.reports import Floats, Mask, Range, count, most
+
+
+class Sized(NamedTuple):
+    """A reading, with the share of its weight that each report keeps in it, and each report's rollouts."""
+
+    reading: Reading
+    kept: Floats
+    size: Floats
 
 
 class Interval:
@@ -24,6 +34,9 @@ class Interval:
         self.doubts: dict[DoubtCause, Doubt] = {}
         self.other_reading: float | None = None
         self.undecided = np.zeros(len(fit.kept), bool)
+        # The other readings. `compare` and a look pair two jobs under these same ones.
+        self.other_kept: list[Floats] = []
+        self.unclipped: Sized | None = None
 
     def hold(self, cause: DoubtCause, low: Floats, high: Floats) -> None:
         groups = self.groups
@@ -59,10 +72,19 @@ class Interval:
             if not most(other := np.where(chosen, kept, fit.kept)):
                 continue
             self.hold_reading(cause, reading := self.read(other, fit.full))
+            self.other_kept.append(other)
             mean, here = self.groups.of_job(reading.mean), self.groups.of_job(self.chance.mean)
             farthest = here if self.other_reading is None else self.other_reading
             if chosen is undecided and abs(mean - here) >= abs(farthest - here):
                 self.other_reading = mean
+
+    def consider_sizes(self, large: Mask, full: Floats) -> None:
+        """Hold the reading in which these reports' clipped n are true, and they weigh `full`."""
+        survey, kept = self.fit.judge.survey, np.where(large, 1.0, self.fit.kept)
+        size = np.where(large, survey.reports.rollouts, survey.size)
+        self.undecided |= large
+        self.unclipped = Sized(self.read(kept, full, size), kept, size)
+        self.hold_reading("n_clipped", self.unclipped.reading)
 
     @property
     def reference(self) -> Floats:
@@ -85,8 +107,8 @@ class Interval:
             return reports.value_range, "declared"
         uncut = kept >= most(kept) / 2
         least, highest = -most(-reports.x[uncut]), most(reports.x[uncut])
-        if least >= 0 and highest <= 1 and (highest > 0.5 or reports.are_pass_rates()[uncut].all()):
-            return (0.0, 1.0), "evident"
+        if least >= 0 and (ends := (0.0, 1.0) if 0.5 < highest <= 1 else reports.range_of_passes(uncut)):
+            return ends, "evident"
         return (least, highest), "seen"
 
     def allow_for_missing(self, absent_shards: int, absent_groups: int) -> bool:
@@ -94,40 +116,58 @@ class Interval:
 
         `absent_shards` are planned, but in no group that has a score. Returns whether any are missing.
         """
-        survey, reports, chance = self.fit.judge.survey, self.fit.judge.reports, self.chance
-        groups, missing, has_unscored = (
-            self.groups,
-            self.groups.planned - self.groups.counts,
-            most(reports.unscored),
-        )
-        if not (absent_shards or most(missing) or has_unscored or most(chance.unknown)):
+        fit, groups, ops = self.fit, self.groups, self.groups.ops
+        lacking = groups.planned - groups.counts
+        if not (
+            absent_shards or most(lacking) or most(fit.judge.reports.unscored) or most(self.chance.unknown)
+        ):
             return False
-        counted, means, size = groups.sum(survey.size), groups.of_groups(chance.mean), survey.max_size
-        if not survey.settings.rollouts_per_shard:  # a missing shard may be as large as any that was believed
-            size = groups.max(survey.size * (reports.rollouts <= survey.max_size))
-            size = groups.ops.maximum(size, counted / groups.counts)
-        gone = 1 - (1 - groups.of_groups(chance.unknown)) * counted / (missing * size + counted)
-        left = 1 - groups.with_job(gone, groups.total(chance.planned * gone))
-        unscored = scores = 0.0
-        if has_unscored:
-            parts = chance.parts * reports.unscored / (reports.n + reports.unscored)
-            unscored, scores = groups.sum(parts), groups.sum(parts * reports.x)
-        absent = absent_shards * most(size)
-        absent /= absent + groups.total(groups.planned * counted / groups.counts)
-        if survey.settings.equal_groups and absent_groups:
-            absent = absent_groups / (absent_groups + len(groups.present))
-
-        def toward(end: float, own: Floats) -> Floats:
-            centres = means + gone * (end - means) + (1 - gone) * (unscored * end - scores)
-            reached = (
-                groups.with_job(centres, groups.total(chance.planned * centres)) + (own - chance.mean) * left
-            )
-            return reached + groups.with_job(0 * gone, absent) * (end - reached)
-
-        low = groups.ops.minimum(toward(self.possible[0][0], self.low), self.low)
-        high = groups.ops.maximum(toward(self.possible[0][1], self.high), self.high)
+        low, high = self.low, self.high
+        ways = [(Sized(self.chance, fit.kept, fit.judge.survey.size), low, high)]
+        if other := self.unclipped:  # if those sizes are true, a missing shard may be as large
+            mean, margin = other.reading.mean, other.reading.margin
+            ways.append((other, ops.maximum(mean - margin, low), ops.minimum(mean + margin, high)))
+        for way, *ends in ways:
+            least, highest = self._filled_in(way, ends, absent_shards, absent_groups)
+            low, high = ops.minimum(low, least), ops.maximum(high, highest)
         self.doubts["missing"] = Doubt(
             "missing", groups.of_job(self.low - low), groups.of_job(high - self.high)
         )
         self.low, self.high = low, high
         return True
+
+    def _filled_in(
+        self, way: Sized, ends: list[Floats], absent_shards: int, absent_groups: int
+    ) -> list[Floats]:
+        """Where these ends go if every missing shard is as large, and as far out, as it can be."""
+        survey, reports, groups, reading = (
+            self.fit.judge.survey,
+            self.fit.judge.reports,
+            self.groups,
+            way.reading,
+        )
+        usual, size = mean_size(survey, way.kept, way.size), survey.max_size
+        if not survey.settings.rollouts_per_shard:  # a missing shard may be as large as any that was believed
+            is_believed = ((reports.rollouts <= way.size) | (way.size == 1)) & ~self.fit.false
+            size = groups.max(way.size * is_believed)
+            size = groups.ops.maximum(groups.ops.where(size > 0, size, most(size)), usual)
+        believed = (1 - groups.of_groups(reading.unknown)) * groups.counts
+        rollouts = believed * usual + (groups.planned - believed) * size
+        gone, means = 1 - believed * usual / rollouts, groups.of_groups(reading.mean)
+        shares = reading.planned if survey.settings.equal_groups else rollouts / groups.total(rollouts)
+        left = 1 - groups.with_job(gone, groups.total(shares * gone))
+        unscored = scores = 0.0
+        if most(reports.unscored):
+            parts = reading.parts * reports.unscored / (reports.n + reports.unscored)
+            unscored, scores = groups.sum(parts), groups.sum(parts * reports.x)
+        absent = absent_shards * most(size)
+        absent /= absent + groups.total(rollouts)
+        if survey.settings.equal_groups and absent_groups:
+            absent = absent_groups / (absent_groups + len(groups.present))
+
+        def toward(end: float, own: Floats) -> Floats:
+            centres = means + gone * (end - means) + (1 - gone) * (unscored * end - scores)
+            reached = groups.with_job(centres, groups.total(shares * centres)) + (own - reading.mean) * left
+            return reached + groups.with_job(0 * gone, absent) * (end - reached)
+
+        return list(map(toward, self.possible[0], ends))

@@ -16,15 +16,29 @@ class Mean(NamedTuple):
     weights: Floats  # each report's
     weight: Floats  # each group's total
     known: Floats  # 1 for a group that kept a whole report's worth, and less for one that did not
+    planned: Floats  # each group's share of the job, not yet divided by their sum
 
 
-def mean_of(survey: Survey, kept: Floats, full: Floats) -> Mean:
-    """Each report weighs `full` times `kept`. A group with nothing kept is left out."""
+def mean_size(survey: Survey, kept: Floats, size: Floats) -> Floats:
+    """Of each group's shards. A report has as much say in it as it is believed, unless none there is."""
+    groups, kept = survey.reports.groups, np.broadcast_to(kept, len(size))
+    kept = kept + groups.each(groups.sum(kept) == 0)
+    return groups.sum(size * kept) / groups.sum(kept)
+
+
+def mean_of(survey: Survey, kept: Floats, full: Floats, size: Floats | None = None) -> Mean:
+    """Each report weighs `full` times `kept`. A group with nothing kept is left out.
+
+    A group's share is its planned shards times their mean `size`, which by default is the survey's.
+    """
     groups, weights = survey.reports.groups, full * kept
     weight = groups.ops.maximum(groups.sum(weights), 1e-300)
     means = groups.sum(weights * survey.offset) / weight
     if not groups.several:
-        return Mean(means, means, weights, weight, 1.0)
-    known = np.minimum(groups.sum(np.broadcast_to(kept, len(weights))), 1.0)
-    share = survey.planned * known
-    return Mean(groups.total(share * means) / max(groups.total(share), TINY), means, weights, weight, known)
+        return Mean(means, means, weights, weight, 1.0, float(groups.planned))
+    known, planned = np.minimum(groups.sum(np.broadcast_to(kept, len(weights))), 1.0), np.ones(len(means))
+    if not survey.settings.equal_groups:
+        planned = groups.planned * mean_size(survey, kept, survey.size if size is None else size)
+    share = planned * known
+    of_job = groups.total(share * means) / max(groups.total(share), TINY)
+    return Mean(of_job, means, weights, weight, known, planned)

@@ -1,110 +1,41 @@
 """The paired difference of one metric between two jobs. `docs/compare.md` has the method.
 
 Each job has already judged its reports, so the differences are not fenced again: when two models agree on
-most shards, the few others are the signal.
+most shards, the few others are the signal. The interval holds the difference under each reading of one job
+with each of the other's. An array of figures has a value for every group, and then the job's.
 """
 
 import math
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Iterator
+from itertools import product
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from clippool.model.result import MetricResult, Result
-from clippool.model.spec import Spec
+from clippool.model.result import Result
 from clippool.pooling.chance import t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
-
-Floats = NDArray[np.float64]
-Ints = NDArray[np.int64]
-Mask = NDArray[np.bool_]
+from clippool.pooling.gaps import Gaps, highest, limits_of
+from clippool.pooling.reports import TINY, Floats, Ints, Mask, total
+from clippool.pooling.sides import Side
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
-MAX_N = 1e18
 ROUNDING = 1e-6
 
 _OF_WORKERS = ("workers_cut", "workers_counted", "workers_differ", "outvoted")
 
-
-class Side(NamedTuple):
-    """One metric of one job, by shard."""
-
-    estimate: Floats  # NaN where nothing was scored
-    size: Floats  # the rollouts that ran, as the job clipped them
-    low: Floats  # the least that the shard's score can be, given its unscored rollouts
-    high: Floats
-    trusted: Mask  # in the job's likelier reading
-    undecided: Mask
-    extremes: tuple[float, float]  # of any score
-    width: float  # of the range of a score, or 0 if that is not known
-    worker: NDArray[np.uint64]  # 0 for none
-
-    @classmethod
-    def of(
-        cls,
-        spec: Spec,
-        result: Result | MetricResult,
-        shards: Ints,
-        values: Floats,
-        ran: Floats,
-        workers: NDArray[np.uint64],
-    ) -> "Side":
-        """`values` are the reports' (estimate, precision, n), and `ran` their rollouts, scored or not."""
-        estimate, size, scored = np.full(spec.shards, math.nan), np.zeros(spec.shards), np.zeros(spec.shards)
-        estimate[shards] = np.where(values[:, 2] > 0, values[:, 0], math.nan)
-        size[shards] = np.minimum(ran, MAX_N)
-        scored[shards] = np.minimum(values[:, 2] / ran, 1)
-        clipped, cut, undecided = (
-            _mask(result, flag, spec.shards) for flag in ("n_clipped", "downweighted", "undecided")
-        )
-        size[clipped] = spec.rollouts_per_shard or size[~clipped].max(initial=1)
-        trusted = ~np.isnan(estimate) & ~cut
-        seen = estimate[trusted] if trusted.any() else estimate[~np.isnan(estimate)]
-        least, most = result.missing_range or (float(seen.min()), float(seen.max()))
-        known = np.nan_to_num(estimate) * scored
-        width = most - least if result.missing_range_basis in ("declared", "evident") else 0.0
-        low, high = known + (1 - scored) * least, known + (1 - scored) * most
-        worker = np.zeros(spec.shards, np.uint64)
-        worker[shards] = workers
-        return cls(estimate, size, low, high, trusted, undecided, (least, most), width, worker)
-
-    def readings(self) -> list[Mask]:
-        """The shards that count: as judged, and with the undecided reversed, all together or by side."""
-        if not self.undecided.any():
-            return [self.trusted]
-        offset = np.where(self.undecided, self.estimate - np.nanmedian(self.estimate), 0.0)
-        worker = np.unique(self.worker, return_inverse=True)[1]
-        lean = np.where(self.worker > 0, np.bincount(worker, offset)[worker], offset)
-        sides = [self.undecided & (lean > 0), self.undecided & (lean <= 0)]
-        flips = [self.undecided, *(sides if all(side.any() for side in sides) else ())]
-        return [self.trusted, *(self.trusted ^ flip for flip in flips)]
-
-    def bounds(self, among: Mask) -> tuple[float, float]:
-        """The least and the most that the mean score of these shards can be."""
-        if not among.any():
-            return self.extremes
-        least, most = self.extremes
-        trusted = self.trusted[among]
-        return float(np.where(trusted, self.low[among], least).mean()), float(
-            np.where(trusted, self.high[among], most).mean()
-        )
-
-
-def _mask(result: Result | MetricResult, flag: str, shards: int) -> Mask:
-    mask = np.zeros(shards, bool)
-    mask[list(result.flags.get(flag, ()))] = True
-    return mask
+Belief = tuple[Mask, Floats]  # one of `Side.readings`
 
 
 class Strata(NamedTuple):
-    """The groups that both jobs' shards fall in. With none declared, there is one."""
+    """The groups that both jobs' tasks fall in. With none declared, there is one."""
 
     of_pair: Ints
-    of_shard: tuple[Ints, Ints]  # in each job; -1 for a shard that has no pair and no known group
-    shares: Floats
+    gaps: Gaps
+    planned: Floats  # each group's tasks. Past a stop, the pairs and gaps are a fair sample of them
+    are_equal: bool  # whether each has the same share, whatever its size
 
 
 class Paired(NamedTuple):
@@ -117,151 +48,210 @@ class Paired(NamedTuple):
 
 
 class _Reading(NamedTuple):
-    difference: float
-    stderr: float
-    margin: float
-    terms: Floats  # each pair's part in the error
+    difference: Floats
+    stderr: Floats
+    margin: Floats
+    pairs: Floats
+    usual: Floats  # the mean weight of each group's pairs
+    shares: Floats  # each group's, among those with a pair that is believed
+    parts: Floats  # each pair's share of its group's weight
+    terms: Floats  # and its part in the error of its group's mean
 
 
 class Pairs:
     """The shards `at[0]` of the first job against the shards `at[1]` of the second."""
 
     def __init__(self, a: Side, b: Side, at: tuple[Ints, Ints], strata: Strata, by_shard: bool) -> None:
-        self._sides, self._at, self._strata = (a, b), at, strata
-        i, j = at
-        self._differences = b.estimate[j] - a.estimate[i]
-        self.scored = ~np.isnan(self._differences)
-        self._sizes = np.minimum(a.size[i], b.size[j])  # so that one inflated claim gains nothing
-        self.weights = np.ones(len(i)) if by_shard else self._sizes
-        self._lows, self._highs = b.low[j] - a.high[i], b.high[j] - a.low[i]
+        scored = ~np.isnan(b.estimate[at[1]] - a.estimate[at[0]])
+        self._gaps = strata.gaps.adding((at[0][~scored], at[1][~scored]), strata.of_pair[~scored])
+        self.sides, self._strata, self._by_shard = (a, b), strata, by_shard
+        self.at = i, j = at[0][scored], at[1][scored]
+        self.group, self.differences = strata.of_pair[scored], b.estimate[j] - a.estimate[i]
         self.trusted = a.trusted[i] & b.trusted[j]
-        self.left_out = i[self.scored & ~self.trusted]
-        # Either job may have judged its undecided shards wrongly, and so may both.
-        ways = [[kept[own] for kept in side.readings()] for side, own in ((a, i), (b, j))]
-        others = [first & second & self.scored for first in ways[0] for second in ways[1]]
-        self._other_readings = [kept for kept in others if (kept != self.trusted).any()]
-        self._settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
-        self._by_workers = [found for found in map(self._judge_workers, (a, b), at) if found]
+        self.weights = self._weights(a.size, b.size)
+        self._sizes = np.minimum(a.size[i], b.size[j])
+        self._count = self._sum(None)
+        self._sampled = self._count + self._gaps.counts(len(self._count))
+        # What one rollout that disagrees is worth. With no range, the scores seen must say.
+        ends = a.extremes + b.extremes
+        self._step = max(ends[1] - ends[0], ends[3] - ends[2]) or max(map(abs, ends)) or 1.0
+        rounded = np.unique(np.rint(self.differences / self._step / 1e-9), return_inverse=True)[1]
+        self._ties = rounded, np.unique(rounded * len(self._count) + self.group, return_inverse=True)[1]
+        self._likelier = self._read(self.trusted, self.weights)
+        self.shares = self._likelier.shares
+
+    def _weights(self, first: Floats, second: Floats) -> Floats:
+        """The smaller size, so that one inflated claim gains nothing."""
+        sizes = np.minimum(first[self.at[0]], second[self.at[1]])
+        return np.ones(len(sizes)) if self._by_shard else sizes
+
+    def _sum(self, values: Floats | None) -> Floats:
+        return np.bincount(self.group, values, len(self._strata.planned)).astype(float)
+
+    def _max(self, values: Floats) -> Floats:
+        largest = np.zeros(len(self._count))
+        np.maximum.at(largest, self.group, values)
+        return largest
+
+    def means(self) -> tuple[Floats, Floats]:
+        """Each job's mean over each group's trusted pairs."""
+        (a, b), (i, j), parts = self.sides, self.at, self._likelier.parts
+        return self._sum(parts * a.estimate[i]), self._sum(parts * b.estimate[j])
+
+    def figures(self) -> list[Paired | None]:
+        """None for one with too few pairs."""
+        likelier = self._likelier
+        if likelier.pairs[-1] < MIN_PAIRS:
+            return [None] * len(likelier.pairs)
+        mean, margin = likelier.difference, likelier.margin
+        ends, other = np.array([mean - margin, mean + margin]), mean
+        rooms: list[tuple[Floats, Floats]] = []
+        for reading, beliefs in self._readings():
+            own = np.array([reading.difference - reading.margin, reading.difference + reading.margin])
+            own = np.where(reading.pairs > 0, own, mean)
+            ends, rooms = _hull(ends, own), [*rooms, (own, self._room(reading, beliefs, own))]
+            other = _farther(mean, other, np.where(reading.pairs >= MIN_PAIRS, reading.difference, mean))
+        for pooled in filter(None, map(self._judge_workers, self.sides, self.at)):
+            parts: list[Any] = [*pooled.by_group.values(), pooled]
+            held = np.array(
+                [(*(part.interval or (None, None)), part.estimate) for part in parts], np.float64
+            ).T
+            ends = _hull(ends, self._step * held[:2])
+            if pooled.suspect_workers:
+                other = _farther(mean, other, self._step * held[2])
+        with_sizes = whole = _hull(ends, self._if_size_follows_score())
+        for own, room in [(with_sizes, rooms[0][1]), *rooms]:
+            whole = _hull(whole, own + room)
+        spans = np.diff([2 * margin, *(one[1] - one[0] for one in (ends, with_sizes, whole))], axis=0)
+
+        def paired(at: int) -> Paired:
+            widths = zip(("undecided", "sizes", "missing"), spans[:, at].tolist(), strict=True)
+            return Paired(
+                float(mean[at]),
+                float(likelier.stderr[at]),
+                (float(whole[0, at]), float(whole[1, at])),
+                None if other[at] == mean[at] else float(other[at]),
+                {cause: width for cause, width in widths if width > ROUNDING * margin[at]},
+                int(likelier.pairs[at]),
+            )
+
+        return [paired(at) if pairs >= MIN_PAIRS else None for at, pairs in enumerate(likelier.pairs)]
+
+    def _readings(self) -> Iterator[tuple[_Reading, tuple[Belief, Belief]]]:
+        """Either job may have judged its undecided shards wrongly, and so may both. The likelier is first."""
+        (a, b), (i, j) = self.sides, self.at
+        for at, (first, second) in enumerate(product(a.readings(), b.readings())):
+            kept, weights = first[0][i] & second[0][j], self._weights(first[1], second[1])
+            yield self._read(kept, weights) if at else self._likelier, (first, second)
 
     def _judge_workers(self, side: Side, own: Ints) -> Result | None:
         """The settled differences pooled by one job's workers, if those differ.
 
         A worker that is off by less than tasks differ passes in its own job, and shows only in the pairs.
         """
-        kept = np.flatnonzero(self._settled)[own[self._settled].argsort()]
+        (a, b), (i, j) = self.sides, self.at
+        settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
+        kept = np.flatnonzero(settled)[own[settled].argsort()]
         if len(np.unique(workers := side.worker[own[kept]])) < 2:
             return None
         pooled = pool_counted(
             np.arange(len(kept)),
-            np.stack(np.broadcast_arrays(self._differences[kept], math.inf, 1.0), axis=-1)[:, None],
+            np.stack(np.broadcast_arrays(self.differences[kept] / self._step, math.inf, 1.0), axis=-1)[
+                :, None
+            ],
             workers,
             str,
             total_shards=len(kept),
-            group=self._strata.of_pair[kept],
-            group_names=[str(group) for group in range(len(self._strata.shares))],
+            group=self.group[kept],
+            group_names=[str(group) for group in range(len(self._count))],
             weighting="shards",
         )
         return pooled if any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts) else None
 
-    def difference(self, groups: Sequence[int]) -> Paired | None:
-        """Over these groups, each by its planned share. None with too few pairs."""
-        among = np.isin(self._strata.of_pair, groups)
-        if (pairs := int((among & self.trusted).sum())) < MIN_PAIRS:
-            return None
-        likelier = self._read(among & self.trusted)
-        others = [
-            self._read(among & kept) for kept in self._other_readings if (among & kept).sum() >= MIN_PAIRS
-        ]
-        mean, margin = likelier.difference, likelier.margin
-        ends = [one.difference + way * one.margin for one in (likelier, *others) for way in (-1, 1)]
-        readings = [one.difference for one in (likelier, *others)]
-        for pooled in self._by_workers:
-            part = pooled.by_group[str(groups[0])] if len(groups) == 1 else pooled
-            ends += part.interval or ()
-            readings += [] if part.estimate is None or not pooled.suspect_workers else [part.estimate]
-        below, above = mean - margin - min(ends), max(ends) - (mean + margin)
-        farthest = max(readings, key=lambda other: abs(other - mean))
-        by_task = self._if_size_follows_score(among & self.trusted, likelier)
-        sizes = (
-            max(min(ends) - min(by_task, default=math.inf), 0.0),
-            max(max(by_task, default=-math.inf) - max(ends), 0.0),
-        )
-        least, most = self._with_missing(groups)
-        missing = max(mean - least, 0.0), max(most - mean, 0.0)
-        interval = min(ends) - sizes[0] - missing[0], max(ends) + sizes[1] + missing[1]
-        other = None if farthest == mean else farthest
-        widths = {"undecided": below + above, "sizes": sum(sizes), "missing": sum(missing)}
-        widened = {cause: width for cause, width in widths.items() if width > ROUNDING * margin}
-        return Paired(mean, likelier.stderr, interval, other, widened, pairs)
+    def _if_size_follows_score(self) -> Floats:
+        """The interval's ends with a group's tasks weighing alike, where that is clearly another figure."""
+        by_size = self._likelier
+        if self.weights.min() == self.weights.max():
+            return np.array([by_size.difference] * 2)
+        alike = self._read(self.trusted, self.weights, alike=True)
+        squares = self._sum(np.square(alike.terms - by_size.terms))
+        error = np.sqrt(np.append(squares, total(squares * np.square(by_size.shares))))
+        apart = np.abs(alike.difference - by_size.difference)
+        is_other = apart > CLEAR_DEVIATIONS * error + ROUNDING * by_size.margin
+        ends = alike.difference - alike.margin, alike.difference + alike.margin
+        return np.where(is_other, ends, by_size.difference)
 
-    def _if_size_follows_score(self, kept: Mask, by_size: _Reading) -> tuple[float, ...]:
-        """The ends of the interval with every task weighing alike, if that is clearly another figure."""
-        alike = self._read(kept, alike=True)
-        error = float(np.linalg.norm(alike.terms - by_size.terms))
-        if abs(alike.difference - by_size.difference) <= CLEAR_DEVIATIONS * error + ROUNDING * by_size.margin:
-            return ()
-        return alike.difference - alike.margin, alike.difference + alike.margin
-
-    def means(self, group: int) -> tuple[float, float]:
-        """Each job's mean over a group's trusted pairs."""
-        kept = self.trusted & (self._strata.of_pair == group)
-        a, b = (
-            self._shares(kept) @ side.estimate[own[kept]]
-            for side, own in zip(self._sides, self._at, strict=True)
-        )
-        return float(a), float(b)
-
-    def _shares(self, kept: Mask, alike: bool = False) -> Floats:
-        """Each kept pair's weight: its part of its group's planned share."""
-        group, weights = self._strata.of_pair[kept], np.ones(kept.sum()) if alike else self.weights[kept]
-        shares: Floats = weights / np.bincount(group, weights)[group] * self._strata.shares[group]
-        return shares / float(shares.sum())
-
-    def _read(self, kept: Mask, alike: bool = False) -> _Reading:
-        """The weighted mean, its sandwich standard error, and a 95% margin from Student's t."""
-        group, differences = self._strata.of_pair[kept], self._differences[kept]
-        shares = self._shares(kept, alike)
-        mean = float(shares @ differences)
-        totals, squares = np.bincount(group, shares)[group], np.bincount(group, shares**2)[group]
-        effective = totals**2 / squares  # the number of pairs in each pair's group, were their weights equal
-        alone = np.bincount(group)[group] == 1  # such a group shows no spread of its own
-        residuals = differences - np.where(
-            alone, mean, np.bincount(group, shares * differences)[group] / totals
-        )
-        terms = (shares * residuals) ** 2 * np.where(alone, 1, effective / np.maximum(effective - 1, 0.5))
-        stderr = math.sqrt(terms.sum())
-        if np.unique(residuals, return_counts=True)[1].max() > len(residuals) / 2 or not stderr:
-            # Mostly equal differences hide their own noise.
-            sizes = self._sizes[kept]
-            widest = float(np.abs((differences - np.median(differences)) * sizes).max())
-            one_rollout = max(side.width for side in self._sides) or widest or 1
-            stderr = math.hypot(stderr, TIE_ROLLOUTS * one_rollout * float((shares / sizes).mean()))
-        degrees = 1 / float(shares @ shares) - max(len(np.unique(group[~alone])), 1)
+    def _read(self, kept: Mask, weights: Floats, alike: bool = False) -> _Reading:
+        """The weighted means, their sandwich standard errors, and 95% margins from Student's t."""
+        group, strata, pairs = self.group, self._strata, self._sum(kept)
+        usual = self._sum(weights * kept) / np.maximum(pairs, 1)
+        shares = (pairs > 0) * (1.0 if strata.are_equal else strata.planned * usual)
+        shares /= total(shares) or 1
+        parts = kept * (1.0 if alike else weights)
+        parts = parts / (self._sum(parts) + TINY)[group]
+        means = self._sum(parts * self.differences)
+        mean, is_single = total(shares * means), pairs == 1  # such a group shows no spread of its own
+        terms = parts * (self.differences - np.where(is_single, mean, means)[group])
+        effective = 1 / np.maximum(self._sum(parts * parts), 1e-12)  # the pairs, were their weights equal
+        squares = terms * terms * np.where(is_single, 1, effective / np.maximum(effective - 1, 0.5))[group]
+        variance, freedom, square = self._sum(squares), np.maximum(effective - 1, 1), shares * shares
+        portion = square * variance / (total(square * variance) or 1)
+        job_freedom = 1 / (total(portion * portion / freedom) or 1 / (total(freedom * (pairs > 0)) or 1))
         # As within a job: a sum that one pair dominates is skewed.
-        tails = 2 * max(float(terms.max() - 9 * terms.mean()), 0.0)
-        margin = float(t_975(degrees)) * math.sqrt(stderr * stderr + tails)
-        return _Reading(mean, stderr, margin, shares * residuals)
+        tails = 2 * np.maximum(self._max(squares) - 9 * variance / np.maximum(pairs, 1), 0.0)
+        of_job = squares * square[group]
+        job_tails = 2 * max(of_job.max(initial=0) - 9 * total(of_job) / max(total(pairs), 1), 0.0)
+        # Mostly equal differences hide their own noise.
+        in_job, in_group = (np.bincount(one, kept)[one] for one in self._ties)
+        hidden = np.square(TIE_ROLLOUTS * self._step * self._sum(parts / self._sizes) / np.maximum(pairs, 1))
+        is_tied = (2 * self._max(in_group) > pairs) & ~is_single
+        job_hidden = (square * hidden * (is_tied | (2 * in_job.max(initial=0) > total(pairs)))).max()
+        variance = np.append(variance + hidden * is_tied, total(of_job) + job_hidden)
+        margin = t_975(np.append(freedom, job_freedom)) * np.sqrt(variance + np.append(tails, job_tails))
+        counts = np.append(pairs, total(pairs))
+        return _Reading(
+            np.append(means, mean), np.sqrt(variance), margin, counts, usual, shares, parts, terms
+        )
 
-    def _with_missing(self, groups: Sequence[int]) -> tuple[float, float]:
-        """The least and the most that the difference can be, whatever is missing would have scored."""
-        unpaired = [np.ones(len(side.estimate), bool) for side in self._sides]
-        for mask, own in zip(unpaired, self._at, strict=True):
-            mask[own[self.scored]] = False
-        ends, strata = np.zeros(2), self._strata
-        for group in groups:
-            members = [(of_shard == group) | (of_shard < 0) for of_shard in strata.of_shard]
-            (a_low, a_high), (b_low, b_high) = (
-                side.bounds(mask & member)
-                for side, mask, member in zip(self._sides, unpaired, members, strict=True)
-            )
-            bounds = np.array([b_low - a_high, b_high - a_low])
-            if (kept := self.trusted & (strata.of_pair == group)).any():
-                planned = max(int((of_shard == group).sum()) for of_shard in strata.of_shard)
-                part = int((self.scored & (strata.of_pair == group)).sum()) / planned
-                shares = self._shares(kept)
-                bounds = (
-                    part * np.array([shares @ self._lows[kept], shares @ self._highs[kept]])
-                    + (1 - part) * bounds
-                )
-            ends += bounds * strata.shares[group] / strata.shares[list(groups)].sum()
-        return float(ends[0]), float(ends[1])
+    def _room(self, reading: _Reading, beliefs: tuple[Belief, Belief], ends: Floats) -> Floats:
+        """How far down and up each figure can go, whatever is missing would have scored."""
+        (a, b), (i, j), strata = self.sides, self.at, self._strata
+        # A pair that is not believed is taken to be like its group's others. With none, it is a gap.
+        is_lost, gaps = reading.pairs[self.group] == 0, self._gaps
+        if is_lost.any():
+            gaps = gaps.adding((i[is_lost], j[is_lost]), self.group[is_lost])
+        (a_low, a_high, a_size), (b_low, b_high, b_size) = (
+            limits_of(side, at, *belief)
+            for side, at, belief in zip(self.sides, gaps.at, beliefs, strict=True)
+        )
+        lightest = heaviest = np.ones(len(a_size))
+        if not self._by_shard:  # with nothing to limit it, a gap may be as large as any pair
+            weights = self._weights(beliefs[0][1], beliefs[1][1])
+            largest = self._max(weights * (reading.parts > 0))
+            largest = np.where(largest > 0, largest, max(largest.max(), 1))[gaps.group]
+            heaviest = np.where(np.isinf(heaviest := np.minimum(a_size, b_size)), largest, heaviest)
+        weight, scale = self._count * reading.usual, strata.planned / np.maximum(self._sampled, TINY)
+        is_in, room = self._sampled > 0, []
+        for way, of_pairs, top in (
+            (-1, a.high[i] - b.low[j], a_high - b_low),
+            (1, b.high[j] - a.low[i], b_high - a_low),
+        ):
+            means = self._sum(reading.parts * of_pairs)
+            found = highest(means, weight, gaps, gaps.group, top, (lightest, heaviest))
+            if strata.are_equal:
+                of_job = total(found * is_in) / total(is_in)
+            else:
+                whole, each = np.array([total(weight * scale)]), scale[gaps.group]
+                start = total(weight * scale * means) / (whole + TINY)
+                of_job = highest(start, whole, gaps, 0 * gaps.group, top, (each, heaviest * each))[0]
+            centre = np.where(reading.pairs > 0, reading.difference, ends[0])
+            room.append(way * np.maximum(np.append(found, of_job) - way * centre, 0.0))
+        return np.array(room)
+
+
+def _hull(ends: Floats, others: Floats) -> Floats:
+    return np.array([np.fmin(ends[0], others[0]), np.fmax(ends[1], others[1])])
+
+
+def _farther(mean: Floats, one: Floats, other: Floats) -> Floats:
+    return np.where(np.abs(other - mean) > np.abs(one - mean), other, one)

@@ -37,6 +37,14 @@ def clipped(judge: Judge, side: int) -> Floats:
     return np.minimum(claim, np.square(OWN_ERRORS / np.maximum(survey.distance - side * survey.drift, TINY)))
 
 
+def weights(judge: Judge, side: int) -> Floats:
+    """Each report's, in P. A rollout with no score stands for its task, but adds no inverse variance."""
+    survey = judge.survey
+    return (survey.believed_n if survey.settings.weighting == "precision" else survey.size) * clipped(
+        judge, side
+    )
+
+
 def may_help(judge: Judge, side: int) -> bool:
     """Whether nearly all reports make a claim, and the claims differ by more than chance."""
     claims, k = judge.survey.claims, judge.reports.count + side

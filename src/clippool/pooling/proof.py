@@ -49,9 +49,9 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
         return [None] * 3, [None] * 3
     at = (survey.claim > limits[STRICT]).nonzero()[0]
     x, n, claim, worker = reports.x[at], reports.n[at], survey.claim[at], reports.worker[at]
-    # A score that is nearly 0 or 1 may have a spread as tiny as its distance from there.
-    errors = np.abs([x, x - 1]) * np.sqrt(reports.precision[at])
-    is_odd = np.logical_and(*((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n))))
+    # A score that is nearly at an end of its scale may have a spread as tiny as its distance from there.
+    errors = np.abs([x - end for end in reports.scale_ends]) * np.sqrt(reports.precision[at])
+    is_odd = ((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n))).all(axis=0)
     excess = is_odd * claim / LUCK.take(np.minimum(n, 4).astype(int))
     claims_made = reports.worker_sum(survey.has_claim | is_single)
 
@@ -155,7 +155,7 @@ def proved_false(survey: Survey, found: Mask) -> Mask:
         return found & reports.each(2 * made > reports.sent) if is_shared else found
     # A quiet suite on workers of its own has measured its precisions, so they differ. Nobody answers for
     # anonymous reports, which may share a floor under the variance.
-    is_suite = survey.settings.assignment == "unknown" and count(found) > SUITE_SHARE * reports.count
+    is_suite = survey.may_have_suites and count(found) > SUITE_SHARE * reports.count
     if is_suite and len(np.unique(reports.precision[found])) == count(found):
         return np.zeros_like(found)
     return found & reports.each(reports.workers.named)

@@ -17,6 +17,7 @@ Range = tuple[float, float]
 
 WITNESSES = 3  # something unusual is believed once this many workers show it
 MAX_N = 2.0**40
+PASS_SCORES = 1.0, 100.0  # what a pass may be worth, where no range says
 TINY, HUGE = 1e-150, 1e70  # HUGE is past every valid score, and unlike infinity safe to multiply by 0
 
 # `np.sum` and `any` cost microseconds to set up. `@` would add in another order on another processor.
@@ -144,8 +145,17 @@ class Reports:
         """For each report, the sum over the reports in its group that other workers sent."""
         return self.groups.each(self.groups.sum(values)) - np.bincount(self.cell, values)[self.cell]
 
-    def are_pass_rates(self) -> Mask:
-        """Which reports could be a count of passes over n, as a file might round it."""
-        passes = self.x * self.n
+    @property
+    def scale_ends(self) -> tuple[float, ...]:
+        """The scores at which a shard may have no spread. With no range, those of fractions and percent."""
+        return self.value_range or (0.0, *PASS_SCORES)
+
+    def are_pass_rates(self, top: float = 1.0) -> Mask:
+        """Which reports could be a count of passes, each worth `top`, over n, as a file might round it."""
+        passes = self.x / top * self.n
         is_whole = np.abs(passes - np.rint(passes)) <= 0.01 * np.minimum(passes, 1)
-        return (self.x >= 0) & (self.x <= 1) & is_whole
+        return (self.x >= 0) & (self.x <= top) & is_whole
+
+    def range_of_passes(self, among: Mask) -> Range | None:
+        """0 to 1, or 0 to 100, if all of these reports are pass rates on that scale."""
+        return next(((0.0, top) for top in PASS_SCORES if self.are_pass_rates(top)[among].all()), None)

@@ -110,10 +110,6 @@ class Survey:
             1.0 if by_shard else settings.rollouts_per_shard or (MAX_N if settings.own_scores else self.cap)
         )
         self.size = np.minimum(reports.rollouts, self.max_size)
-        groups = reports.groups  # a group's share is its planned shards times their mean size
-        self.planned = groups.planned * groups.sum(self.size) / groups.counts
-        if settings.equal_groups:
-            self.planned = 0 * self.planned + 1
         self.root = np.sqrt(self.size if self.max_size <= self.cap else np.minimum(self.size, self.cap))
 
         # What is usual is read from the reference: each worker's first `quota` reports.
@@ -163,6 +159,11 @@ class Survey:
             )
             for side in SIDES
         ]
+
+    @property
+    def may_have_suites(self) -> bool:
+        """Whether some workers may have been dealt other kinds of task than the rest."""
+        return self.settings.assignment != "random" or self.reports.groups.several
 
     def is_tied(self, rank: int, side: int) -> bool:
         """Whether fewer than `rank` reports differ from the median."""

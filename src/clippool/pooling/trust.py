@@ -122,11 +122,7 @@ class Judge:
     def in_far_groups(self, side: int) -> Floats:
         """How many of each worker's reports are usual for a far group, less how many are not."""
         survey, groups = self.survey, self.reports.groups
-        if (
-            not (groups.several and survey.is_tested)
-            or survey.changes > 1
-            or survey.settings.assignment == "random"
-        ):
+        if not (groups.several and survey.is_tested) or survey.changes > 1:
             return -HUGE
         medians = self.medians(side) + side * survey.drift
         is_far = (medians > NEAR * survey.typical[-side]) & (groups.counts + side >= FAR_GROUP)

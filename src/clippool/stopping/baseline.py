@@ -1,22 +1,21 @@
 """A baseline's scores, which go into a job's spec when it is accepted. So its verdict needs no other job."""
 
 import base64
+import math
 import zlib
-from typing import Any
 
 import numpy as np
-from msgspec.structs import replace
-from numpy.typing import NDArray
 
-from clippool.model.coverage import rollouts_run
 from clippool.model.errors import Invalid
 from clippool.model.job import Job
 from clippool.model.result import Result
 from clippool.model.spec import Spec
 from clippool.model.submission import differences
-from clippool.pooling.pairs import Side
+from clippool.pooling.sides import Side
+from clippool.pooling.survey import ABSURD_N
 
-# A row for each shard, with the fields of `Side`. Stored specs hold it, so it must not change.
+# A row for each shard, with the fields of `Side`. Stored specs hold it, so it must not change. A second
+# zlib stream follows, which nodes of 0.5 ignore: `limit` and `unclipped` as floats, and `others` as bytes.
 _ROW = np.dtype(
     [
         *((name, "<f8") for name in ("estimate", "size", "low", "high")),
@@ -48,32 +47,31 @@ def check_baseline(spec: Spec, baseline: Job) -> Result:
     raise Invalid(f"stop.baseline: job {baseline.id} {why}")
 
 
-def side_of(
-    spec: Spec,
-    shards: int,
-    pooled: Result,
-    shard: NDArray[Any],
-    values: NDArray[np.float64],
-    worker: NDArray[np.uint64],
-    unscored: NDArray[Any],
-) -> Side:
-    """The first metric of these reports, which were pooled as a job of so many shards."""
-    declared = replace(pooled, missing_range=spec.first_range, missing_range_basis="declared")
-    ran = rollouts_run(values[:, :, 2], unscored)
-    return Side.of(replace(spec, shards=shards), declared, shard.astype(np.int64), values[:, 0], ran, worker)
-
-
 def packed(side: Side) -> str:
     rows = np.zeros(len(side.estimate), _ROW)
     for name in (_ROW.names or ())[:-1]:
         rows[name] = getattr(side, name)
     rows["worker"] = (np.unique(side.worker, return_inverse=True)[1] + 1) * (side.worker != 0)
-    return base64.b64encode(zlib.compress(rows.tobytes())).decode()
+    sizes = np.append(side.limit, side.unclipped * (side.unclipped > side.size)).astype("<f8")
+    streams = rows.tobytes(), sizes.tobytes() + side.others.tobytes()
+    return base64.b64encode(b"".join(map(zlib.compress, streams))).decode()
 
 
 def unpacked(spec: Spec) -> Side | None:
     if not spec.stop or not spec.stop.baseline_scores or not (ends := spec.first_range):
         return None
-    rows = np.frombuffer(zlib.decompress(base64.b64decode(spec.stop.baseline_scores)), _ROW)
+    stream = zlib.decompressobj()
+    rows = np.frombuffer(stream.decompress(base64.b64decode(spec.stop.baseline_scores)), _ROW)
     columns = {name: rows[name].copy() for name in (_ROW.names or ())[:-1]}
-    return Side(**columns, extremes=ends, width=ends[1] - ends[0], worker=rows["worker"].astype(np.uint64))
+    trusted, undecided, size = rows["trusted"], rows["undecided"], rows["size"]
+    if stream.unused_data:
+        rest = zlib.decompress(stream.unused_data)
+        sizes = np.frombuffer(rest, "<f8", len(rows) + 1)
+        limit, unclipped = float(sizes[0]), np.maximum(size, sizes[1:])
+        others = np.frombuffer(rest, bool, offset=sizes.nbytes).reshape(-1, len(rows))
+    else:  # release 0.5 accepted the job, and kept only which shards are in doubt
+        others, limit = np.array([trusted | undecided, trusted & ~undecided]), math.inf
+        may_be_clipped = trusted & undecided & (size == size.max())
+        unclipped = np.maximum(size, may_be_clipped * (spec.rollouts_per_shard or ABSURD_N * size))
+    worker = rows["worker"].astype(np.uint64)
+    return Side(**columns, worker=worker, others=others, unclipped=unclipped, extremes=ends, limit=limit)

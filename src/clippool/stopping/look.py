@@ -12,9 +12,11 @@ from clippool.model.coverage import metric_coverages
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.stop import Outcome
-from clippool.pooling import arguments_of, pool_counted
-from clippool.pooling.pairs import Paired, Pairs, Side, Strata
-from clippool.stopping.baseline import side_of
+from clippool.pooling import arguments_of
+from clippool.pooling.gaps import Gaps
+from clippool.pooling.pairs import Paired, Pairs, Strata
+from clippool.pooling.reports import TINY
+from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping.order import MIN_LOOK_COVERAGE, Z_95
 
 Ints = NDArray[np.int64]
@@ -45,6 +47,17 @@ class Scores(NamedTuple):
         return Scores(self.shard[kept], self.values[kept], self.worker[kept], self.unscored[kept])
 
 
+class _Sample(NamedTuple):
+    """A look's shards that have a score, or its pairs."""
+
+    group: Ints
+    shares: Floats  # by group
+    x: Floats  # the score, or the difference
+    size: Floats
+    trusted: NDArray[np.bool_]
+    worker: NDArray[np.uint64]
+
+
 class Look:
     """Shards that have not reported count as anywhere in the range, since the slow ones may be the failures.
 
@@ -72,11 +85,10 @@ class Look:
         )
         arguments = arguments_of(spec)
         group = arguments["group"] if spec.groups else np.zeros(spec.shards, np.int64)
-        self._group, planned = group[shards], np.bincount(group)
+        self._group, self._planned = group[shards], (planned := np.bincount(group))
         self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards
         arguments.update(total_shards=len(shards), group=self._group)
-        shard, values, worker, unscored = self.scores
-        self.pooled = pool_counted(shard, values, worker, name_of, unscored=unscored, **arguments)
+        self.pooled, self._side_of = pool_sides(*self.scores, name_of, arguments)
 
     @property
     def is_met(self) -> bool:
@@ -98,7 +110,9 @@ class Look:
     def interval(self) -> Ends | None:
         """Of the first metric's mean over all tasks."""
         pooled = self.pooled
-        if pooled.interval is None or pooled.estimate is None or len(self.shards) == self._spec.shards:
+        if len(self.shards) == self._spec.shards or not (side := self._side):
+            return pooled.interval
+        if pooled.interval is None or pooled.estimate is None:
             return pooled.interval
         # Whole shards cannot give each group its exact share, so hold the mean by the exact shares too.
         shift = sum(
@@ -107,40 +121,37 @@ class Look:
             if group.estimate is not None
         )
         held = pooled.interval[0] + min(shift, 0), pooled.interval[1] + max(shift, 0)
-        side, largest = self._side, self._spec.rollouts_per_shard or math.inf
-        return self._widened(
-            pooled.estimate, pooled.stderr or 0.0, held, self._range, side.estimate, side.size, largest
+        at = np.flatnonzero(~np.isnan(side.estimate))
+        size, largest = side.size[at], side.limit
+        if self._spec.weighting == "shards":
+            size, largest = np.ones(len(at)), 1.0
+        sample = _Sample(
+            self._group[at], self._shares, side.estimate[at], size, side.trusted[at], side.worker[at]
         )
+        return self._widened(pooled.estimate, pooled.stderr or 0.0, held, self._range, sample, largest)
 
     @cached_property
     def difference(self) -> Paired | None:
         """This job less the baseline, as `compare` pairs them."""
-        if not (whole := self._baseline) or self.pooled.estimate is None:
+        if not (whole := self._baseline) or not (after := self._side):
             return None
-        before = Side._make(part[self.shards] if isinstance(part, np.ndarray) else part for part in whole)
-        after = self._side
-        at, strata = (
-            np.arange(len(self.shards)),
-            Strata(self._group, (self._group, self._group), self._shares),
-        )
-        pairs = Pairs(before, after, (at, at), strata, self._spec.weighting == "shards")
-        if not (found := pairs.difference(range(len(self.sampled)))):
+        at, by_shard = np.arange(len(self.shards)), self._spec.weighting == "shards"
+        strata = Strata(self._group, Gaps.none(), self._planned, self._spec.equal_groups)
+        pairs = Pairs(whole.of_shards(self.shards), after, (at, at), strata, by_shard)
+        if not (found := pairs.figures()[-1]):
             return None
-        width = self._range[1] - self._range[0]
-        interval = self._widened(
-            found.difference,
-            found.stderr,
-            found.interval,
-            (-width, width),
-            after.estimate - before.estimate,
-            pairs.weights,
-            min(self._spec.rollouts_per_shard or math.inf, float(whole.size.max())),
+        worker, width = after.worker[pairs.at[1]], self._range[1] - self._range[0]
+        sample = _Sample(pairs.group, pairs.shares, pairs.differences, pairs.weights, pairs.trusted, worker)
+        largest = 1.0 if by_shard else min(after.limit, float(whole.unclipped.max()))
+        return found._replace(
+            interval=self._widened(
+                found.difference, found.stderr, found.interval, (-width, width), sample, largest
+            )
         )
-        return found._replace(interval=interval)
 
     @cached_property
-    def _side(self) -> Side:
-        return side_of(self._spec, len(self.shards), self.pooled, *self.scores)
+    def _side(self) -> Side | None:
+        return self._side_of(0)
 
     @cached_property
     def _shares(self) -> NDArray[np.float64]:
@@ -153,28 +164,29 @@ class Look:
         return shares / float(shares.sum())
 
     def _widened(
-        self, mean: float, stderr: float, interval: Ends, ends: Ends, x: Floats, size: Floats, largest: float
+        self, mean: float, stderr: float, interval: Ends, ends: Ends, sample: _Sample, largest: float
     ) -> Ends:
-        """`x` is each shard's score or difference, and `size` its rollouts, which are `largest` at most."""
-        if self._spec.weighting == "shards":
-            size, largest = np.ones(len(size)), 1.0
-        unmet, scored = 0.0, ~np.isnan(x)
+        """No shard weighs more than `largest`."""
+        unmet = 0.0
         if len(self.shards) < self._spec.shards:
-            unmet = unmet_share(self._group[scored], self._shares, size[scored], largest)
-        lies = self._if_some_lie(x, size, self._side.trusted & scored)
-        return widened(mean, stderr, interval, ends, self._z, unmet, lies)
+            unmet = unmet_share(sample.group, sample.shares, sample.size, largest)
+        return widened(mean, stderr, interval, ends, self._z, unmet, self._if_some_lie(sample))
 
-    def _if_some_lie(self, x: Floats, size: Floats, kept: NDArray[np.bool_]) -> Ends:
+    def _if_some_lie(self, sample: _Sample) -> Ends:
         """How far up, and how far down, the workers that pull hardest that way have moved the mean.
 
         In a look most workers have a report or two, which no test can tell from an honest worker's.
         A lie takes no time, so the busy workers may also be lying together.
         """
-        if self._spec.own_scores or not kept.any():
+        if self._spec.own_scores or not (kept := sample.trusted).any():
             return 0.0, 0.0
-        group, x, size, worker = self._group[kept], x[kept], size[kept], self._side.worker[kept]
+        group, x, size, worker = sample.group[kept], sample.x[kept], sample.size[kept], sample.worker[kept]
         parts = size / np.bincount(group, size)[group]
-        terms = (x - np.bincount(group, parts * x)[group]) * self._shares[group] * parts
+        weights = sample.shares[group] * parts  # a group's only report can only be compared with the job
+        means = np.where(
+            parts < 1, np.bincount(group, parts * x)[group], np.average(x, weights=weights + TINY)
+        )
+        terms = (x - means) * weights
         # Each report with no worker counts as a worker's only one.
         author = np.unique(np.where(worker, worker, np.arange(len(x), dtype=np.uint64)), return_inverse=True)[
             1

@@ -13,35 +13,29 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.model.stop import Stop
 from clippool.model.submission import differences
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
-from clippool.stopping.baseline import check_baseline, packed, side_of
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of
+from clippool.pooling.sides import pool_sides
+from clippool.stopping.baseline import check_baseline, packed
 from clippool.stopping.look import Look, Scores
 from clippool.stopping.rule import Rule
 
 Figures = TypeVar("Figures", Result, MetricResult)
 
-# The `estimator_version` of a result with a goal. Raise it with any change to the bits of a look. The two
-# share one sequence, so the next change to pooling takes the number after this.
-LOOKS_VERSION = 4
-
 
 def estimator_version_of(spec: Spec) -> int:
-    """Of the results that this release makes for such a job."""
-    return max(ESTIMATOR_VERSION, LOOKS_VERSION if spec.stop else 0)
+    """Of the results that this release makes for such a job. Looks and pooling share one sequence."""
+    return ESTIMATOR_VERSION
 
 
 def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
     """`scores` are the reports that the baseline counted."""
-    judged, (low, high) = check_baseline(spec, baseline), spec.first_range or (0, 0)
+    check_baseline(spec, baseline)
+    low, high = spec.first_range or (0, 0)
     estimate, _, n = scores.values[:, 0].T
     if not spec.stop or (((estimate < low) | (estimate > high)) & (n > 0)).any():
         raise Invalid(f"stop.baseline: job {baseline.id} has scores outside the value_range {[low, high]}")
-    if judged.estimator_version != ESTIMATOR_VERSION:  # its flags mean something else
-        shard, values, worker, unscored = scores
-        judged = pool_counted(shard, values, worker, str, unscored=unscored, **arguments_of(baseline.spec))
-    side = side_of(
-        replace(baseline.spec, metrics=None, value_range=(low, high)), spec.shards, judged, *scores
-    )
+    if not (side := pool_sides(*scores, str, arguments_of(baseline.spec))[1](0, (low, high))):
+        raise Invalid(f"stop.baseline: job {baseline.id} has no score that is believed")
     return replace(spec, stop=replace(spec.stop, baseline_scores=packed(side)))
 
 
@@ -82,7 +76,6 @@ def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> R
         _bounded(result, earlier, spec.first_range, is_early),
         stop=stop,
         metrics=metrics,
-        estimator_version=result.estimator_version and estimator_version_of(spec),
     )
     if not is_early:
         return result

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.spec import Spec
-from clippool.pooling.pairs import Side
+from clippool.pooling.sides import Side
 from clippool.stopping.baseline import unpacked
 from clippool.stopping.look import Ints, Look, Scores
 from clippool.stopping.order import MIN_LOOK_COVERAGE, looks_of, order_of, z_of

@@ -1,0 +1,101 @@
+"""One job as one side of a comparison: its scores by shard, and the readings that its own interval holds."""
+
+import math
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from clippool.model.coverage import rollouts_run
+from clippool.model.result import Result
+from clippool.pooling.counted import pool_counted
+from clippool.pooling.interval import Interval
+from clippool.pooling.reports import MAX_N, Floats, Mask, Range
+
+
+class Side(NamedTuple):
+    """One metric of one job. The last axis of each array is the shard."""
+
+    estimate: Floats  # NaN where nothing was scored
+    size: Floats  # the rollouts that ran, as the job clipped them; 0 with no report
+    low: Floats  # the least that the shard's score can be, given its unscored rollouts
+    high: Floats
+    trusted: Mask  # in the job's likelier reading
+    undecided: Mask
+    worker: NDArray[np.uint64]  # 0 for none
+    others: Mask  # a row for each other reading: the shards that it believes
+    unclipped: Floats  # the size, had a doubtful n not been clipped
+    extremes: Range  # of any score
+    limit: float  # on the size of a shard with no report; infinite if none was declared
+
+    def readings(self) -> list[tuple[Mask, Floats]]:
+        """The shards that each believes, and their sizes. The likelier comes first."""
+        found = [(believed, self.size) for believed in (self.trusted, *self.others)]
+        if (large := self.unclipped > self.size).any():
+            found.append((self.trusted | large, self.unclipped))
+        return found
+
+    def of_shards(self, shards: NDArray[Any]) -> "Side":
+        return Side._make(part[..., shards] if isinstance(part, np.ndarray) else part for part in self)
+
+
+def pool_sides(
+    shard: NDArray[Any],
+    values: NDArray[np.float64],
+    worker: NDArray[np.uint64],
+    unscored: NDArray[Any],
+    name_of: Callable[[int], str],
+    arguments: dict[str, Any],
+) -> tuple[Result, Callable[..., Side | None]]:
+    """As `pool_counted`, and a way to get the side of the metric in each place, if it has an estimate.
+
+    That may be given the range of the scores, where another job declares it.
+    """
+    intervals: dict[int, Interval] = {}
+    result = pool_counted(
+        shard, values, worker, name_of, unscored=unscored, on_interval=intervals.__setitem__, **arguments
+    )
+
+    def side(at: int, extremes: Range | None = None) -> Side | None:
+        if at not in intervals:
+            return None
+        columns = np.zeros((2, arguments["total_shards"]))
+        columns[:, shard] = values[:, at, 2], np.minimum(rollouts_run(values[:, :, 2], unscored), MAX_N)
+        keys = np.zeros(arguments["total_shards"], np.uint64)
+        keys[shard] = worker
+        return _side(intervals[at], columns[0], columns[1], keys, extremes or intervals[at].possible[0])
+
+    return result, side
+
+
+def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64], extremes: Range) -> Side:
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+
+    def by_shard(values: Any, if_none: Any) -> Any:
+        column = np.full(len(ran), if_none)
+        column[reports.shard] = values
+        return column
+
+    estimate, trusted = by_shard(reports.x, math.nan), by_shard(fit.kept >= 1, False)
+    size = ran if survey.settings.weighting == "shards" else np.minimum(ran, survey.max_size)
+    unclipped = size
+    if interval.unclipped:
+        unclipped = np.maximum(size, by_shard(interval.unclipped.size, 0.0))
+    others = {(row := by_shard(kept >= 1, False)).tobytes(): row for kept in interval.other_kept}
+    others.pop(trusted.tobytes(), None)
+    (least, most), scored = extremes, np.minimum(n / np.maximum(ran, 1), 1)
+    known = np.nan_to_num(estimate) * scored
+    return Side(
+        estimate,
+        size,
+        known + (1 - scored) * least,
+        known + (1 - scored) * most,
+        trusted,
+        by_shard(interval.undecided, False),
+        worker,
+        np.array(list(others.values()), bool).reshape(-1, len(ran)),
+        unclipped,
+        extremes,
+        survey.settings.rollouts_per_shard or math.inf,
+    )
