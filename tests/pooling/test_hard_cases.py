@@ -1,0 +1,185 @@
+"""Jobs on which an earlier estimator's intervals missed. Each draws its sizes, shares and rates anew.
+
+A case returns an interval and the truth. CLIPPOOL_TRIALS sets the number of jobs.
+"""
+
+import os
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from clippool.model.stop import Goal
+from tests.pooling.worlds import Run, compare, difference, holds, stop
+
+TRIALS = int(os.environ.get("CLIPPOOL_TRIALS", "30"))
+CASES = []
+
+
+def case(function):
+    CASES.append(function)
+    return function
+
+
+def two_sizes(rng, shards, most):
+    """A few shards are far larger, and score otherwise."""
+    is_large = rng.permutation(shards) < rng.uniform(0.4, 1) * most * shards
+    return is_large, np.where(is_large, rng.choice([100, 200, 400]), rng.choice([5, 10]))
+
+
+@case
+def a_suite_whose_n_is_clipped(rng):
+    is_large, n = two_sizes(rng, 300, 0.08)
+    rates = np.where(is_large, rng.uniform(0.1, 0.5), 0.7)
+    run = Run.of_passes(rng, rates, n, np.where(is_large, rng.integers(2, size=300), 2 + np.arange(300) % 30))
+    return run.pool(group=is_large).interval, run.mean
+
+
+@case
+def a_suite_whose_large_shards_are_missing(rng):
+    is_large, n = two_sizes(rng, 500, 0.04)
+    run = Run.of_passes(rng, np.where(is_large, rng.uniform(0, 0.4), 0.7), n, rng.integers(50, size=500))
+    group = is_large | (rng.random(500) < rng.uniform(0.02, 0.3))
+    return run.without(is_large).pool(group=group, rollouts_per_shard=400).interval, run.mean
+
+
+@case
+def a_liar_that_inflates_its_n_among_groups(rng):
+    is_large, n = two_sizes(rng, 1000, 0.1)
+    rates = np.where(is_large, 0.2, 0.8)
+    run = Run.of_passes(rng, rates, n, rng.integers(50, size=1000))
+    fields = {"rollouts_per_shard": [400, None][rng.integers(2)], "assignment": "random"}
+    result = run.sending(run.worker == 0, x=0.5, precision=1e12, n=10**9).pool(group=is_large, **fields)
+    return result.interval, np.average(rates, weights=n)
+
+
+@case
+def a_group_with_hardly_a_pass_and_no_range(rng):
+    rate, top, is_hardest = rng.uniform(0.002, 0.01), rng.choice([1, 100]), np.arange(200) < 10
+    run = Run.of_passes(rng, np.where(is_hardest, rate, rng.uniform(0.04, 0.2)), 20, np.arange(200) % 20)
+    return run.scaled(top).pool(group=is_hardest, value_range=None).by_group["g1"].interval, top * rate
+
+
+@case
+def scores_that_saturate_on_another_scale(rng):
+    is_quiet, (low, high) = (
+        rng.random(500) < rng.uniform(0.015, 0.12),
+        [(0, 100), (1, 5), (-1, 1)][rng.integers(3)],
+    )
+    mean, error = np.where(is_quiet, rng.choice([0.001, 0.999]), 0.6), np.where(is_quiet, 4e-5, 0.04)
+    x, precision = rng.normal(mean, error), 19 / rng.chisquare(19, 500) / error**2
+    run = Run(x, precision, np.full(500, 20), np.arange(500), np.ones(500, bool)).scaled(high - low, low)
+    return run.pool(value_range=(low, high), assignment="random").interval, run.mean
+
+
+@case
+def a_suite_dealt_at_random_to_its_own_workers(rng):
+    is_hard, rate = np.arange(1000) < rng.integers(50, 200), rng.uniform(0.2, 0.5)
+    level = np.where(is_hard, rate, 0.7)
+    worker = np.where(
+        is_hard, rng.integers(rng.choice([3, 10, 30]), size=1000), 30 + rng.integers(90, size=1000)
+    )
+    result = Run.of_passes(rng, rng.beta(10 * level, 10 - 10 * level), 20, worker).pool(
+        group=is_hard, assignment="random"
+    )
+    return result.by_group["g1"].interval or (1, 0), rate
+
+
+@case
+def groups_of_one_shard(rng):
+    ids = np.arange(rng.choice([10, 40, 200]))
+    group = np.minimum(ids, len(ids) // rng.choice([1, 2]))
+    run = Run.of_passes(rng, rng.beta(2, 2, len(ids)), 200, ids % 7)
+    return run.pool(group=group, equal_groups=bool(rng.integers(2))).interval, 0.5
+
+
+@case
+def percent_scores_whose_failures_are_missing(rng):
+    rates = np.where(np.arange(1000) < 18, 0, rng.uniform(0.7, 0.95))
+    run = Run.of_passes(rng, rates, 20, rng.integers(100, size=1000)).scaled(100)
+    return run.without(rates == 0).pool(value_range=None).interval, 100 * rates.mean()
+
+
+@case
+def a_comparison_with_suspects_both_cut_and_counted(rng):
+    rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
+    harm = np.where(worker < 60, rng.uniform(0.35, 0.45), 1)
+    return compare(*(Run.of_passes(rng, rates * one, 20, worker) for one in (1, harm))).interval, 0
+
+
+@case
+def a_comparison_with_a_clipped_n(rng):
+    is_large, n = two_sizes(rng, 200, 0.08)
+    worker = np.where(is_large, rng.integers(2, size=200), 2 + np.arange(200) % 30)
+    a, b = (Run.of_passes(rng, rates, n, worker) for rates in (0.6, np.where(is_large, 0.4, 0.68)))
+    return compare(a, b, group=[None, is_large][rng.integers(2)]).interval, difference(a, b)
+
+
+@case
+def a_comparison_that_lacks_the_large_shards(rng):
+    is_large, n = two_sizes(rng, 500, 0.02)
+    a, b = (
+        Run.of_passes(rng, one, n, rng.integers(50, size=500)) for one in (0.6, np.where(is_large, 0.3, 0.66))
+    )
+    fields = {
+        "rollouts_per_shard": [400, None][rng.integers(2)],
+        "group": [None, np.arange(500) % 3][rng.integers(2)],
+    }
+    return compare(a, b.without(is_large), **fields).interval, difference(a, b)
+
+
+@case
+def a_comparison_of_plans_that_differ_by_a_few_tasks(rng):
+    passes, extra = 1.0 * (rng.random(1000) < 0.6), rng.integers(1, 6)
+    gains, hangs = (passes == 0) & (rng.random(1000) < 0.03), (passes == 1) & (rng.random(1000) < 0.04)
+    hangs[:extra] = gains[:extra] = False
+    a, b = (Run.of_passes(rng, one, 1, np.arange(1000) % 50) for one in (passes, passes + gains - hangs))
+    names = np.arange(1, 1001) << 20
+    swapped = np.where(np.arange(1000) < extra, names << 12, names)
+    found = compare(replace(a, sample=names), replace(b, sample=swapped).without(hangs))
+    return found.interval, difference(a, b)
+
+
+@case
+def a_comparison_whose_pairs_agree_on_another_scale(rng):
+    top, rate = rng.choice([10, 100]), rng.uniform(0.002, 0.02)
+    a = Run.of_passes(rng, 0.5, 1, np.arange(100) % 8)
+    b = a.sending(rng.random(100) < 2 * rate, x=1.0)
+    return compare(
+        a.scaled(top), b.scaled(top), value_range=[(0, top), None][rng.integers(2)]
+    ).interval, top * rate
+
+
+@case
+def a_comparison_with_a_tiny_group_that_weighs_half(rng):
+    rates = rng.beta(2, 2, (2, 200))
+    a, b = (Run.of_passes(rng, one, 50, np.arange(200) % 20) for one in rates)
+    return compare(a, b, group=np.arange(200) < rng.choice([2, 3]), equal_groups=True).interval, 0
+
+
+@case
+def a_look_whose_stragglers_are_large(rng):
+    is_large, n = two_sizes(rng, 3000, 0.018)
+    worker = np.where(is_large & (rng.random() < 0.5), np.arange(3000) % 2, 2 + rng.integers(100, size=3000))
+    a, b = (
+        Run.of_passes(rng, one, n, worker) for one in (0.6, np.where(is_large, 0.1, rng.uniform(0.66, 0.72)))
+    )
+    found = stop(a, b.without(is_large), rollouts_per_shard=[int(n.max()), None][rng.integers(2)])
+    return found.interval, difference(a, b)
+
+
+@case
+def a_look_with_one_shard_of_each_small_group(rng):
+    size, small = [(10, 100), (20, 57), (4, 150), (30, 5)][rng.integers(4)]
+    group = np.minimum(np.arange(size * small + 1500) // size, small)
+    run = Run.of_passes(rng, rng.uniform(0.1, 0.9, len(group)), 500, rng.integers(8, size=len(group)))
+    fields = {"rollouts_per_shard": 500, "equal_groups": True, "own_scores": bool(rng.integers(2))}
+    result = run.pool(group=group, stop=Goal(rng.choice([0.03, 0.06])), **fields)
+    return result.interval, np.mean(np.bincount(group, run.x) / np.bincount(group))
+
+
+@pytest.mark.parametrize("draw", CASES)
+def test_the_interval_covers(draw):
+    covered = np.mean([holds(*draw(np.random.default_rng([TRIALS, seed]))) for seed in range(TRIALS)])
+    print(f"{draw.__name__}: {covered:.1%}")
+    assert covered >= 0.95 - 2.5 * (0.95 * 0.05 / TRIALS) ** 0.5
