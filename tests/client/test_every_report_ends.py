@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import json
+import os
+import subprocess
 import sys
 import threading
 
@@ -11,6 +13,7 @@ import pytest
 import clippool
 from clippool import AsyncClient, Client, Undelivered
 from clippool.client import outbox
+from clippool.node.local import LocalCluster
 from tests.client.fake_node import TOKEN, on_fakes, until
 from tests.client.test_reporter import report, run_python
 
@@ -232,3 +235,92 @@ async def test_a_call_that_cannot_be_encoded_holds_up_no_other(nodes):
             client.call("GET", "/\ud800"), client.call("GET", "/"), return_exceptions=True
         )
     assert isinstance(bad, clippool.Invalid) and good.status == 200
+
+
+SPAWNED = """
+import multiprocessing, sys, clippool
+def work(url, reported):
+    reporter = clippool.Client(url, "secret").reporter()
+    reporter.report("j", 0, 0.5, 10, 20)
+    reported.set()
+    {then}
+if __name__ == "__main__":
+    spawning = multiprocessing.get_context("spawn")
+    reported = spawning.Event()
+    (child := spawning.Process(target=work, args=(sys.argv[1], reported), daemon=True)).start()
+    reported.wait()
+    child.terminate()
+    open(sys.argv[2], "w").close()
+    child.join()
+"""
+
+
+@pytest.mark.parametrize(
+    "then", ["import time; time.sleep(60)", "import hashlib; hashlib.pbkdf2_hmac('sha1', b'', b'', 2**30)"]
+)
+@on_fakes(1)
+async def test_a_spawned_worker_flushes_when_its_pool_ends_it(nodes, tmp_path, then):
+    (tmp_path / "main.py").write_text(SPAWNED.format(then=then))
+    nodes[0].awake.clear()
+    parent = await asyncio.create_subprocess_exec(
+        sys.executable, tmp_path / "main.py", nodes[0].url, tmp_path / "ended"
+    )
+    await until((tmp_path / "ended").exists)
+    nodes[0].awake.set()
+    await asyncio.wait_for(parent.wait(), 30)
+    assert set(nodes[0].shards) == {0}
+
+
+UNDER_FAULTS = """
+import multiprocessing, os, signal, sys, threading, time, clippool
+job, forking = sys.argv[1], multiprocessing.get_context("fork")
+def report(shard):
+    reporter.report(job, shard, 2 if shard % 100 == 0 else 0.5, 10, 20)
+def slowly(first):
+    for shard in range(first, first + 50):
+        report(shard)
+        time.sleep(0.002)
+def on_alarm(*_):
+    if from_handler:
+        report(from_handler.pop())
+from_handler = list(range(1400, 1500))
+try:
+    with clippool.Client(timeout=120) as client, client.reporter("w", spool=sys.argv[2] or None) as reporter:
+        threads = [threading.Thread(target=slowly, args=(first,)) for first in range(1000, 1400, 50)]
+        for first in 0, 500:
+            print(flush=True), input()
+            with forking.Pool(3) as pool:
+                pool.map(slowly, range(first, first + 500, 50))
+        for thread in threads:
+            thread.start()
+        signal.signal(signal.SIGALRM, on_alarm)
+        signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+        for shard in range(1500, 5000):
+            report(shard)
+        while from_handler or any(thread.is_alive() for thread in threads):
+            time.sleep(0.01)
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        print(flush=True), input()
+except clippool.Undelivered as error:
+    print(reporter.saved, len(error.unsent), *sorted(one.shard for one in error.refused))
+"""
+
+
+@pytest.mark.parametrize("has_spool", [False, True])
+def test_threads_pools_and_signals_lose_no_report_while_nodes_fail(tmp_path, has_spool):
+    with (
+        LocalCluster(tmp_path / "cluster", reducers=1) as cluster,
+        Client(cluster.urls, cluster.token) as client,
+    ):
+        job = client.submit("j", shards=5000, deadline_s=600, value_range=(0, 1), close="hold")
+        command = [sys.executable, "-c", UNDER_FAULTS, job.id, tmp_path / "spool" if has_spool else ""]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        first, second, _ = cluster.names
+        with subprocess.Popen(command, env=os.environ | cluster.env(), **pipes) as worker:
+            for fault, node in (cluster.kill, first), (cluster.pause, second), (cluster.resume, second):
+                worker.stdout.readline()
+                fault(node)
+                print(file=worker.stdin, flush=True)
+            saved, unsent, *refused = map(int, worker.stdout.read().split())
+        assert (saved, unsent, refused) == (4950, 0, list(range(0, 5000, 100)))
+        assert list(job.status().progress.missing) == refused

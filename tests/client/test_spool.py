@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import os
 import signal
+import subprocess
 import sys
 from contextlib import suppress
 
@@ -17,7 +18,8 @@ from clippool.client.segments import MAGIC, pack_entry
 from clippool.model.report import packed
 from clippool.model.rows import REPORT
 from clippool.model.spec import key_of
-from tests.client.fake_node import TOKEN, on_fakes, rows_in, until
+from clippool.wire.stream import Answer, Call
+from tests.client.fake_node import TOKEN, FakeNode, on_fakes, problem, rows_in, until
 from tests.client.test_reporter import report, resend, run_python
 
 
@@ -28,6 +30,11 @@ def leave_segments(folder, count):
 
 
 async def verb(node, *arguments):
+    """With a token that may only report."""
+    forbidden = problem("forbidden", "this token may only report")
+    node.answer = lambda one: (
+        Answer(one.id, 403, forbidden) if isinstance(one, Call) else FakeNode.answer(node, one)
+    )
     env = os.environ | {"CLIPPOOL_URL": node.url, "CLIPPOOL_TOKEN": TOKEN}
     command = [sys.executable, "-m", "clippool", "resend", *map(str, arguments)]
     process = await asyncio.create_subprocess_exec(*command, env=env, stdout=-1, stderr=-2)
@@ -156,3 +163,18 @@ async def test_a_report_that_stays_unsaved_is_synced_before_close(nodes, tmp_pat
         (segment,) = tmp_path.iterdir()
         await until(lambda: segment.stat().st_ino in synced)
         nodes[0].refuse = {}
+
+
+def test_resend_brings_back_nothing_that_the_new_job_left_out(cluster, client, name, tmp_path):
+    old = client.submit(name, shards=9, deadline_s=600)
+    with client.reporter("broken") as reporter:
+        reporter.report(name, 0, 0.5, 10, 20)
+    old.cancel()
+    new = client.submit(f"{name}-2", from_job=name, without_workers=["broken"], without_shards=[3])
+    for worker, shards in ("broken", [1]), ("sound", [2, 3]):
+        with client.reporter(worker, spool=tmp_path) as reporter:
+            reporter.report_many(name, shards, 0.5, 10, 20)
+    command = [sys.executable, "-m", "clippool", "resend", tmp_path, "--to", new.id]
+    done = subprocess.run(command, env=os.environ | cluster.env(), capture_output=True, text=True)
+    assert list(new.status().progress.counted) == [2]
+    assert done.returncode == 1 and "leaves them out" in done.stderr and list(tmp_path.iterdir())

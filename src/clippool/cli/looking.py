@@ -1,15 +1,17 @@
 """The verbs that look without changing anything: peek, wanted, explain and jobs."""
 
 import json
+from contextlib import suppress
 from typing import Annotated, Any
 
 import typer
 
 import clippool
 from clippool.cli import render
-from clippool.cli.options import AsJson, JobId
+from clippool.cli.options import EXIT_INCOMPLETE, AsJson, JobId
 from clippool.cli.parsing import labels_in
 from clippool.model import limits
+from clippool.model.errors import Forbidden
 from clippool.model.job import JobPage
 from clippool.model.report import CountedReport, Measure
 from clippool.model.views import Peek, Provisional
@@ -63,6 +65,10 @@ def wanted(job_id: JobId, as_json: AsJson = False) -> None:
         for batch in client.job(job_id).wanted():
             lines = [json.dumps({"shards": batch, "generation": batch.generation})] if as_json else batch
             print(*lines, sep="\n", flush=True)
+        with suppress(Forbidden):  # a fleet's token may only ask what to run
+            if (status := client.job(job_id).status().status) in ("incomplete", "cancelled"):
+                render.say(f"job {job_id} is {status}")
+                raise typer.Exit(EXIT_INCOMPLETE)
 
 
 def explain(

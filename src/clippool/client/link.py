@@ -5,13 +5,15 @@ A link asks for the stream. A reverse proxy that does not pass the upgrade on ge
 
 import asyncio
 import math
+import sys
+from contextlib import suppress
 from typing import Protocol
 
 import h11
 import msgspec
 
 from clippool.client.address import Address
-from clippool.client.dial import Http, dial
+from clippool.client.dial import Headers, Http, dial
 from clippool.client.errors import error_of
 from clippool.client.plain import GATEWAY_STATUSES, PlainHttp
 from clippool.model import limits
@@ -20,10 +22,15 @@ from clippool.wire.frames import Framed
 from clippool.wire.stream import FORMAT_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
 PING_ID = 0
+MIN_PROGRESS_BYTES = 1000  # a paused node's machine still acknowledges pings
 MAX_UPGRADE_BYTES = 64 * 1024
 
 _UPGRADE = [("Connection", "Upgrade"), ("Upgrade", "clippool.1"), FORMAT_HEADER]
 _PING = Ping(PING_ID)
+
+
+class _NoNode(Unavailable):
+    """Something other than a node has answered."""
 
 
 class Owner(Protocol):
@@ -48,6 +55,17 @@ class _Stream(Framed):
 
     def close(self) -> None:
         self.transport.abort()
+
+    def unsent_bytes(self) -> int:
+        """How much the other machine has yet to acknowledge, as far as this system tells."""
+        size = self.transport.get_write_buffer_size()
+        with suppress(ImportError, OSError, ValueError, AttributeError):
+            import fcntl
+            import termios
+
+            fd = self.transport.get_extra_info("socket").fileno()
+            size += int.from_bytes(fcntl.ioctl(fd, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+        return size
 
     def data_received(self, data: bytes) -> None:
         self._link.heard = True
@@ -81,6 +99,7 @@ class Link:
         self._owner: Owner | None = owner
         self._pinging = False
         self._quiet_since = now
+        self._unsent_bytes, self._looked_at = 0, now
         self._opening = asyncio.get_running_loop().create_task(self._open())
 
     def ping(self, now: float) -> None:
@@ -88,11 +107,21 @@ class Link:
             return
         self._pinging, self.pinged_at = True, now
         if self.transport:
-            self.heard, self._quiet_since = False, now
+            self.heard, self._quiet_since, self._unsent_bytes = False, now, 0
             self.transport.send(_PING)
 
     def silent_s(self, now: float) -> float:
-        """How long the node has sent nothing while an upgrade or a ping awaits its answer."""
+        """How long the node has sent nothing while an upgrade or a ping awaits its answer.
+
+        A ping that waits behind an upload is not late while that moves on, as over a slow line.
+        """
+        if self._pinging and now > self._looked_at and isinstance(self.transport, _Stream):
+            before, self._unsent_bytes, self._looked_at = (
+                self._unsent_bytes,
+                self.transport.unsent_bytes(),
+                now,
+            )
+            self.heard |= self._unsent_bytes < before - MIN_PROGRESS_BYTES
         if self.heard:
             self.heard, self._quiet_since = False, now
         return now - self._quiet_since if self._pinging or not self.transport else 0
@@ -119,14 +148,12 @@ class Link:
 
     async def _open(self) -> None:
         try:
-            http = await dial(self.address)
             try:
-                self.transport = await self._upgrade(http)
-            finally:
-                if not isinstance(self.transport, _Stream):
-                    http.transport.abort()
+                self.transport = await self._ask_for_stream(_UPGRADE)
+            except _NoNode:  # a proxy may have refused the upgrade itself
+                self.transport = await self._ask_for_stream([FORMAT_HEADER])
         except ClippoolError as error:
-            self.close(error)
+            self.close(Unavailable(str(error)) if isinstance(error, _NoNode) else error)
             return
         self.reached = self.heard = True
         if self._pinging:
@@ -134,8 +161,17 @@ class Link:
         if self._owner is not None:
             self._owner.link_ready(self)
 
-    async def _upgrade(self, http: Http) -> Transport:
-        url, headers = self.address.url, [*self.address.headers, *_UPGRADE]
+    async def _ask_for_stream(self, upgrade: Headers) -> Transport:
+        http, transport = await dial(self.address), None
+        try:
+            transport = await self._upgrade(http, upgrade)
+            return transport
+        finally:
+            if not isinstance(transport, _Stream):
+                http.transport.abort()
+
+    async def _upgrade(self, http: Http, upgrade: Headers) -> Transport:
+        url, headers = self.address.url, [*self.address.headers, *upgrade]
         path = f"{self.address.prefix}/v1/stream"
         try:
             status, fields, body = await http.exchange("GET", path, headers, b"", MAX_UPGRADE_BYTES)
@@ -155,7 +191,7 @@ class Link:
         if self.reached or status in GATEWAY_STATUSES:
             raise Unavailable(f"{url} cannot serve: {error}")
         if not fields.get(b"content-type", b"").startswith(b"application/problem+json"):
-            raise Unavailable(f"{url} is not a clippool node: {error}")
+            raise _NoNode(f"{url} is not a clippool node: {error}")
         if self.address.prefix and path in str(error):  # the node itself got the prefix
             raise Unavailable(f"{url} has a path that no proxy removes: leave {self.address.prefix} out")
         return PlainHttp(self.address, self.answered)

@@ -2,9 +2,14 @@
 
 Each request has a connection to itself, and may reach another node behind the proxy. So trouble costs only
 that request: it is answered here with a 503, which the channel sends again.
+
+A ping says nothing of the node that holds a request. So a small one that is late goes out a second time, and
+the first answer counts.
 """
 
 import asyncio
+import re
+import time
 from collections.abc import Callable
 
 import h11
@@ -15,12 +20,15 @@ from clippool.client.dial import Http, dial
 from clippool.model.errors import Invalid, Unavailable
 from clippool.wire.stream import NONCE_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
+HEALTH = "/healthz"
 GATEWAY_STATUSES = (502, 504)
 MAX_IDLE_CONNECTIONS = 16
 MAX_SHORT_REQUESTS = 32  # at once; waits and pings do not count, or they could starve the rest
 FIRST_TIMEOUT_S = 8  # with no byte of an answer; it doubles each time that it passes
 MAX_TIMEOUT_S = 120
 SLOWEST_BYTES_PER_S = 32 * 2**10
+MAX_COPIES, MAX_COPIED_BYTES = 5, 64 * 2**10
+LATE_S, USUAL_MARGIN = 0.2, 3  # a request is late after this, or that many times the usual time
 
 
 class PlainHttp:
@@ -34,6 +42,7 @@ class PlainHttp:
         self._tasks: set[asyncio.Task[None]] = set()
         self._short_turn = asyncio.Semaphore(MAX_SHORT_REQUESTS)
         self._timeouts_s: dict[int, float] = {}  # by request, once it has timed out
+        self._usual_s = 0.0
 
     def send(self, message: Records | Call | Ping) -> None:
         self._tasks.add(task := asyncio.get_running_loop().create_task(self._serve(message)))
@@ -48,8 +57,8 @@ class PlainHttp:
     async def _serve(self, message: Records | Call | Ping) -> None:
         try:
             if isinstance(message, Ping):
-                answer: Saved | Answer = await self._call(Call(message.id, "GET", "/healthz"))
-            elif isinstance(message, Call) and "?wait=" in message.target:
+                answer: Saved | Answer = await self._call(Call(message.id, "GET", HEALTH))
+            elif isinstance(message, Call) and _hold_s(message):
                 answer = await self._call(message)
             else:
                 async with self._short_turn:
@@ -69,12 +78,33 @@ class PlainHttp:
 
     async def _call(self, call: Call) -> Answer:
         timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
+        hold_s = _hold_s(call)
+        answering = asyncio.Event()
+        copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, answering))]
+        try:
+            late_s = max(LATE_S, USUAL_MARGIN * self._usual_s) + len(call.body) / SLOWEST_BYTES_PER_S
+            wait_s: float | None = hold_s + late_s
+            while not (
+                done := (await asyncio.wait(copies, timeout=wait_s, return_when="FIRST_COMPLETED"))[0]
+            ):
+                if answering.is_set() or len(copies) == MAX_COPIES or len(call.body) > MAX_COPIED_BYTES:
+                    wait_s = None
+                else:
+                    copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, answering)))
+            return min(done, key=lambda copy: copy.exception() is not None).result()
+        finally:
+            for copy in copies:
+                if not copy.cancel() and not copy.cancelled():
+                    copy.exception()  # or asyncio would log it
+
+    async def _try(self, call: Call, timeout_s: float, hold_s: float, answering: asyncio.Event) -> Answer:
+        began = time.monotonic()
         headers = self._address.headers + ([(NONCE_HEADER, call.nonce)] if call.nonce else [])
         http = None
         try:
             async with asyncio.timeout(timeout_s + len(call.body) / SLOWEST_BYTES_PER_S) as timeout:
                 http = await self._connection()
-                http.on_data = lambda: _put_off(timeout, timeout_s)
+                http.on_data = lambda: _put_off(timeout, timeout_s, answering)
                 status, fields, body = await http.exchange(
                     call.method, self._address.prefix + call.target, headers, call.body
                 )
@@ -84,6 +114,8 @@ class PlainHttp:
         finally:
             if http:
                 self._put_back(http)
+        if not hold_s and call.target != HEALTH:
+            self._usual_s += (time.monotonic() - began - self._usual_s) / 4
         if status in GATEWAY_STATUSES:
             raise Unavailable(f"the proxy at {self._address.url} reaches no node (HTTP {status})")
         retry_after = fields.get(b"retry-after", b"")
@@ -103,7 +135,13 @@ class PlainHttp:
             http.transport.abort()
 
 
-def _put_off(timeout: asyncio.Timeout, seconds: float) -> None:
+def _hold_s(call: Call) -> float:
+    """How long the node may hold the call on purpose."""
+    return float(wait[1]) if (wait := re.search(r"\?wait=(\d+\.?\d*)", call.target)) else 0
+
+
+def _put_off(timeout: asyncio.Timeout, seconds: float, answering: asyncio.Event) -> None:
+    answering.set()
     if not timeout.expired():
         timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 

@@ -18,6 +18,7 @@ from clippool.client.background import Stuck, background, keep_untouched
 from clippool.client.records import Source
 from clippool.client.relay import Children, Owner, ToParent
 from clippool.client.sender import Sender
+from clippool.client.termination import flush_when_terminated
 from clippool.model.codec import from_json
 from clippool.model.result import Failure
 
@@ -85,6 +86,8 @@ class ReporterInProcess:
             if self._started is None:
                 self._is_late = is_exiting()
                 flush_at_exit()
+                if not self._line:
+                    flush_when_terminated(_flush_all)
                 self._loop = background().loop
                 sender = self._client._start()._new_sender(*self._arguments)
                 sender.outbox.parent = self._line and ToParent(*self._line)
@@ -109,9 +112,13 @@ class ReporterInProcess:
 
 async def with_children(coroutine: Coroutine[Any, Any, T]) -> T:
     """Run a flush or a close, once all that children have reported so far is in this process's reporters."""
+    _take_over_all()
+    return await coroutine
+
+
+def _take_over_all() -> None:
     if _children:
         _children.take_over_all()
-    return await coroutine
 
 
 def is_exiting() -> bool:
@@ -138,21 +145,22 @@ def _at_exit() -> None:
         reporter._is_late = True
     patience_s = max((client._timeout for client in list(clients.values())), default=0)
     try:
-        background().run(with_children(_flush_all()), patience_s)
+        background().run(_flush_all(None), patience_s)
     except Stuck as error:
         for reporter in list(reporters.values()):
             reporter._sender.undelivered(math.inf, str(error))  # which logs them
 
 
-async def _flush_all() -> None:
+async def _flush_all(timeout_s: float | None) -> None:
+    _take_over_all()
     senders = [reporter._started for reporter in list(reporters.values()) if reporter._started]
-    await asyncio.gather(*(flush_for_exit(sender) for sender in senders), return_exceptions=True)
+    await asyncio.gather(*(flush_for_exit(sender, timeout_s) for sender in senders), return_exceptions=True)
 
 
-async def flush_for_exit(sender: Sender) -> None:
+async def flush_for_exit(sender: Sender, timeout_s: float | None = None) -> None:
     """As `close`, but the reporter stays open for any code that has yet to run."""
     try:
-        await sender.flush(None)
+        await sender.flush(timeout_s)
     finally:
         sender.leave()
 
