@@ -13,6 +13,7 @@ first frame, relayed or not, since replicas of 0.5.1 do not check. A replay goes
 its shard can be reported again.
 
 **Tried and dropped.** Applying the limit on `attempt` to stored rows dropped every conflicting report, whose flag is that field's top bit.
-Purging after a replay would let the bad row beat a good one that was saved later, and then lose both.
+Purging after a replay would let the bad row beat a good one that was saved later, and then lose both. A first version took a well-formed unnamed
+report for a job with named metrics, which ended the reducer. The existing tests caught that.
 
 **Test:** `tests/protocol/test_wellformed.py`.

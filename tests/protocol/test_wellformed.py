@@ -93,3 +93,7 @@ def test_a_refusal_is_short_however_long_the_jobs_metrics_are():
     (ack,) = take_frames(cluster.replicas[A], [frame_of(cluster, [GOOD])], 0)
     assert "and no 'cost'" in ack.details[0]
     assert len(ack.details[0]) < 400
+
+
+def test_a_job_with_named_metrics_refuses_an_unnamed_report():
+    assert Cluster.with_job(metrics=METRICS).report([A], 0) == [Vote.INVALID]

@@ -235,7 +235,7 @@ def _why_unfit(job: Job, metrics: tuple[str, ...], row: Row) -> str:
             return f"metrics: a report needs a score for the job's first metric, {_quoted([name])}"
         if n and (problem := why_invalid(estimate, precision, n, value_range)):
             return f"metric {_quoted([name])}: {problem}"
-    return ""
+    return "" if metrics else "metrics: a report needs a score for some metric"
 
 
 def _quoted(names: Iterable[str]) -> str:
