@@ -70,7 +70,7 @@ def test_the_count_of_rollouts_is_what_the_workers_ran(redundancy):
 def test_the_count_goes_with_a_save_that_may_close_the_job_and_again_if_that_fails():
     usage = Usage(Spec(1, 60), run_id=7)
     outbox = JobOutbox(usage)
-    usage.note_dealt(0, 0, "w")
+    usage.note_dealt(0, (0, 0, "w"))
     outbox.unsaved[0], outbox.may_close, outbox.must_read = ShardReport(0, 0, 0, 0, (), "w"), True, False
     for now in 0, 1:
         step = outbox.next_step(now)

@@ -70,8 +70,10 @@ class Submission(NamedTuple):
                 msgspec.structs.replace(self.spec, seed=source.seed) if self.spec.seed is None else self.spec
             )
         supplied = {name: msgspec.to_builtins(getattr(source, name)) for name in SHARED_WITH_FROM_JOB}
-        seed = source.seed if self.spec.seed is None else self.spec.seed
-        return _convert(supplied | self.given | {"seed": seed}, Spec)
+        kept = {"seed": source.seed if self.spec.seed is None else self.spec.seed}
+        if source.task and self.spec.rollouts_per_shard is None:
+            kept["rollouts_per_shard"] = source.rollouts_per_shard
+        return _convert(supplied | self.given | kept, Spec)
 
     def check_same(self, job_id: str, known: Spec, accepted_in_format: int = FORMAT) -> None:
         """Raises `Conflict` unless this is the known job's spec, under the defaults of the format that

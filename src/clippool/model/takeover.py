@@ -37,8 +37,16 @@ def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[
 
 
 def check_rollouts(spec: Spec, old: Spec, reports: Sequence[Rows]) -> None:
-    """Refuses a larger `rollouts_per_shard`: no shard is topped up, so the job would close on too few."""
+    """Refuses a larger `rollouts_per_shard`: no shard is topped up, so the job would close on too few.
+
+    With a task it refuses a smaller one too, since that number decides which seeds each shard has.
+    """
     had = old.rollouts_per_shard or (1 if old.task else None)
+    if had and old.task and (spec.rollouts_per_shard or 1) < had:
+        raise Invalid(
+            f"from_job: job {spec.from_job} ran {had:,} rollouts a shard. With a rollouts_per_shard of "
+            f"{spec.rollouts_per_shard or 1:,}, other shards would run the same seeds again. Leave it out"
+        )
     if not had and spec.rollouts_per_shard:
         sizes = [(rows["values"][..., 2].max(1) + rows["unscored"]).max() for rows in reports if len(rows)]
         had = int(max(sizes, default=0))

@@ -7,6 +7,8 @@ from clippool.scheduler.failures import Strike
 from clippool.scheduler.fleet import Worker
 from clippool.scheduler.pace import Member
 
+AttemptId = tuple[int, int, str]  # number, generation, worker. After a redo the numbers repeat
+
 
 @dataclass(slots=True, eq=False)
 class Attempt:
@@ -27,8 +29,13 @@ class Attempt:
     hangs_before: int = 0
     run_id: str | None = None  # of the worker's process, when it was dealt
     is_past_share: bool = False
+    is_drawn: bool = False  # its shard came from the deck, so its score is a fair sample of its worker's
     has_begun: bool = False  # its worker has spoken of it, so the assignment arrived
     is_noted: bool = False  # the team has been told that it may be hung
+
+    @property
+    def id(self) -> AttemptId:
+        return self.number, self.generation, self.worker.name
 
     def hear(self, steps: int, now: float) -> bool:
         """Returns whether it has moved on."""
@@ -58,7 +65,7 @@ class OpenShard:
     index: int
     next_attempt: int = 0
     live: list[Attempt] = field(default_factory=list)
-    ended: set[tuple[int, str]] = field(default_factory=set)  # (attempt, worker): ignore all but a record
+    ended: set[AttemptId] = field(default_factory=set)  # ignore all news of these but a record
     strikes: list[Strike] = field(default_factory=list)
     failed_at: float = -math.inf
     retry_at: float = 0

@@ -3,6 +3,7 @@
 The test needs a fair deal, so a block is a run of shards in the order of dealing, and waits for all of them.
 In the order of finishing, a slow worker would be compared with the long shards, which fail more often. For
 the same reason a report is charged to whoever was dealt its shard first, and not to the backup that won it.
+Under `replicate` any shard may be won by a copy, so the first attempt runs on and gives its own score.
 """
 
 from collections import Counter
@@ -82,10 +83,16 @@ class Blocks:
         self._filling.clear()
 
     def note_outcome(self, shard: int, reporter: Worker | None = None, values: Sequence[float] = ()) -> None:
-        """With no reporter, the shard will have no report that can be scored."""
+        """With no reporter, the shard will have no new report that can be scored."""
+        if reporter:
+            self.note_stand_in(shard, reporter, values)
         if awaited := self._awaited.pop(shard, None):
-            block, entry = awaited
-            entry.reporter, entry.values = reporter, values
+            block = awaited[0]
             block.awaited -= 1
             if block.is_full and not block.awaited:
                 self.complete.append(block)
+
+    def note_stand_in(self, shard: int, reporter: Worker, values: Sequence[float]) -> None:
+        """The report to score, unless the shard's outcome brings another."""
+        if awaited := self._awaited.get(shard):
+            awaited[1].reporter, awaited[1].values = reporter, values

@@ -31,6 +31,7 @@ class Worker:
     rest_until: float = 0
     log_time: float | None = None  # of its recent shards, over the typical worker's
     slow_in_a_row: int = 0
+    copies_in_a_row: int = 0  # that it was dealt under `replicate`
     overtaken: bool = False
     is_hasty: bool = False
     vouched_s: float = 0  # its time for a shard when others last vouched for its speed

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from itertools import islice, takewhile
 
@@ -15,13 +15,13 @@ from clippool.model.spec import Spec, key_of
 from clippool.scheduler import hedging
 from clippool.scheduler.adviser import Adviser
 from clippool.scheduler.attempts import Attempt, OpenShard
-from clippool.scheduler.blocks import Blocks
+from clippool.scheduler.blocks import MIN_WORKERS, Blocks
 from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
 from clippool.scheduler.outbox import JobOutbox, ShardReport
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
 from clippool.scheduler.retries import MIN_HANG_S, Retries
 from clippool.scheduler.shards import Shards
-from clippool.scheduler.share import Shares
+from clippool.scheduler.share import HASTY, Shares
 from clippool.scheduler.shared import MAX_SCAN, PATIENCE, Shared
 from clippool.scheduler.usage import Usage
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
@@ -50,6 +50,7 @@ class TaskJob:
         self.paces = Paces(spec.rollouts_per_shard or 1)
         self.usage = Usage(spec, shared.run_id)
         self.outbox = JobOutbox(self.usage)
+        self.new_witnesses: list[tuple[int, Attempt, float]] = []  # with its shard, and when to stop it
         self._shared = shared
         self._shares = Shares(id, spec, self.shards, self.paces, shared)
         self._retries = Retries(id, spec, self.shards, self.paces, shared)
@@ -97,25 +98,40 @@ class TaskJob:
         is_past_share = self._shares.is_past(worker, info.slots, member, fleet, now)
         if is_past_share and not self._shares.may_pass(worker, member, fleet, now):
             return None
-        for shard in islice(shards.wanting.values(), MAX_SCAN):
-            if self._suits(shard, worker, info, fleet, now):
-                shard.backups += self._hedges and bool(shard.live)
-                break
-        else:
+        if not (shard := self._wanting(worker, info, fleet, now, may_draw=deck.size > keep_last)):
             if deck.size <= keep_last:
                 return None
             shard = shards.opened(deck.draw(4 * (fleet.slots - info.slots) + 1, self._shared.random))
             self.blocks.note_dealt(shard.index, worker, fleet.workers)
             if deck.size <= keep_last:
                 self.blocks.note_all_dealt()
+            is_drawn, worker.copies_in_a_row = True, 0
+        else:
+            shard.backups += self._hedges and bool(shard.live)
+            is_drawn, worker.copies_in_a_row = False, worker.copies_in_a_row + bool(shard.live)
         self.paces.members[worker.name] = member
         attempt = Attempt(shard.next_attempt, worker, member, info.zone, now, now, now, self._beat_s)
         attempt.generation, attempt.is_past_share, self._dealt_at = self.generation, is_past_share, now
-        attempt.run_id = info.run_id
+        attempt.run_id, attempt.is_drawn = info.run_id, is_drawn
         self._shares.note_dealt(is_past_share, now)
-        self.usage.note_dealt(shard.index, attempt.number, worker.name)
+        self.usage.note_dealt(shard.index, attempt.id)
         self._start(shard, attempt, now)
         return shard.index, attempt
+
+    def _wanting(
+        self, worker: Worker, info: WorkerInfo, fleet: Census, now: float, *, may_draw: bool
+    ) -> OpenShard | None:
+        """An open shard for this worker, unless it should take one from the deck.
+
+        Only those test it. So it cannot live on copies, nor spend its time on races that it keeps losing.
+        """
+        wanting: Iterable[OpenShard] = islice(self.shards.wanting.values(), MAX_SCAN)
+        if (copies := self.policy.copies) > 1 and may_draw and fleet.workers >= MIN_WORKERS:
+            member = self.paces.members.get(worker.name) or Member()
+            is_outrun = 2 * (member.won + 1) * fleet.slots < len(self.shards.done) * info.slots
+            if is_outrun or worker.copies_in_a_row >= copies * (copies - 1):
+                wanting = (shard for shard in wanting if not shard.live)
+        return next((shard for shard in wanting if self._suits(shard, worker, info, fleet, now)), None)
 
     def _is_too_slow(self, worker: Worker, now: float) -> bool:
         """While others are taking the last shards, one dealt to a slow worker would only need a backup."""
@@ -150,7 +166,9 @@ class TaskJob:
         if index in shards.done or generation < shards.void_before.get(index, 0):
             return None
         if shard := shards.open.get(index) or shards.spent.get(index):
-            if shard.is_refused or (not news.record and (news.attempt, worker.name) in shard.ended):
+            if shard.is_refused or (
+                not news.record and (news.attempt, generation, worker.name) in shard.ended
+            ):
                 return None
             shard.losses = max(shard.losses - 1, 0)
         member, started_at = self.paces.member(worker.name), now - news.elapsed_s
@@ -193,6 +211,7 @@ class TaskJob:
     def _stop_if_hung(self, shard: OpenShard, attempt: Attempt, now: float) -> bool:
         if attempt.stalled_s > self._retries.hang_s(shard, attempt):
             shard.hangs = max(shard.hangs, attempt.hangs_before + 1)
+            self._stop(attempt, now)
             self.fail(attempt, f"hung: no score for {attempt.stalled_s:.0f} s", now)
             return True
         if attempt.stalled_s > 2 * PATIENCE * self.spec.deadline_s and not attempt.is_noted:
@@ -228,16 +247,36 @@ class TaskJob:
         if worker.info and worker.info.code:
             self.outbox.note_code(worker.info.code, worker.name)
         self._retries.note_success(worker, member, fleet, now)
+        self.blocks.note_stand_in(report.shard, worker, report.values)
+        if not self._keep_witness(report.shard, attempt, fleet, now):
+            self.blocks.note_outcome(report.shard)
         self.shards.finish(report.shard)
-        self.blocks.note_outcome(report.shard, worker, report.values)
         self.outbox.unsaved[report.shard] = report
         if self._adviser:
             self._adviser.add(report)
         if len(self.shards.done) == self.spec.shards:
             self._shares.judge_all(fleet)
 
+    def _keep_witness(self, index: int, winner: Attempt | None, fleet: Census, now: float) -> bool:
+        """Let the shard's first attempt run on, for as long as its worker could vouch for the winner."""
+        if self.policy.copies == 1 or fleet.workers < MIN_WORKERS or not winner:
+            return False
+        first = self.shards.attempts[winner].live[0]
+        if first is winner or not first.is_drawn:
+            return False
+        typical_s = self.paces.shard_s or PATIENCE * self.spec.deadline_s / HASTY
+        until = first.started_at + HASTY * max(winner.elapsed_s, typical_s)
+        self.new_witnesses.append((index, first, until))
+        return True
+
+    def _stop(self, attempt: Attempt, now: float) -> None:
+        """Its worker has yet to hear, and the function may be slow to end. `none` waits for both."""
+        if self.policy.kind == "none":
+            shard = self.shards.attempts[attempt]
+            shard.retry_at = max(shard.retry_at, now + LEASE_S)
+
     def release(self, attempt: Attempt, now: float) -> None:
-        self.shards.attempts[attempt].ended.add((attempt.number, attempt.worker.name))
+        self.shards.attempts[attempt].ended.add(attempt.id)
         self.shards.end(attempt, now)
         self.paces.note_change()
 
@@ -324,14 +363,17 @@ class TaskJob:
         self.outbox.note_failure(Failure(report.shard, error, report.worker, report.attempt))
 
     def drop(self, worker: Worker, now: float) -> None:
-        """Stop a convicted worker's attempts, and void its reports."""
+        """Stop the attempts of a worker that has a verdict or is kept out, and void its reports."""
         if not (member := self.paces.members.pop(worker.name, None)):
             return
         self.paces.note_change()
         for attempt in [each for each in self.shards.attempts if each.worker is worker]:
+            self._stop(attempt, now)
             self.release(attempt, now)
         if member.won:
-            self.shards.undo(self.outbox.void(worker.name))
+            self.shards.undo(unsaved := self.outbox.forget(worker.name))
+            if worker.verdict or member.won > len(unsaved):
+                self.outbox.void(worker.name, is_verdict=bool(worker.verdict))
 
     def keep_out(self, workers: Sequence[str]) -> None:
         """Deal them no more of this job, or a worker whose reports were redone would run its shards again."""

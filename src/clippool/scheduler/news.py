@@ -17,8 +17,9 @@ RESEND_S = 0.25  # a record that is not yet saved
 def hear(job: TaskJob, worker: Worker, zone: str, news: News, now: float) -> float | None:
     """Returns how soon the worker should speak of the attempt again, or None if never."""
     job.usage.note_news(news, worker.name)
-    attempt = job.shards.attempt(news.shard, news.attempt, worker)
-    attempt = attempt or job.take_up(worker, zone, news, tickets.generation_of(news.ticket), now)
+    generation = tickets.generation_of(news.ticket)
+    attempt = job.shards.attempt(news.shard, (news.attempt, generation, worker.name))
+    attempt = attempt or job.take_up(worker, zone, news, generation, now)
     if news.record:
         if attempt:
             _hear_finished(job, attempt, news, news.record, now)
@@ -46,7 +47,7 @@ def _hear_finished(job: TaskJob, attempt: Attempt, news: News, record: Record, n
             news.shard, news.attempt, attempt.generation, record.unscored, values, worker.name
         )
         job.accept(worker, attempt, report, now)
-    elif (attempt.number, worker.name) in job.shards.attempts[attempt].ended:  # it was said before
+    elif attempt.id in job.shards.attempts[attempt].ended:  # it was said before
         job.release(attempt, now)
     else:
         job.fail(attempt, reason, now)

@@ -37,6 +37,7 @@ def _size_bytes(failure: Failure | None) -> int:
 
 class RedoWorkers(NamedTuple):
     workers: list[str]
+    is_verdict: bool  # or else the job's team has named them in a redo
 
 
 class Read(NamedTuple):
@@ -61,7 +62,7 @@ class JobOutbox:
     def __init__(self, usage: Usage) -> None:
         self.may_close = False  # the next save may be the job's last
         self.unsaved: dict[int, ShardReport] = {}  # by shard, until the replicas have answered
-        self.to_redo: set[str] = set()
+        self.to_redo: dict[str, bool] = {}  # by worker: whether for a verdict
         self.must_read = True
         self.must_end_map = False
         self.is_failing = False
@@ -102,14 +103,18 @@ class JobOutbox:
             if len(self._code_of) > 1:
                 self.note.task_code.setdefault(code, []).append(worker)
 
-    def void(self, worker: str) -> list[int]:
-        """Have a worker's saved reports redone. Returns the shards of its unsaved ones, which are dropped."""
+    def forget(self, worker: str) -> list[int]:
+        """Drop a worker's unsaved reports, and return their shards."""
         shards = [shard for shard, report in self.unsaved.items() if report.worker == worker]
         for shard in shards:
             del self.unsaved[shard]
-        self.to_redo.add(worker)
-        self.note.convicted_workers.append(worker)
         return shards
+
+    def void(self, worker: str, *, is_verdict: bool) -> None:
+        """Have a worker's saved reports redone."""
+        self.to_redo[worker] = is_verdict
+        if is_verdict:
+            self.note.convicted_workers.append(worker)
 
     def next_step(self, now: float) -> Step | None:
         """Call `done` or `failed` before asking again."""
@@ -140,8 +145,10 @@ class JobOutbox:
         if note and (is_urgent or not self._has_just_noted):  # a stream of failures must not hold up reports
             return self._take_note()
         if self.to_redo:
-            workers, self.to_redo, self.must_read = sorted(self.to_redo), set(), True
-            return RedoWorkers(workers)
+            is_verdict, self.must_read = any(self.to_redo.values()), True
+            workers = sorted(name for name, why in self.to_redo.items() if why == is_verdict)
+            self.to_redo = {name: why for name, why in self.to_redo.items() if why != is_verdict}
+            return RedoWorkers(workers, is_verdict)
         if self.must_read:
             self.must_read = False
             return Read()

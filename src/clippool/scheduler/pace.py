@@ -34,6 +34,7 @@ class Paces:
         self.shard_s = 0.0  # the lower median, or 0 while most have no score
         self.step_s = 0.0
         self.slower_shard_s = math.inf  # the upper median
+        self.slowest_shard_s = 0.0  # of the workers that have a score
         self.longest_pause_s = 0.0  # between two scores, in a shard that then finished in ordinary time
         self.finishes = 0
         self.voters = self.recounts = 0
@@ -75,4 +76,5 @@ class Paces:
         lower, upper = (self.voters - 1) // 2, self.voters // 2
         self.shard_s = times[lower] if 0 <= lower < len(times) else 0
         self.slower_shard_s = times[upper] if upper < len(times) else math.inf
+        self.slowest_shard_s = times[-1] if times else 0
         self.step_s = self.shard_s / self.steps_per_shard

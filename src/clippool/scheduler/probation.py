@@ -5,7 +5,7 @@ is still broken keeps winning that bet, and a mended one loses it.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
@@ -68,14 +68,11 @@ class Probation:
             return False
         return not round.trial or now - round.trial.heard_at > LEASE_S
 
-    def deal(
-        self, worker: str, job: str, block: Sequence[BlockEntry], metrics: Mapping[str, int], now: float
-    ) -> Trial:
-        """`metrics` has the column of each metric that the job judges on, its headline first."""
+    def deal(self, worker: str, job: str, block: Sequence[BlockEntry], column: int, now: float) -> Trial:
+        """`column` is that of the metric that convicted it."""
         round = self._rounds[worker]
-        metric = round.verdict.metric if round.verdict.metric in metrics else next(iter(metrics))
         number = FIRST_ATTEMPT + self._random.getrandbits(29)
-        round.trial = Trial(job, number, self._random.choice(block), block, metrics[metric], now)
+        round.trial = Trial(job, number, self._random.choice(block), block, column, now)
         self._credit -= 1
         return round.trial
 

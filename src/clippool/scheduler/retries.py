@@ -43,14 +43,16 @@ class Retries:
         """The shard may just be long. So the limit doubles with each try, and the last one is patient."""
         if not self._shards.done:
             return math.inf
-        known_s = [
-            each for each in (attempt.member.shard_s, self._paces.slower_shard_s) if each and each < math.inf
-        ]
-        limit_s = max(HANG_SHARDS * max(known_s) if known_s else self._patience_s, MIN_HANG_S)
-        limit_s *= 2**attempt.hangs_before
-        if shard.failures >= self._spec.max_attempts - 1:
-            return max(limit_s, self._patience_s)
-        return min(limit_s, self._patience_s)
+        paces = self._paces
+        if known_s := [
+            each for each in (attempt.member.shard_s, paces.slower_shard_s) if each and each < math.inf
+        ]:
+            limit_s = HANG_SHARDS * max(known_s)
+        else:  # most have no score yet
+            limit_s = max(HANG_SHARDS * paces.slowest_shard_s, self._patience_s)
+        limit_s = max(limit_s, MIN_HANG_S) * 2**attempt.hangs_before
+        is_last_try = shard.failures >= self._spec.max_attempts - 1
+        return max(limit_s, self._patience_s) if is_last_try else float(limit_s)
 
     def rest(self, member: Member, now: float) -> None:
         """A worker's slots fail together, and should not double its rest once each."""
@@ -89,7 +91,8 @@ class Retries:
         elif worker.streak.is_wide and fleet.failing < fleet.workers:
             self._shared.excused += worker.streak.excuse()
         elif counts:
-            shard.failed_at, shard.retry_at = now, now + failures.retry_s(shard.failures, deadline_s)
+            shard.failed_at = now
+            shard.retry_at = max(shard.retry_at, now + failures.retry_s(shard.failures, deadline_s))
 
     def _blame(self, worker: Worker, strike: Strike, now: float) -> None:
         """It rests from all jobs only if it fails in several: one bad job must not keep it from the rest."""

@@ -8,9 +8,8 @@ from itertools import islice
 import numpy as np
 
 from clippool.model.spec import Spec
-from clippool.scheduler.attempts import Attempt, OpenShard
+from clippool.scheduler.attempts import Attempt, AttemptId, OpenShard
 from clippool.scheduler.deck import Deck
-from clippool.scheduler.fleet import Worker
 from clippool.scheduler.shared import MAX_SCAN
 
 LOSSES_PER_FAILURE = 2  # a shard may take down its worker, but more often the worker is lost by itself
@@ -52,10 +51,10 @@ class Shards:
         """Roughly: shards are listed in the order of their first attempts."""
         return next((each.live[0].elapsed_s for each in islice(self.open.values(), MAX_SCAN) if each.live), 0)
 
-    def attempt(self, index: int, number: int, worker: Worker) -> Attempt | None:
+    def attempt(self, index: int, id: AttemptId) -> Attempt | None:
         if shard := self.open.get(index):
             for attempt in shard.live:
-                if attempt.number == number and attempt.worker is worker:
+                if attempt.id == id:
                     return attempt
         return None
 

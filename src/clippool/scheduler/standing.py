@@ -55,7 +55,7 @@ class Standings:
             self._fleet.has_grown = True
             return
         self._verdicts[name] = verdict
-        if verdict.kind == "convicted":
+        if verdict.kind == "convicted" and verdict.task == self._task:  # no other task shows the fault
             self.probation.begin(verdict, now)
 
     def score(

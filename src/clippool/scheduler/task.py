@@ -22,6 +22,7 @@ from clippool.scheduler.parity import Assemblies
 from clippool.scheduler.probation import FIRST_ATTEMPT
 from clippool.scheduler.shared import Shared
 from clippool.scheduler.standing import Standings
+from clippool.scheduler.witnesses import Witnesses
 from clippool.wire.work import MAX_BEAT_S, MAX_POLL_S, Assignment, Fragment, News, Order, Tell, WorkerInfo
 
 TICK_S = 0.025
@@ -47,6 +48,7 @@ class TaskScheduler:
         self._secret = secret
         self._order = JobQueue()
         self._shared = Shared(self.fleet, random, self._order.running, run_id)
+        self._witnesses = Witnesses()
         self._assemblies = Assemblies(secret)
         self._closed: OrderedDict[str, None] = OrderedDict()
         self._unread: dict[str, TaskJob] = {}  # no worker could run them yet, so they cost nothing
@@ -99,6 +101,8 @@ class TaskScheduler:
         self.unknown_jobs.pop(id, None)
         if job := self.jobs.pop(id, None):
             job.shards.close()
+            if not job.shards.is_settled:
+                self._witnesses.stop(id)
             self._order.file(job, is_ready=False)
         for by_job in (self._unread, self._active, self._owing, self._held, self._recheck, self._references):
             by_job.pop(id, None)
@@ -113,6 +117,7 @@ class TaskScheduler:
     def _changed(self, job: TaskJob, now: float) -> None:
         self._unread.pop(job.id, None)
         self._active[job.id] = self._owing[job.id] = job
+        self._witnesses.adopt(job, now)
         self._score(job, now)
         job.review(now)
         if job.shards.is_settled or job.outbox.must_read or job.policy.kind == "parity":
@@ -215,12 +220,15 @@ class TaskScheduler:
 
     def _deal_trial(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         probation = self.standings.probation
-        if not probation.is_due(worker.name, now):
+        if not (worker.verdict and probation.is_due(worker.name, now)):
             return None
         for id, block in reversed(self._references.items()):
             job = self.jobs[id]
-            if job.shards.undealt > 1 and job.eligibility.admits(info) and (sound := comparable(block)):
-                trial = probation.deal(worker.name, id, sound, job.judged, now)
+            column = job.judged.get(worker.verdict.metric)
+            if column is None or job.shards.undealt <= 1 or not job.eligibility.admits(info):
+                continue
+            if sound := comparable(block):
+                trial = probation.deal(worker.name, id, sound, column, now)
                 return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
         return None
 
@@ -244,7 +252,11 @@ class TaskScheduler:
         beat_s: float | None = None
         if news.attempt >= FIRST_ATTEMPT:
             beat_s = self._hear_trial(worker, job, news, now)
-        elif worker.verdict or news.job in self._closed:
+        elif worker.verdict or (job and worker.name in job.eligibility.without):
+            pass
+        elif self._hear_witness(worker, news, now):
+            beat_s = MAX_BEAT_S
+        elif news.job in self._closed:
             pass
         elif not job:
             self.unknown_jobs[news.job] = now
@@ -253,7 +265,24 @@ class TaskScheduler:
             beat_s = hear(job, worker, info.zone, news, now)
             if not (is_running and beat_s) or job.shards.wanting or job.id not in self._active:
                 self._changed(job, now)
-        return Order(news.job, news.shard, news.attempt, beat_s) if is_running or beat_s else None
+        if not (is_running or beat_s):
+            return None
+        ticket = news.ticket if tickets.generation_of(news.ticket) else None
+        return Order(news.job, news.shard, news.attempt, beat_s, ticket=ticket)
+
+    def _hear_witness(self, worker: Worker, news: News, now: float) -> bool:
+        """Returns whether this is a witness that runs on. Its last news is also that of any loser."""
+        if not (witness := self._witnesses.hear(worker.name, news, now)):
+            return False
+        job = witness.job
+        job.usage.note_news(news, worker.name)
+        if news.state == "running":
+            return True
+        if news.record and not why_unfit(job.spec, values := news.record.values(job.metrics)):
+            job.blocks.note_stand_in(news.shard, worker, values)
+        job.blocks.note_outcome(news.shard)
+        self._score(job, now)
+        return False
 
     def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
         if not (job and (trial := self.standings.probation.trial(worker.name, news.attempt))):
@@ -270,14 +299,19 @@ class TaskScheduler:
         if not job or not (report := self._assemblies.add(job, fragment)):
             return
         worker = self.fleet.named(report.worker)
-        if not worker.verdict and not why_unfit(job.spec, report.values):
-            job.accept(worker, job.shards.attempt(report.shard, report.attempt, worker), report, now)
+        if not (
+            worker.verdict or worker.name in job.eligibility.without or why_unfit(job.spec, report.values)
+        ):
+            attempt = job.shards.attempt(report.shard, (report.attempt, report.generation, worker.name))
+            job.accept(worker, attempt, report, now)
             self._changed(job, now)
 
     def _score(self, job: TaskJob, now: float) -> None:
         while job.blocks.complete:
             entries = job.blocks.complete.pop(0).entries
             self.standings.score(entries, job.judged, job.eligibility, now)
+            if self.jobs.get(job.id) is not job:
+                continue
             self._references.pop(job.id, None)
             self._references[job.id] = entries
             if len(self._references) > MAX_REFERENCES:
@@ -327,6 +361,9 @@ class TaskScheduler:
 
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S
+        for witness in self._witnesses.expire(now):
+            witness.job.blocks.note_outcome(witness.shard)
+            self._score(witness.job, now)
         was_in_doubt = self.standings.is_in_doubt
         self.standings.review(now)
         if self.standings.is_in_doubt and not was_in_doubt:
@@ -392,6 +429,8 @@ class TaskScheduler:
     ) -> None:
         if self.jobs.get(job.id) is job:
             job.reconcile(generation, shards, workers, rows)
-            for name in sorted(self.standings.quarantined & job.paces.members.keys()):
+            for name in sorted(
+                job.paces.members.keys() & {*self.standings.quarantined, *job.eligibility.without}
+            ):
                 job.drop(self.fleet.named(name), now)
         self.done(job, now)

@@ -1,6 +1,8 @@
 """Counts the rollouts that a job's attempts began, whether or not their reports count."""
 
 from clippool.model.spec import Spec
+from clippool.scheduler import tickets
+from clippool.scheduler.attempts import AttemptId
 from clippool.wire.work import News
 
 
@@ -12,8 +14,8 @@ class Usage:
         self._planned = spec.rollouts_per_shard
         self._by_attempt: dict[int, int] = {}
 
-    def note_dealt(self, shard: int, attempt: int, worker: str) -> None:
-        key = hash((shard, attempt, worker))
+    def note_dealt(self, shard: int, attempt: AttemptId) -> None:
+        key = hash((shard, attempt))
         self._by_attempt[key] = 1
         self.rollouts += 1
 
@@ -24,7 +26,7 @@ class Usage:
         else:
             begun = news.steps + 1
         begun = min(begun, self._planned or begun)
-        key = hash((news.shard, news.attempt, worker))
+        key = hash((news.shard, (news.attempt, tickets.generation_of(news.ticket), worker)))
         if begun > (counted := self._by_attempt.setdefault(key, begun)):
             self._by_attempt[key] = begun
             self.rollouts += begun - counted

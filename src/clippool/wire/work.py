@@ -133,7 +133,8 @@ class Order(Struct, omit_defaults=True, gc=False):
     """Send this attempt's status again in `beat_s`, or stop it if that is None. With `start`, it is a new
     attempt.
 
-    A finished attempt gets an order only while its record is not yet saved.
+    A finished attempt gets an order only while its record is not yet saved. After a redo, attempts'
+    numbers repeat, so an order for an attempt that was dealt since has its `ticket`.
     """
 
     job: str
@@ -141,6 +142,7 @@ class Order(Struct, omit_defaults=True, gc=False):
     attempt: int
     beat_s: float | None
     start: Assignment | None = None
+    ticket: str | None = None
 
 
 encode = msgspec.json.Encoder().encode

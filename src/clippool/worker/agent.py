@@ -164,7 +164,9 @@ class Worker:
             if (task := asyncio.current_task()) and task.cancelling():
                 raise
             if self._abandoning:
-                uplink.report(attempt.news("released"))
+                released = attempt.news("released")
+                await slot.prepare()  # it has stopped before another worker may start the shard
+                uplink.report(released)
         else:
             if outcome.record:
                 uplink.report(attempt.news("finished", record=outcome.record), given)

@@ -20,7 +20,7 @@ import struct
 import sys
 import threading
 import traceback
-from collections.abc import AsyncIterable, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterable, Callable, Coroutine, Iterable, Mapping, Sequence
 from functools import reduce
 from typing import Any
 
@@ -72,6 +72,29 @@ def describe(error: BaseException) -> str:
     return text.encode(errors="replace").decode()
 
 
+def _leaves(error: BaseException) -> list[BaseException]:
+    """The errors in a group, such as `asyncio.TaskGroup` raises, or else the error itself."""
+    if isinstance(error, BaseExceptionGroup):
+        return [leaf for each in error.exceptions for leaf in _leaves(each)]
+    return [error]
+
+
+def _failure(error: BaseException) -> dict[str, Any]:
+    leaves = _leaves(error)
+    if real := [each for each in leaves if not isinstance(each, RetryLater)]:
+        traceback.print_exception(error)
+        return {"error": describe(real[0])}
+    retry_s = min(max(each.seconds for each in leaves if isinstance(each, RetryLater)), MAX_RETRY_S)
+    return {"error": f"the task asked to be run again in {retry_s:g} s", "retry_s": retry_s}
+
+
+def _copied(score: Any) -> Any:
+    """A valid score as plain numbers, since the function may reuse the object that it gave."""
+    if isinstance(score, Mapping):
+        return {name: _copied(value) for name, value in score.items()}
+    return None if score is None else float(score)
+
+
 def _as_named(score: Any, metrics: Sequence[str]) -> Any:
     """The score by the job's metrics. Extra metrics are dropped, and a plain number is the first metric."""
     if score is None or not metrics:
@@ -108,6 +131,8 @@ class _Slot:
         self._metrics: list[str] = []
         self._stoppable = False
         self._async = asyncio.Runner()  # one loop for all shards, as a team's shared clients expect
+        self._main: asyncio.Task[Any] | None = None  # the running shard's
+        self._shared_tasks: set[asyncio.Task[Any]] = set()  # that were there before it
         signal.signal(STOP_SIGNAL, self._on_stop)
 
     def _on_stop(self, *_: object) -> None:
@@ -117,6 +142,7 @@ class _Slot:
 
     def answer(self, task: str, order: dict[str, Any]) -> dict[str, Any]:
         self._scores, self._metrics = [], order.get("metrics", [])
+        self._main = None
         try:
             try:
                 self._stoppable = True
@@ -126,22 +152,42 @@ class _Slot:
                 self._stoppable = False
             return {"record": _record(self._scores, self._metrics)}
         except _Stopped:
-            self._async.close()
-            self._async = asyncio.Runner()
-            return {"error": "stopped"}
-        except RetryLater as later:
-            retry_s = min(later.seconds, MAX_RETRY_S)
-            return {"error": f"the task asked to be run again in {retry_s:g} s", "retry_s": retry_s}
+            return {"error": "stopped", "is_spent": not self._unwind()}
         except (Exception, asyncio.CancelledError) as error:
-            traceback.print_exc()
-            return {"error": describe(error)}
+            return _failure(error)
+
+    def _unwind(self) -> bool:
+        """End a stopped `async` shard. Returns whether the loop is as the shard found it.
+
+        Tasks that it left may be its rollouts, which must stop, or a shared client's, which must not. Only a
+        new process is right for both.
+        """
+        if not self._main:
+            return True
+        self._main.cancel()
+        with contextlib.suppress(_Stopped):
+            self._async.run(asyncio.wait([self._main]))
+            self._async.run(asyncio.sleep(0))
+            if asyncio.all_tasks(self._async.get_loop()) == self._shared_tasks:
+                return True
+        with contextlib.suppress(_Stopped):
+            self._async.close()
+        return False
+
+    def _await(self, work: Coroutine[Any, Any, Any]) -> Any:
+        async def main() -> Any:
+            self._main = asyncio.current_task()
+            return await work
+
+        self._shared_tasks = asyncio.all_tasks(self._async.get_loop())
+        return self._async.run(main())
 
     def _run(self, task: str, shard: Shard) -> None:
         output = self._functions[task](shard)
         if inspect.iscoroutine(output):
-            output = self._async.run(output)
+            output = self._await(output)
         if isinstance(output, AsyncIterable):
-            self._async.run(self._add_each(output))
+            self._await(self._add_each(output))
         elif output is None or isinstance(output, str | bytes):
             raise Invalid(f"a shard function must yield or return scores, not {type(output).__name__}")
         elif (
@@ -166,7 +212,7 @@ class _Slot:
         score = _as_named(score, self._metrics)
         # Validate now, so that a bad score fails before the rest of the shard runs.
         summarize_rollouts([score])
-        self._scores.append(score if score is None or self._metrics else float(score))
+        self._scores.append(_copied(score))
         STEPS.pack_into(self._steps, 0, len(self._scores))
 
 

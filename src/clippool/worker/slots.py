@@ -26,6 +26,7 @@ class Outcome(msgspec.Struct, frozen=True):
     error: str = ""
     retry_s: float | None = None
     code: dict[str, str] = {}  # only on loading
+    is_spent: bool = False  # the process must run no other shard
 
 
 class Slot(Protocol):
@@ -122,8 +123,10 @@ class ProcessSlot:
         with contextlib.suppress(ProcessLookupError):
             self._child.send_signal(slot_main.STOP_SIGNAL)
         try:
-            await asyncio.wait_for(self._read(), STOP_GRACE_S)
+            is_spent = (await asyncio.wait_for(self._read(), STOP_GRACE_S)).is_spent
         except TimeoutError:
+            is_spent = True
+        if is_spent:
             await self._kill()
 
     async def _kill(self) -> int:

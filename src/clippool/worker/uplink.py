@@ -180,7 +180,8 @@ class Uplink:
             orders = _orders(await self.call("/v1/work/tell", tell, timeout_s))
         except Unavailable:
             orders = [
-                Order(final.news.job, final.news.shard, final.news.attempt, RESEND_S) for final in finals
+                Order(each.job, each.shard, each.attempt, RESEND_S, ticket=each.ticket)
+                for each in news[: len(finals)]
             ]
         except ClippoolError as error:
             if not news or (isinstance(error, Unauthorized) and not isinstance(error, Forbidden)):
@@ -193,15 +194,19 @@ class Uplink:
         return [order.start for order in orders if order.start]
 
     def _apply(self, orders: list[Order], attempts: list[Attempt], finals: list[_Final]) -> None:
-        beats = {(order.job, order.shard, order.attempt): order.beat_s for order in orders}
+        beats = {(order.job, order.shard, order.attempt, order.ticket): order.beat_s for order in orders}
+
+        def beat_of(about: Assignment | News, default: float | None = None) -> float | None:
+            key = about.job, about.shard, about.attempt
+            return beats.get((*key, about.ticket), beats.get((*key, None), default))
+
         for attempt in attempts:
-            given = attempt.assignment
-            if beat_s := beats.get((given.job, given.shard, given.attempt), attempt.beat_s):
+            if beat_s := beat_of(attempt.assignment, attempt.beat_s):
                 attempt.beat_s = min(beat_s, MAX_BEAT_S)
             elif attempt.running:
                 attempt.running.cancel()
         for final in finals:
-            if beat_s := beats.get((final.news.job, final.news.shard, final.news.attempt)):
+            if beat_s := beat_of(final.news):
                 final.due_at = _now() + beat_s
                 final.slack_s = 0 if final.holders or self.is_leaving else MAX_BEAT_S
             elif final in self._finals:

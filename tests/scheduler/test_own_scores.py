@@ -1,0 +1,121 @@
+"""A report counts only for the attempt that made it, and a worker is tested on the scores that it sent."""
+
+from random import Random
+
+import pytest
+
+from clippool.model.fleet import Verdict
+from clippool.wire.work import News, Tell, WorkerInfo
+from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
+from tests.scheduler.waves import RECORDS
+
+
+def liar_and_two(speed, seed):
+    def plan(worker, job, shard):
+        passes = sum(Random(f"{job.id} {shard} {step}").random() < 0.5 for step in range(20))
+        return (
+            Plan(0.75 * fleet.random.uniform(0.98, 1.02), RECORDS[passes])
+            if worker
+            else Plan(0.75 / speed, RECORDS[0])
+        )
+
+    fleet = Fleet([Machine() for _ in range(3)], plan, seed)
+    return fleet
+
+
+def test_news_from_before_a_redo_is_not_taken_for_the_rerun():
+    fleet = Fleet([Machine(is_elsewhere=True)], None)
+    job, info = fleet.submit(shards=2, redundancy="replicate:2"), WorkerInfo("7", "t", "z")
+
+    def tell(given=None, record=None, who=info):
+        state = "finished" if record else "running"
+        news = [News(job.id, given.shard, given.attempt, given.ticket, state, record=record)] if given else []
+        return fleet.scheduler.tell(Tell(who, news, wants=0 if given else 1), fleet.now)
+
+    fleet.run(until=1)
+    tell(who=WorkerInfo("0", "t", "0"))
+    old = tell()[0].start
+    tell(old, RECORDS[0])
+    fleet.run(until=1.5)
+    job.redo([old.shard])
+    fleet.announce(job)
+    fleet.run(until=2)
+    while (new := tell(who=WorkerInfo("7", "t", "z", 8))[0].start).shard != old.shard:
+        pass
+    assert new.attempt == old.attempt
+    tell(old, RECORDS[0])
+    assert [(order.beat_s, order.ticket) for order in tell(old)] == [(None, None)]
+    assert [(bool(order.beat_s), order.ticket) for order in tell(new)] == [(True, new.ticket)]
+    tell(new, RECORDS[20])
+    fleet.run(until=3)
+    assert job.reports[old.shard].values[0] == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("speed", [1.5, 3.75, 7])
+def test_a_quick_liar_that_wins_every_race_is_convicted(speed, seed):
+    fleet = liar_and_two(speed, seed)
+    job = fleet.submit(shards=max(150, round(40 * speed)) if speed > 2 else 400, redundancy="replicate:2")
+    fleet.run()
+    assert (job.convicted, job.wins[0], len(job.reports)) == ({"0"}, 0, job.spec.shards)
+
+
+def test_so_is_one_that_wins_a_stream_of_small_jobs():
+    fleet = liar_and_two(3.75, 0)
+    for turn in range(100):
+        fleet.submit(at=5 * turn, shards=12, redundancy="replicate:2")
+    assert [worker for worker, *_ in fleet.run().convictions] == [0]
+
+
+def test_honest_workers_of_unlike_speeds_are_not_convicted_under_replicate():
+    def plan(worker, job, shard):
+        passes = Random(f"{job.id} {shard}").randint(0, 20)
+        return Plan((2.1 - passes / 10) * [0.25, 1, 1, 3][worker], RECORDS[passes])
+
+    fleet = Fleet([Machine() for _ in range(4)], plan)
+    fleet.submit(shards=3000, redundancy="replicate:2", deadline_s=10_000)
+    assert fleet.run(until=10_000).convictions == []
+
+
+@pytest.mark.parametrize(
+    ("task", "metric", "returns"), [("t", "", True), ("other", "", False), ("t", "cost", False)]
+)
+def test_probation_is_on_the_task_and_metric_that_convicted(task, metric, returns):
+    fleet = Fleet([Machine() for _ in range(5)], lambda worker, job, shard: Plan(1, RECORDS[shard % 21]))
+    fleet.verdicts["0"] = Verdict(worker="0", kind="convicted", reason="", task=task, metric=metric, bet=8)
+    fleet.move_scheduler()
+    fleet.submit(shards=1000)
+    assert (bool(fleet.run().trials), "0" not in fleet.verdicts) == (returns, returns)
+
+
+def test_a_worker_that_the_team_redid_counts_for_nothing_that_it_was_running():
+    fleet = Fleet([Machine(4) for _ in range(3)], lambda *_: Plan(3))
+    job = fleet.submit(shards=36)
+
+    def redo():
+        job.redo([shard for shard, report in job.reports.items() if report.worker == "0"])
+        fleet.scheduler.jobs[job.id].keep_out(["0"])
+        fleet.announce(job)
+
+    fleet.at(4, redo)
+    assert (len(fleet.run().jobs[job.id].reports), job.wins[0], job.convicted) == (36, 0, set())
+
+
+@pytest.mark.parametrize("policy", ["none", "hedge"])
+def test_shards_of_typical_length_are_not_hung_though_they_take_much_of_the_deadline(policy):
+    fleet = OneJob(
+        6, lambda _, shard, __: 1300 + 40 * shard, shards=6, rollouts_per_shard=1, redundancy=policy
+    )
+    assert (len(fleet.run(until=3600).won), fleet.job.failures) == (6, {})
+
+
+def test_none_reruns_a_banned_workers_shard_only_once_it_has_had_time_to_stop():
+    starts = {}
+    fleet = Fleet(
+        [Machine(), Machine(2)], lambda worker, _, shard: starts.update({shard: fleet.now}) or Plan(20)
+    )
+    fleet.submit(shards=2, redundancy="none")
+    ban = {"0": Verdict(worker="0", kind="banned", reason="")}
+    fleet.at(5, lambda: fleet.scheduler.set_verdicts(ban, fleet.now))
+    fleet.run()
+    assert max(starts.values()) > 5 + 3  # a heartbeat, and the time that a function has to stop

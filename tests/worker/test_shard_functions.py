@@ -1,0 +1,99 @@
+"""Shard functions that share state between rollouts or shards. The slots import them from this file."""
+
+import asyncio
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from clippool.model.errors import Invalid, RetryLater
+from clippool.model.spec import Spec
+from clippool.model.submission import Submission
+from clippool.model.takeover import check_rollouts, spec_taking_over
+from tests.worker.test_slots import in_the_repository, stop_after_a_step, with_slot  # noqa: F401
+
+LIMIT = asyncio.Semaphore(1)
+
+
+def reuses_its_array(shard):
+    score = np.zeros(())
+    for value in (1, 0):
+        score[()] = value
+        yield {"pass": score} if shard.params else score
+
+
+async def raises_in_a_group(shard):
+    async def rollout(seconds):
+        raise RetryLater(seconds) if seconds else ValueError("no sandbox")
+
+    async with asyncio.TaskGroup() as group:
+        for seconds in shard.params:
+            group.create_task(rollout(seconds))
+
+
+async def shares_a_limit(shard):
+    async def rollout():
+        async with LIMIT:
+            await asyncio.sleep(shard.params["s"])
+
+    rollouts = [asyncio.create_task(rollout()) for _ in range(2)]
+    yield os.getpid()
+    await (asyncio.wait(rollouts) if shard.params.get("leaves_them") else asyncio.gather(*rollouts))
+    for each in rollouts:
+        each.result()
+
+
+@pytest.mark.parametrize("as_dict", [False, True])
+def test_a_score_is_read_when_it_is_given(as_dict):
+    async def scenario(slot, run):
+        assert (await run(as_dict, ("pass",))).record.estimate == 0.5
+
+    with_slot(f"{__name__}:reuses_its_array", scenario)
+
+
+def test_errors_are_found_inside_a_task_group():
+    async def scenario(slot, run):
+        assert (await run([3, 7])).retry_s == 7
+        failed = await run([3, 0])
+        assert failed.retry_s is None and "ValueError: no sandbox" in failed.error
+
+    with_slot(f"{__name__}:raises_in_a_group", scenario)
+
+
+@pytest.mark.parametrize("leaves_them", [False, True])
+def test_a_stopped_async_shard_does_not_break_the_next(leaves_them):
+    async def scenario(slot, run):
+        first = await run({"s": 0.001})
+        await stop_after_a_step(slot, run({"s": 3600, "leaves_them": leaves_them}))
+        assert first.record and (await run({"s": 0.001})).record
+
+    with_slot(f"{__name__}:shares_a_limit", scenario)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems have no abstract sockets")
+def test_default_names_differ_though_temporary_folders_do(tmp_path):
+    code = f"from clippool.worker.names import *; print(claim_name('h{os.getpid()}'), flush=True); input()"
+    workers, names = [], set()
+    for name in "ab":
+        (tmp_path / name).mkdir()
+        env, pipe = os.environ | {"TMPDIR": str(tmp_path / name)}, subprocess.PIPE
+        workers.append(subprocess.Popen([sys.executable, "-c", code], env=env, stdin=pipe, stdout=pipe))
+        names.add(workers[-1].stdout.readline())
+    for worker in workers:
+        worker.communicate(b"\n")
+    assert len(names) == 2
+
+
+def test_a_from_job_gives_no_seed_to_two_rollouts():
+    old = Spec(50, 60, task="t:f", rollouts_per_shard=20, seed=1)
+
+    def taken_over(**more):
+        spec = spec_taking_over(Submission.of(Spec(100, 60, task="t:f", from_job="old", **more)), old, [])
+        check_rollouts(spec, old, [])
+        return spec
+
+    assert taken_over().rollouts_per_shard == 20
+    with pytest.raises(Invalid, match="same seeds"):
+        taken_over(rollouts_per_shard=10)
