@@ -38,7 +38,8 @@ class EtcdStore:
 
     A call costs both ends milliseconds, and several parts of a reducer poll keys that seldom change. So
     scans of single keys are cached for `trust_s` after any such scan has found the ledger's revision
-    unchanged.
+    unchanged. Its nodes must then be exactly the members, and a scan takes most of them: two of five that are
+    cut off together would agree on stale values for good.
     """
 
     def __init__(self, nodes: list[Node], tls: Tls, prefer: str = "", trust_s: float = 0) -> None:
@@ -85,7 +86,7 @@ class EtcdStore:
             return [next(map(_stored, part.response_range.kvs), None) for part in parts]
 
         request = rpc.TxnRequest(compare=guards, success=[fence, *writes, *reads], failure=reads)
-        answer, self._seen_revision = await self._agreed(request, found, 0)
+        answer, self._seen_revision = await self._agreed(request, found, 0, 2)
         return answer
 
     async def scan(
@@ -101,8 +102,9 @@ class EtcdStore:
             request = rpc.RangeRequest(
                 key=start, range_end=end, limit=wanted, keys_only=keys_only, serializable=True
             )
+            needed = len(self.members) // 2 + 1 if self._trust_s else 2
             page, revision = await self._agreed(
-                request, lambda page: list(map(_stored, page.kvs)), self._seen_revision
+                request, lambda page: list(map(_stored, page.kvs)), self._seen_revision, needed
             )
             found += page
             if is_one_key:
@@ -120,11 +122,13 @@ class EtcdStore:
                 return int(status.dbSizeInUse)
         raise Unavailable("no member of the ledger answers")
 
-    async def _agreed(self, request: Any, meaning: Callable[[Any], T], not_before: int) -> tuple[T, int]:
-        """The answer that two members agree on, and a revision that both had reached. A sole member is
-        trusted."""
+    async def _agreed(
+        self, request: Any, meaning: Callable[[Any], T], not_before: int, needed: int
+    ) -> tuple[T, int]:
+        """The answer that enough members agree on, and a revision that all of those had reached. A sole
+        member is trusted."""
         members, now = self.members, asyncio.get_running_loop().time
-        turns, needed = itertools.cycle(members), min(2, len(members))
+        turns, needed = itertools.cycle(members), min(needed, len(members))
         give_up_at, trouble = now() + self.give_up_after_s, "the ledger is not answering"
         asking: dict[asyncio.Task[Any], Member] = {}
         answers: list[tuple[Member, T, int]] = []

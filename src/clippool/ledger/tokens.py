@@ -10,7 +10,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.tokens import NamedToken
 
 TOKENS_KEY = b"tokens"
-REVOKED = b"revoked/"  # followed by a token's hash, so that no backup brings that token back
+REVOKED = b"revoked/"  # followed by a token's hash, and holds its name, so that no backup brings either back
 
 Tokens = dict[str, NamedToken]
 
@@ -30,9 +30,10 @@ def unpack_tokens(value: bytes | None) -> Tokens:
         raise Unavailable("the ledger's list of tokens is damaged") from None
 
 
-async def read_tokens(store: Store) -> Tokens:
-    """The named tokens, which may be slightly stale."""
-    return _unpack(next(iter(await store.scan(TOKENS_KEY, TOKENS_KEY + b"\0")), None))
+async def read_tokens(store: Store) -> tuple[Tokens, int]:
+    """The named tokens and the revision of their last change. They may be slightly stale."""
+    stored = next(iter(await store.scan(TOKENS_KEY, TOKENS_KEY + b"\0")), None)
+    return _unpack(stored), stored.revision if stored else 0
 
 
 async def change_tokens(store: Store, change: Callable[[Tokens], Tokens]) -> Tokens:

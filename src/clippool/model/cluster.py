@@ -73,13 +73,15 @@ class Tls(msgspec.Struct, frozen=True):
 class Tuning(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """What an operator may change, in the config."""
 
-    max_open_jobs: int = 1_000_000
-    max_open_shards_per_reducer: int = 20_000_000
-    min_free_disk_bytes: int = 512 * 2**20
-    ledger_quota_bytes: int = 8 * 2**30
+    max_open_jobs: Annotated[int, msgspec.Meta(ge=1)] = 1_000_000
+    max_open_shards_per_reducer: Annotated[int, msgspec.Meta(ge=1)] = 20_000_000
+    min_free_disk_bytes: Annotated[int, msgspec.Meta(ge=0)] = 512 * 2**20
+    ledger_quota_bytes: Annotated[int, msgspec.Meta(ge=2**20, le=2**60)] = 8 * 2**30
     ledger_election_ms: Annotated[int, msgspec.Meta(ge=100, le=10_000)] = 500
-    keep_reports_s: float = 90 * 86_400
-    replace_after_s: float = 30
+    keep_reports_s: Annotated[float, msgspec.Meta(ge=0)] = 90 * 86_400
+    replace_after_s: Annotated[float, msgspec.Meta(ge=0.5)] = (
+        30  # a live node's heartbeats can be this far apart
+    )
 
 
 class ReducerSettings(msgspec.Struct, frozen=True, kw_only=True):

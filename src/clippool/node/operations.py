@@ -76,11 +76,17 @@ class Operator:
 
     async def drain(self, name: str) -> None:
         """Returns once the other nodes hold all of this one's partitions, with their closed jobs."""
+        current = len(latest.placements[0].target) if (latest := await read_map(self.ledger)) else MIN_NODES
 
         def draining(nodes: list[Node]) -> list[Node]:
             changed = _with(nodes, [name], draining=True)
-            if sum(not node.draining for node in changed) < MIN_NODES:
+            if (staying := sum(not node.draining for node in changed)) < MIN_NODES:
                 raise Conflict(f"{MIN_NODES} nodes must stay: add one first, or use `replace`")
+            if staying < (replicas := replicas_for(nodes, current)):
+                raise Conflict(
+                    f"each job has {replicas} replicas, so {replicas} nodes must stay: add one first, use "
+                    "`replace`, or give the ledger three members with `clippool cluster ledger`"
+                )
             return changed
 
         await self._change_nodes(draining)
@@ -107,13 +113,43 @@ class Operator:
     async def remove(self, name: str, successor: str | None = None) -> None:
         """Drains the node and drops it. Its place in the ledger goes to `successor`, or to any spare node."""
         await self.drain(name)
+        await self._until(partial(self._hand_on_membership, name, successor))
+
+    async def _hand_on_membership(self, name: str, successor: str | None) -> str | None:
+        """One step of dropping a drained node. It follows from the stored nodes, and is stored only if they
+        are unchanged, so commands that run at once or are repeated leave the ledger its size."""
         nodes = await self.nodes()
-        if members := [node.name for node in nodes if node.ledger and node.name != name]:
-            spares = await self.link.reports(node for node in nodes if not node.ledger and not node.draining)
-            if len(members) < MIN_NODES or (find(nodes, name).ledger and len(members) % 2 == 0):
-                members += [successor] if successor else sorted(spares)[:1]
-            await self.set_members(members)
-        await self._change_nodes(lambda nodes: [node for node in nodes if node.name != name])
+        if not (leaver := next((node for node in nodes if node.name == name), None)):
+            return None
+        if not leaver.draining:
+            raise Conflict(f"{name} stays, since another command has undone its drain")
+        running = await self.link.reports(nodes)
+        others = [node for node in nodes if node.ledger and node != leaver]
+        spares = [node.name for node in nodes if not node.ledger and not node.draining]
+        # etcd takes no new member while it has a dead one. A live one stays until its successor votes.
+        changed = nodes if name in running else _with(nodes, [name], ledger=False)
+        if leaver.ledger and (len(others) < MIN_NODES or (len(others) % 2 == 0 and spares)):
+            ready = sorted(set(spares) & running.keys(), key=lambda spare: (spare != successor, spare))
+            if not ready:
+                return f"{' or '.join(spares) or 'a new node'} to run, and take {name}'s place in the ledger"
+            changed = _with(changed, ready[:1], ledger=True)
+        else:
+            if not leaver.ledger and admin.member_of(leaver, await self.ledger.list_members()):
+                await asyncio.sleep(PROPAGATION_S)
+                await self._remove_from_etcd([leaver])
+            awaited = await self._to_vote([node for node in others if node.name in running])
+            if awaited and (name in running or not leaver.ledger):
+                return awaited
+            changed = (
+                _with(nodes, [name], ledger=False) if leaver.ledger else [n for n in nodes if n != leaver]
+            )
+        await self._change_nodes(lambda latest: changed if latest == nodes else latest)
+        return await self._hand_on_membership(name, successor)
+
+    async def _to_vote(self, nodes: list[Node]) -> str | None:
+        voters = [info for info in await self.ledger.list_members() if not info.learner]
+        late = [node.name for node in nodes if not admin.member_of(node, voters)]
+        return f"{', '.join(late)} to join the ledger" if late else None
 
     async def set_members(self, names: Collection[str]) -> None:
         """Makes these nodes the ledger's members. Each newcomer's supervisor adds its own member."""
@@ -121,24 +157,38 @@ class Operator:
         wanted = [find(nodes, name) for name in dict.fromkeys(names)]
         if not MIN_NODES <= len(wanted) <= MAX_LEDGER_MEMBERS:
             raise Invalid(f"the ledger needs {MIN_NODES} to {MAX_LEDGER_MEMBERS} members, not {len(wanted)}")
-        infos = await self.ledger.list_members()
-        leaving = [
-            node for node in nodes if node.name not in names and (node.ledger or admin.member_of(node, infos))
-        ]
+        if (replicas := replicas_for([replace(node, ledger=True) for node in wanted])) > sum(
+            not node.draining for node in nodes
+        ):
+            raise Conflict(
+                f"each job would have {replicas} replicas, which needs as many nodes that are not drained"
+            )
         running = await self.link.reports(nodes)
         if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
             raise Unavailable(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
-        # etcd takes no new member while it has a dead one. Live ones stay until their successors vote.
-        await self._drop_members([node for node in leaving if node.name not in running])
-        await self._change_nodes(lambda nodes: _with(nodes, names, ledger=True))
+
+        def check_undisturbed(latest: list[Node]) -> list[Node]:
+            if lost := set(names) - {node.name for node in latest if node.ledger}:
+                raise Conflict(f"another command has taken {min(lost)} out of the ledger meanwhile")
+            return latest
+
+        def keeping(latest: list[Node], kept: Collection[str]) -> list[Node]:
+            return [
+                replace(node, ledger=node.name in names or (node.ledger and node.name in kept))
+                for node in latest
+            ]
 
         async def all_vote() -> str | None:
-            voters = [info for info in await self.ledger.list_members() if not info.learner]
-            late = [node.name for node in wanted if not admin.member_of(node, voters)]
-            return f"{', '.join(late)} to join the ledger" if late else None
+            check_undisturbed(await self.nodes())
+            return await self._to_vote(wanted)
 
+        # etcd takes no new member while it has a dead one. Live ones stay until their successors vote.
+        await self._change_nodes(lambda latest: keeping(_with(latest, names, ledger=True), running))
+        await self._drop_unmarked_members()
         await self._until(all_vote)
-        await self._drop_members([node for node in leaving if node.name in running])
+        await self._change_nodes(lambda latest: keeping(check_undisturbed(latest), ()))
+        await self._drop_unmarked_members()
+        check_undisturbed(await self.nodes())
 
     async def wait_for_replicas(self) -> None:
         """Until each partition has as many as the ledger's size calls for, with all of its jobs."""
@@ -202,13 +252,11 @@ class Operator:
         reducers = reducers_of(node for node in await self.nodes() if node.name in gone)
         await change_map(self.ledger, lambda latest: latest.give_up(reducers))
 
-    async def _drop_members(self, leaving: list[Node]) -> None:
-        if leaving:
-            await self._change_nodes(
-                lambda nodes: _with(nodes, [node.name for node in leaving], ledger=False)
-            )
+    async def _drop_unmarked_members(self) -> None:
+        infos = await self.ledger.list_members()
+        if any(not node.ledger and admin.member_of(node, infos) for node in await self.nodes()):
             await asyncio.sleep(PROPAGATION_S)
-            await self._remove_from_etcd(leaving)
+            await self._remove_from_etcd([node for node in await self.nodes() if not node.ledger])
 
     async def _remove_from_etcd(self, leaving: list[Node]) -> None:
         async def removed() -> None:

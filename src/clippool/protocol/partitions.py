@@ -80,7 +80,7 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     runs: dict[str, Run] = {}
     given_up: list[str] = []  # reducers that an operator has given up on; each counts as a lost disk
     accept_loss_before: int = 0  # a partition of an earlier epoch may go on without a majority of its disks
-    # Every reducer in use has this format, so its specs, messages and records may be used. It never falls,
+    # Every node's reducers have this format, so its specs, messages and records may be used. It never falls,
     # since the ledger then shuts earlier releases out. Maps of release 0.4 lack the field.
     known_format: int = 2
 
@@ -119,16 +119,30 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         return any(node in (node_of(slot.reducer), node_of(slot.leaver)) for slot in slots)
 
     def all_know(self, spec: Spec) -> bool:
-        """Whether every reducer in use can run this job."""
+        """Whether every reducer can run this job."""
         return self.known_format >= FORMAT or self.known_format >= spec.format
 
     def _next(self, **changes: Any) -> "PartitionMap":
         """The next version. The change that upgrades or drops the last old reducer raises the format."""
         new = replace(self, version=self.version + 1, **changes)
-        slots = [slot for placement in new.placements for slot in placement.slots]
-        in_use = {*new.planned_for, *(name for slot in slots for name in (slot.reducer, slot.leaver))}
-        least = min((new.run_of(name).format for name in in_use.difference(new.given_up)), default=FORMAT)
+        least = min(
+            (run.format for name, run in new.runs.items() if name not in new.given_up), default=FORMAT
+        )
         return replace(new, known_format=max(self.known_format, min(least, FORMAT)))
+
+    def excuse_all_but(self, members: Iterable[str]) -> "PartitionMap | None":
+        """The map in which reducers that have left the cluster hold no upgrade open. None if none does."""
+        if self.known_format >= FORMAT:
+            return None
+        slots = [slot for placement in self.placements for slot in placement.slots]
+        staying = {
+            *members,
+            *self.planned_for,
+            *(name for slot in slots for name in (slot.reducer, slot.leaver)),
+        }
+        gone = {name: run for name, run in self.runs.items() if name not in staying and run.format < FORMAT}
+        excused = {name: replace(run, format=FORMAT) for name, run in gone.items()}
+        return self._next(runs=self.runs | excused) if excused else None
 
     def claim(self, reducer: str, run_id: int) -> "PartitionMap":
         runs = self.runs | {reducer: Run(self.version + 1, run_id)}

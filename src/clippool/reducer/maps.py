@@ -31,7 +31,7 @@ class Maps:
         self.on_membership: Callable[[list[Node]], None] = lambda nodes: None
         self._peers, self._store, self._now = peers, ports.store, ports.clock.now
         self._random = ports.random
-        self._membership_revision = self._map_revision = 0
+        self.membership_revision = self._map_revision = 0
         self._asked_at = -math.inf
         peers.set_nodes(nodes)
         peers.on_newer_map = self._ask_for_map
@@ -68,14 +68,17 @@ class Maps:
 
     async def hear_ledger(self) -> None:
         stored = await read_membership(self._store, fresh=False)
-        if stored and stored[1] != self._membership_revision:
-            self.membership, self._membership_revision = stored
-            self._peers.set_nodes(self.membership.nodes)
-            self.on_membership(self.membership.nodes)
+        if stored and stored[1] != self.membership_revision:
+            self.take_membership(*stored)
         stored_map = await read_stored_map(self._store, fresh=False)
         if stored_map and stored_map.revision != self._map_revision:
             self._take(stored_map)
         self._ledger_heard_at = self._now()
+
+    def take_membership(self, membership: Membership, revision: int) -> None:
+        self.membership, self.membership_revision = membership, revision
+        self._peers.set_nodes(membership.nodes)
+        self.on_membership(membership.nodes)
 
     def _take(self, stored: Stored | None) -> PartitionMap | None:
         if (partition_map := unpack_map(stored)) and stored:

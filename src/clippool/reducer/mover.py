@@ -152,6 +152,9 @@ class Mover:
         logger.info("spreading the partitions over %s", ", ".join(node.name for node in nodes))
         return latest.aim_at(plan(nodes, replicas, [latest.placement(p).target for p in range(PARTITIONS)]))
 
+    def _excused(self, latest: PartitionMap) -> PartitionMap | None:
+        return latest.excuse_all_but(reducers_of(self._maps.membership.nodes))
+
     async def replan(self) -> None:
         """Update the target layout. Only the first live reducer does, but it is safe if two do.
 
@@ -162,6 +165,8 @@ class Mover:
         alive = [
             n for n in peers.everyone if peers.is_started(n) or not (peers.is_live(n) or peers.is_lost(n))
         ]
-        if alive[:1] == [self._name] and self._planned(self._replica.map):
-            await self._maps.hear_ledger()
-            await self._maps.change(self._planned)
+        for change in (self._planned, self._excused) if alive[:1] == [self._name] else ():
+            if change(self._replica.map):
+                await self._maps.latest()  # so that the membership is no older than the map
+                await self._maps.hear_ledger()
+                await self._maps.change(change)

@@ -1,17 +1,15 @@
-"""Tokens: those of `secrets.json`, and the named ones, which are followed in the ledger."""
+"""Tokens: those of `secrets.json`, and the named ones, which `following` keeps current."""
 
-import asyncio
-from collections.abc import Iterable, Mapping
-from contextlib import suppress
+import math
+import time
+from collections.abc import Callable, Iterable, Mapping
 
-from clippool.ledger.store import Store
-from clippool.ledger.tokens import read_tokens
 from clippool.model.cluster import Role
 from clippool.model.errors import Forbidden, Unauthorized, Unavailable
-from clippool.model.tokens import Caller, digest
+from clippool.model.tokens import Caller, NamedToken, digest
 
-FOLLOW_EVERY_S = 0.25  # most of these reads are answered by the store itself
-FIRST_READ_RETRY_S = 0.1
+# How long after the named tokens were last confirmed one of them is let in, and an unknown one gets 401.
+TRUSTED_FOR_S, COMPLETE_FOR_S = 9, 2
 NOBODY = Caller(frozenset())
 
 Needed = Role | tuple[Role, ...] | None
@@ -28,28 +26,35 @@ def credential_in(authorization: str) -> bytes:
 
 
 class Auth:
-    def __init__(self, tokens: Mapping[str, Iterable[Role]]) -> None:
+    def __init__(
+        self, tokens: Mapping[str, Iterable[Role]], now: Callable[[], float] = time.monotonic
+    ) -> None:
         self._own = {digest(token): Caller(frozenset(roles)) for token, roles in tokens.items()}
-        self._callers, self._has_named = self._own, False
+        self._callers, self._now, self._confirmed_at = self._own, now, -math.inf
 
-    async def follow(self, store: Store) -> None:
-        while True:
-            with suppress(Unavailable):
-                named = (await read_tokens(store)).items()
-                self._callers = {
-                    one.sha256: Caller(frozenset(one.roles), name) for name, one in named
-                } | self._own
-                self._has_named = True
-            await asyncio.sleep(FOLLOW_EVERY_S if self._has_named else FIRST_READ_RETRY_S)
+    def set_named(self, tokens: Mapping[str, NamedToken]) -> None:
+        self._callers = {
+            one.sha256: Caller(frozenset(one.roles), name) for name, one in tokens.items()
+        } | self._own
+
+    def confirm(self, at: float) -> None:
+        """The named tokens were current at that time."""
+        self._confirmed_at = max(self._confirmed_at, at)
+
+    def _check_confirmed(self, within_s: float) -> None:
+        if self._now() - self._confirmed_at > within_s:  # a 401 would make a worker with a good token give up
+            raise Unavailable("this node cannot confirm the named tokens with the ledger or the other nodes")
 
     def require(self, credential: bytes, needed: Needed) -> Caller:
         if needed is None:
             return NOBODY
         caller = self._callers.get(credential)
         if caller is None:
-            if credential and not self._has_named:  # a 401 would make a worker with a good token give up
-                raise Unavailable("this node has not read the named tokens from the ledger yet")
+            if credential:
+                self._check_confirmed(COMPLETE_FOR_S)
             raise Unauthorized("send a valid token, as `Authorization: Bearer TOKEN`")
+        if caller.name:
+            self._check_confirmed(TRUSTED_FOR_S)
         if (
             needed not in caller.roles
             and "admin" not in caller.roles

@@ -31,6 +31,7 @@ from clippool.server import dashboard, health, jobs, metrics, openapi, reports, 
 from clippool.server.affinity import SPARE_CORES, Affinity
 from clippool.server.auth import Auth
 from clippool.server.bodies import LargeBody
+from clippool.server.following import Follower
 from clippool.server.http import Http
 from clippool.server.network import TcpNetwork
 from clippool.server.offload import offload
@@ -134,7 +135,7 @@ async def _serve(settings: ReducerSettings) -> None:
     gc.collect()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
-    running = [asyncio.create_task(work) for work in (reducer.run(), router.auth.follow(store))]
+    running = [asyncio.create_task(work) for work in (reducer.run(), Follower(reducer, router.auth).run())]
     if processor.cores < SPARE_CORES:
         running.append(asyncio.create_task(Affinity().run(processor.waited_s)))
     for task in running:

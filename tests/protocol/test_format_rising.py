@@ -1,0 +1,29 @@
+"""The format rises only when every member runs this release, also those that hold no partition."""
+
+from msgspec.structs import replace
+
+from clippool.model.spec import FORMAT
+from clippool.protocol.partitions import Run
+from tests.protocol.cluster import NAMES, first_map
+
+SPARE = "d/0"
+
+
+def upgraded_but_for_a_spare():
+    runs = {name: Run(1, 1, FORMAT - 1) for name in (*NAMES, SPARE)}
+    partition_map = replace(first_map(), runs=runs, known_format=FORMAT - 1)
+    for name in NAMES:
+        partition_map = partition_map.claim(name, 2)
+    return partition_map
+
+
+def test_a_member_with_no_partition_holds_the_upgrade_open_until_it_is_upgraded():
+    partition_map = upgraded_but_for_a_spare()
+    assert partition_map.known_format == FORMAT - 1
+    assert partition_map.excuse_all_but([*NAMES, SPARE]) is None
+    assert partition_map.claim(SPARE, 2).known_format == FORMAT
+
+
+def test_one_that_was_removed_or_given_up_does_not():
+    assert upgraded_but_for_a_spare().excuse_all_but(NAMES).known_format == FORMAT
+    assert upgraded_but_for_a_spare().give_up([SPARE]).known_format == FORMAT
