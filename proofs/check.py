@@ -19,6 +19,7 @@ SMALL = {
     "submit, restart": f"{ENTRY} RESTARTS=1",
     "report, close, restart": f"{RESULT} REPORT RESTARTS=1",
     "report, redo": f"{REDO} REPORT",
+    "close, redo": f"{REDO} CLOSE NO_READ",
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
 }
 
@@ -85,6 +86,7 @@ BUGS = {
     "REDO_BYPASSES_REGISTER": (REDO, "one_decision"),
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
+    "CLOSE_IN_ANY_GENERATION": (f"{REDO} CLOSE NO_READ", "redo_undoes_close"),
 }
 SLOW_BUGS = "PROMISES_NOT_COPIED", "LEAVER_AFTER_RESTART", "NO_WAIT_TO_SETTLE"  # left out of the tests
 

@@ -62,6 +62,7 @@ typedef Disk {
     unsigned rows : 4;
     unsigned standing : 2;
     unsigned value : 3;
+    bit ended;                      /* it has taken a `close` at this step */
     byte promised;
     byte accepted
 }
@@ -91,6 +92,7 @@ typedef Round {
     unsigned kind : 3;
     unsigned rows : 4;
     bit fast;
+    bit ended;           /* a promise told of a `close` */
     bit refused;         /* its submitter was told 429 */
     byte ballot;
     byte best            /* the highest accepted ballot among its promises */
@@ -125,6 +127,9 @@ byte restarts, moves, resizes, renewals;
 #define READING 3
 byte call, call_epoch, call_votes, call_generation, call_steps;
 
+/* With CLOSE, the step that the job was at when its team called `close`. Any message of that call names one up to it. */
+byte close_asked_at;
+
 #ifdef OLD_COPIES
 Disk copy;
 byte copy_of = NOBODY;
@@ -132,7 +137,7 @@ byte copy_of = NOBODY;
 
 /* The name shows in Spin's message. */
 hidden byte one_decision, saved_counts_unless_redone, saved_job_exists, void_never_counts, redo_applies_once,
-    reads_never_go_back, closed_is_decided, refused_is_never_accepted, everyone_recovers;
+    reads_never_go_back, closed_is_decided, refused_is_never_accepted, everyone_recovers, redo_undoes_close;
 #define REQUIRE(name, holds) name = (holds); assert(name)
 
 #define IS_CLOSED(step) ((step) > closed_at)
@@ -184,7 +189,7 @@ inline learn(n, known) {
     if
     :: disk[n].step < known ->
         disk[n].rows = (IS_CLOSED(known) || FLOOR(known) > FLOOR(disk[n].step) -> 0 : disk[n].rows);
-        disk[n].step = known;
+        disk[n].step = known; disk[n].ended = 0;
         disk[n].promised = 0; disk[n].accepted = 0; disk[n].value = 0;
         process[n].skipped = 0
     :: else
@@ -249,6 +254,7 @@ inline promise(r, n) {
 inline hear_promise(r, n) {
     round[r].votes = round[r].votes | BIT(n);
     round[r].rows = round[r].rows | disk[n].rows;
+    round[r].ended = round[r].ended | disk[n].ended;
     if
     :: disk[n].accepted > round[r].best -> round[r].best = disk[n].accepted; round[r].value = disk[n].value
     :: else
@@ -269,6 +275,7 @@ inline accept_value(r, n) {
 #define MAY_REOPEN(r) (round[r].step > 0 && round[r].step < LAST_STEP)
 
 inline make_up(r, its_kind) {
+    REQUIRE(redo_undoes_close, its_kind != CLOSED || !round[r].ended || round[r].step <= close_asked_at);
     round[r].value = r + 1; round[r].kind = its_kind;
     round[r].rows = (its_kind == CLOSED -> round[r].rows : 0)
 }
@@ -330,6 +337,12 @@ inline decide(r) {
 #define IS_OPEN(n, g) (!IS_SEALED(n) && (g) < disk[n].step)
 #endif
 #define TAKES(n, g) (IS_VOTER(n) && !IS_CLOSED(disk[n].step) && IS_OPEN(n, g) && VALID(BIT(g), disk[n].step))
+#ifdef BUG_CLOSE_IN_ANY_GENERATION
+#define IS_NAMED(n) (close_asked_at != 0)
+#else
+#define IS_NAMED(n) (disk[n].step <= close_asked_at)
+#endif
+#define TAKES_CLOSE(n) (IS_VOTER(n) && disk[n].step > 0 && !IS_CLOSED(disk[n].step) && !IS_SEALED(n) && IS_NAMED(n))
 #define IS_ASKED(n, in_call) (call == in_call && VOTES_IN(n, call_epoch) && !HAS(call_votes, n))
 
 /* It would say "not found" or "running", although that was overtaken before the read began. */
@@ -410,7 +423,7 @@ inline pull(n, d) {
         learn(n, disk[d].step);
         disk[n].rows = (IS_CLOSED(disk[n].step) -> 0 : VALID(disk[n].rows | disk[d].rows, disk[n].step));
         if
-        :: disk[d].step == disk[n].step -> copy_register(n, d)
+        :: disk[d].step == disk[n].step -> disk[n].ended = disk[n].ended | disk[d].ended; copy_register(n, d)
         :: else
         fi
     fi;
@@ -443,7 +456,7 @@ inline pull(n, d) {
 
 inline erase(n, as) {
     disk[n].step = FIRST_STEP; disk[n].rows = 0; disk[n].value = 0; disk[n].promised = 0; disk[n].accepted = 0;
-    disk[n].standing = as
+    disk[n].ended = 0; disk[n].standing = as
 }
 
 inline restart(n) {
@@ -530,6 +543,7 @@ end:
 #endif
 
     :: d_step { IS_ASKED(n, REPORTING) && TAKES(n, call_generation) -> confirm_report(n) }
+    :: d_step { TAKES_CLOSE(n) && !disk[n].ended -> disk[n].ended = 1 }
     :: d_step { IS_ASKED(n, READING) && IS_BEHIND(n) ->
         call_votes = call_votes | BIT(n); REQUIRE(reads_never_go_back, !READ_IS_ANSWERED) }
     :: d_step { SAYS_CLOSED(n) && closed_at == NOBODY -> REQUIRE(closed_is_decided, false) }
@@ -621,6 +635,9 @@ init {
 #endif
     }
     do
+#ifdef CLOSE
+    :: d_step { close_asked_at == 0 && steps > 0 -> close_asked_at = steps }
+#endif
 #ifndef NO_READ
     :: atomic { call == IDLE && steps > FIRST_STEP ->
         call = READING; call_steps = steps; select (call_epoch : 0 .. EPOCHS - 1) }

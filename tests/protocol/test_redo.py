@@ -1,5 +1,6 @@
 from clippool.model.note import Note, RedoRequest
 from clippool.protocol.messages import Decide, Vote
+from clippool.protocol.names import Names
 from clippool.protocol.partitions import PartitionMap
 from tests.protocol.cluster import NAMES, A, B, C, Cluster
 
@@ -47,7 +48,34 @@ def test_a_redone_workers_report_cannot_hide_behind_one_that_was_never_saved():
     cluster.report([A, B], 1, worker="bad", estimate=0.9)
     cluster.note([A, C], redo(workers=["bad"]))
     cluster.run([A, C])
+    assert redone(cluster) == [([], [])]
+    cluster.dead.add(A)
+    cluster.replicas[B].on_copy(cluster.job(C).copy(Names(), 0, but=b"\xff"), 0)  # the redo, with no report
+    cluster.note([B, C], Note(map_ended=True, expect=1))
+    cluster.run([B, C], after_s=1)
+    assert cluster.result(B).estimate == 0.1
+
+
+def test_beside_an_earlier_release_the_shard_of_such_a_report_is_redone(monkeypatch):
+    monkeypatch.setattr(PartitionMap, "known_format", 3)
+    cluster = Cluster.with_job()
+    cluster.report([A], 1, worker="good", estimate=0.1)
+    cluster.report([A, B], 1, worker="bad", estimate=0.9)
+    cluster.note([A, C], redo(workers=["bad"]))
+    cluster.run([A, C])
     assert redone(cluster)[0][0] == [(1, 1)]
+
+
+def test_a_redo_of_a_worker_spares_other_workers_rival_reports():
+    cluster = Cluster.with_job()
+    cluster.report(NAMES, 0, worker="bad")
+    cluster.report(NAMES, 1, worker="backup", estimate=0.6, attempt=1)
+    cluster.report(NAMES, 2, worker="bad", estimate=0.6, attempt=1)
+    for shard in 1, 2:
+        cluster.report([A, B], shard, worker="good")
+    cluster.note([A, C], redo(workers=["bad"]))
+    cluster.run([A, C])
+    assert redone(cluster) == [([(0, 0)], ["bad"])]
 
 
 def test_a_void_report_from_a_replica_that_is_behind_is_not_merged():

@@ -111,10 +111,7 @@ class Oracle:
         asked, workers, _ = story.redo_requests[redo.request]
         reports = story.candidates()
         theirs = {report.shard for report in reports if report.worker in workers}
-        contested = {
-            shard for shard, n in Counter(report.shard for report in reports).items() if n > 1 and workers
-        }
-        require(set(asked) <= shards <= {*asked, *theirs, *contested}, "wrong redo", story, redo)
+        require(set(asked) <= shards <= {*asked, *theirs}, "wrong redo", story, redo)
         story.redone.append(Redone(redo.request, shards, self._world.now))
 
     def _on_closed(self, story, closed):
@@ -132,7 +129,7 @@ class Oracle:
         suffices = min(len(counted) / spec.shards, *scored) >= spec.min_coverage * (len(wanted) / spec.shards)
         is_justified = {
             "all_shards": suffices and len(counted) == spec.shards,
-            "map_ended": suffices and ("close" in story.asked or spec.task),
+            "map_ended": suffices and (len(story.redone) in story.close_named or spec.task),
             "inferred": suffices and (spec.close == "auto"),
             "cancelled": "cancel" in story.asked,
             "deadline": True,

@@ -204,6 +204,11 @@ def repeats_a_redo(real, job, note, now):
     job.notes.add(note)
 
 
+@planted(Replica, "on_note", "wrong status")
+def closes_in_any_generation(real, replica, request, now):
+    return real(replica, replace(request, names_generation=False), now)
+
+
 @planted(State, "keep_late", "lost late report|lost saved report")
 def drops_late_reports(real, state, late):
     pass

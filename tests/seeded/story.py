@@ -64,6 +64,7 @@ class Story:
     expect: Any = None
     redo_requests: dict = field(default_factory=dict)  # (shards, workers, when it was first tried)
     close_confirmed_in: int | None = None  # a generation that began before the call
+    close_named: set = field(default_factory=set)  # the generations that its team asked to close
     generation: int = 0  # the latest that its team was told
     mishaps: Counter = field(default_factory=Counter)  # by shard: attempts of our workers that failed or died
     submits: int = 0  # those not refused with 429

@@ -17,6 +17,7 @@ from tests.seeded.story import Report, require
 
 NEVER_S = 1e6
 MAX_TRIES = 12
+STALE_S = 2.0
 ANY_WIDTH = 0.5  # the first look always meets it
 TASK_SHARES = 0, 0, 0, 0.5
 WORKERS = "w0", "w1", "w2"
@@ -172,13 +173,25 @@ class Teams:
         await self._ask(story, lambda reducer: reducer.jobs.cancel(story.id))
 
     async def close(self, story):
-        def confirm(*_):
-            story.close_confirmed_in = generation
+        def confirm(_, later, __):
+            if later is None:
+                story.close_confirmed_in = generation
 
         generation = len(story.redone)
         story.asked.setdefault("close", self._world.now)
         self._world.trace(f"team: close {story.id}, expecting {story.expect}")
-        await self._ask(story, lambda reducer: reducer.jobs.end_map(story.id, story.expect), confirm)
+        if isinstance(later := await self._close_in(story, 0, confirm), int):
+            await self._close_in(story, later, confirm)
+
+    async def _close_in(self, story, generation, confirm):
+        """The first copy of the request is held up, and reaches some node long after the second."""
+
+        def close(reducer):
+            return reducer.jobs.end_map(story.id, story.expect, generation)
+
+        story.close_named.add(generation)
+        self._spawn(self._later(STALE_S * self._random.random(), self._world.call, close))
+        return await self._ask(story, close, confirm)
 
     async def _fail(self, story):
         failure = Failure(self._random.randrange(story.spec.shards), "out of memory", "w0")

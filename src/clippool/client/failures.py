@@ -7,11 +7,14 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import asdict
+
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import error_of
-from clippool.model.codec import to_json
+from clippool.model.codec import from_json, to_json
 from clippool.model.errors import ClippoolError, NotFound, Overloaded, Unavailable
 from clippool.model.result import Failure
+from clippool.model.views import FailedAttempt, Noted
 from clippool.wire.stream import Answer, Call
 
 MAX_IN_FLIGHT = 256
@@ -26,6 +29,7 @@ class _Queued(NamedTuple):
     job: str
     failure: Failure
     added_at: float
+    generation: int = 0  # named, so that a copy that was held up cannot act after a redo
 
 
 class Failures:
@@ -60,7 +64,7 @@ class Failures:
 
     def log_unsent(self) -> None:
         if left := [*(queued for queued, _ in self._in_flight.values()), *self._waiting]:
-            _, job, failure, _ = left[0]
+            _, job, failure, *_ = left[0]
             text = "did not record %d failure(s) before the reporter ended, such as %s shard %d: %s"
             log.warning(text, len(left), job, failure.shard, failure.error)
 
@@ -76,13 +80,18 @@ class Failures:
             self._send(self._waiting.popleft())
 
     def _send(self, queued: _Queued, after_s: float = 0) -> None:
-        call = Call(0, "POST", f"/v1/jobs/{queued.job}/failures", to_json(queued.failure))
+        body = to_json(FailedAttempt(**asdict(queued.failure), generation=queued.generation))
+        call = Call(0, "POST", f"/v1/jobs/{queued.job}/failures", body)
         request = Request(call, time.monotonic() + after_s + self._timeout_s)
         self._in_flight[queued.number] = queued, request
         self._channel.send(request, partial(self._answered, queued), after_s)
 
     def _answered(self, queued: _Queued, outcome: Outcome) -> None:
-        number, job, failure, added_at = queued
+        number, job, failure, added_at, generation = queued
+        noted = outcome.body if isinstance(outcome, Answer) and outcome.status == 202 else b"{}"
+        if not generation and (later := from_json(noted, Noted).later_generation):
+            self._send(queued._replace(generation=later))
+            return
         if isinstance(outcome, Answer) and outcome.status >= 300:
             outcome = error_of(outcome)
         if isinstance(outcome, Unavailable) or (

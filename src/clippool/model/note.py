@@ -16,7 +16,7 @@ class RedoRequest(msgspec.Struct, frozen=True):
 class Note(msgspec.Struct, frozen=True, omit_defaults=True):
     map_ended: bool = False
     expect: int | Ranges | None = None
-    generation: int = 0  # in which the map phase ended, since a redo starts it again
+    generation: int = 0  # that the end and the failures belong to, since a later redo undoes them
     cancelled: bool = False
     redos: list[RedoRequest] = []
     failures: list[Failure] = []

@@ -10,11 +10,26 @@ from clippool.model.ranges import Ranges
 from clippool.model.report import CountedReport
 from clippool.model.result import Failure
 
+Generation = Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)]
+
 
 class Close(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """`expect` is the shards that were computed, or their count."""
+    """`expect` is the shards that were computed, or their count. A redo past `generation` undoes it."""
 
     expect: Annotated[int, Meta(ge=0, le=limits.MAX_SHARDS)] | Ranges | None = None
+    generation: Generation | None = None  # by default the job's, when the call arrives
+
+
+class FailedAttempt(Failure, frozen=True):
+    """Why an attempt at a shard gave no report. A redo of the shard past `generation` undoes it."""
+
+    generation: Generation | None = None  # by default the job's, when the call arrives
+
+
+class Noted(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The answer to a `close` or a failure."""
+
+    later_generation: int | None = None  # the job's, if a redo has passed the one that the call named
 
 
 class Redo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -223,7 +223,7 @@ def check_expected(expect: int | Ranges | None, shards: int) -> None:
 
 
 class Ending:
-    """Whether a team has ended a job's map phase, and so when the job is due. An end is never undone."""
+    """Whether a team has ended a job's map phase, and so when the job is due. A redo starts a new one."""
 
     def __init__(self, spec: Spec) -> None:
         self.ended_at: float | None = None
@@ -245,6 +245,15 @@ class Ending:
             count = len(ids := ids_in(expect, self._spec.shards, "expect"))
         if count > self._expected_count:
             self.expect, self._expected_count, self._lacking_ids = expect, count, ids
+
+    @property
+    def waits_for_coverage(self) -> bool:
+        """Whether it has ended, and its drain has yet to begin."""
+        return self.ended_at is not None and self._covered_at == math.inf
+
+    def lose_coverage(self) -> None:
+        """A report with fewer scores replaced another, so drain again from the one that makes up for it."""
+        self._covered_at = math.inf
 
     def due(
         self, arrivals: Arrivals, changed_at: float, counted: int, seen: Callable[[], NDArray[np.bool_]]

@@ -14,6 +14,7 @@ from clippool.protocol.tables import WHOLE
 
 JOB_BYTES = 8_000  # a job's fixed cost, counted against a page's size
 COMPARED_SHARD_BYTES = 8  # the cost of a shard that is only compared, in the same units
+FAILURE_BYTES = 40  # besides its texts
 MAX_PAGE_JOBS = 200
 
 
@@ -43,6 +44,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
                 continue
             have = recover.have.get(key, b"")
             donation.copies.append(copy := job.copy(state.names, now, but=have, part=part, whole=is_last))
+            size += sum(FAILURE_BYTES + len(one.error) + len(one.worker) for one in copy.note.failures)
             if job.entry:
                 compared = min(part.stop, job.spec.shards) - part.start
                 size += (

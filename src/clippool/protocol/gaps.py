@@ -1,4 +1,4 @@
-"""Anti-entropy: replicas compare fingerprints of open jobs, and pull the reports that they lack.
+"""Anti-entropy: replicas compare fingerprints of open jobs, and pull the reports that differ.
 
 Safety does not depend on this. It lets a replica that missed a frame see that its job is complete.
 """
@@ -7,13 +7,15 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from clippool.protocol import values
-from clippool.protocol.comparing import from_bitmap, to_bitmap
+from clippool.protocol.comparing import agreeing, from_bitmap, hints, to_bitmap
+from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import Copy, Decide, Fingerprints, Pull
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.replica import Replica, next_slice
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
 from clippool.protocol.values import Unreadable
 
+CONTENTS_FORMAT = 4  # an earlier release's fingerprint says only which shards have a report
 PULL_AGAIN_S = FAILURE_TIMEOUT_S
 MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
 
@@ -21,7 +23,7 @@ MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
 class Gaps:
     def __init__(self, replica: Replica) -> None:
         self._replica, self._state, self._out = replica, replica.state, replica.out
-        self._told: dict[int, tuple[int, int]] = {}  # key -> the table's edit and the fingerprint then
+        self._told: dict[int, tuple[int, int]] = {}  # key -> the table's edit and the fingerprint last sent
         self._pulled_until: dict[int, float] = {}
 
     def forget(self, key: int) -> None:
@@ -35,13 +37,12 @@ class Gaps:
         told: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
         for key in keys:
             job = self._state.jobs.get(key)
-            if not job or not job.entry or now - job.table.changed_at < quiet_s:
+            if not job or not job.entry or now - max(job.table.changed_at, job.noted_at) < quiet_s:
                 continue
-            edit, fingerprint = self._told.get(key, (-1, 0))
-            if edit != job.table.edit:
-                self._told[key] = edit, fingerprint = job.table.edit, job.fingerprint()
-            elif not again:
+            fingerprint = self._fingerprint(job)
+            if self._told.get(key) == (job.table.edit, fingerprint) and not again:
                 continue
+            self._told[key] = job.table.edit, fingerprint
             for name in self._replica.siblings(key):
                 told[name].append((key, job.step, fingerprint))
         self._out.messages += [(name, Fingerprints(jobs)) for name, jobs in told.items()]
@@ -55,14 +56,17 @@ class Gaps:
                 if not self._tell_result(sender, key):
                     wanted.append(key)
             elif job.step < step or (
-                job.step == step and not job.is_sealed and self._differs(key, fingerprint)
+                job.step == step and not job.is_sealed and self._fingerprint(job) != fingerprint
             ):
                 wanted.append(key)
         self._pull(dict.fromkeys(wanted, (sender,)), now, with_rows=True)
 
-    def _differs(self, key: int, fingerprint: int) -> bool:
-        job = self._state.jobs[key]
-        return self._told.get(key) != (job.table.edit, fingerprint) and job.fingerprint() != fingerprint
+    @property
+    def _compares_contents(self) -> bool:
+        return self._replica.map.known_format >= CONTENTS_FORMAT
+
+    def _fingerprint(self, job: JobReplica) -> int:
+        return job.fingerprint(self._compares_contents)
 
     def _tell_result(self, to: str, key: int) -> bool:
         try:
@@ -82,7 +86,7 @@ class Gaps:
 
     def _pull(self, sources: Mapping[int, Iterable[str]], now: float, *, with_rows: bool) -> None:
         pulls: dict[str, list[tuple[int, int, bytes]]] = defaultdict(list)
-        shards = 0
+        shards, hinted = 0, dict[int, bytes]()
         for key, names in sources.items():
             if self._pulled_until.get(key, now) > now or shards > MAX_PULLED_SHARDS:
                 continue
@@ -95,11 +99,13 @@ class Gaps:
                 if with_rows and job and job.entry
                 else (b"", 0)
             )
+            if job and have and self._compares_contents and job.table.count:
+                hinted[key] = hints(job.table, job.table.seen())
             shards += size and size - self._state.jobs[key].table.count
             self._pulled_until[key] = now + PULL_AGAIN_S + size * TRANSFER_S_PER_SHARD / 10
             for name in names:
                 pulls[name].append((key, job.step if job else 0, have))
-        self._out.messages += [(name, Pull(jobs)) for name, jobs in pulls.items()]
+        self._out.messages += [(name, Pull(jobs, hinted)) for name, jobs in pulls.items()]
 
     def on_pull(self, sender: str, pull: Pull, now: float) -> None:
         for key, step, have in pull.jobs:
@@ -107,7 +113,7 @@ class Gaps:
             if not job:
                 self._tell_result(sender, key)
             elif job.entry and job.step >= step + (not have):
-                have = have if job.step == step else b""
+                have = agreeing(job.table, have, pull.hints.get(key, b"")) if job.step == step else b""
                 wanted = job.table.seen() > from_bitmap(have, job.spec.shards)
                 part = slice(0, next_slice(wanted, 0, job.table.tables.dtype.itemsize) or None)
                 self._out.messages.append((sender, job.copy(self._state.names, now, but=have, part=part)))

@@ -4,6 +4,7 @@ import math
 import zlib
 from typing import Literal
 
+import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.coverage import metric_coverages
@@ -19,10 +20,12 @@ from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.register import Register
 from clippool.protocol.setbacks import Setbacks, Step
-from clippool.protocol.tables import NEVER, WHOLE, Table
-from clippool.protocol.values import Entry, RedoDecision, Reports
+from clippool.protocol.tables import WHOLE, Table
+from clippool.protocol.timing import TAKEOVER_S
+from clippool.protocol.values import NO_REPORTS, Entry, RedoDecision, Reports
 
 Reason = Cause | Literal["redo"]
+_NO_FINGERPRINT = (-1, False), 0
 
 
 class Disturbance:
@@ -44,7 +47,7 @@ class JobReplica:
         self.step = 0
         self.register = Register()
         self.register_changed_at = now
-        self.notes = Notes()
+        self.notes, self.noted_at = Notes(), -math.inf
         self.segment: float = math.inf  # the oldest log segment that it needs
 
     @property
@@ -56,6 +59,7 @@ class JobReplica:
         self.entry, self.spec, self.table = entry, entry.spec, table
         self.min_shards = self.spec.min_shards
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
+        self._fingerprint = _NO_FINGERPRINT
         self._covered: tuple[int, bool] = -1, False
         self.setbacks = Setbacks(entry.id)
         self.looks = Looks(self.spec, table, self.setbacks) if self.spec.stop else None
@@ -70,6 +74,7 @@ class JobReplica:
         if redo.request:
             self.notes.redos.pop(redo.request, None)
             self.table.redo(redo.shards, now)
+            self.notes.failures.drop(lambda shard: self._failures_from(shard) == self.table.generation)
             self.setbacks.clear()
             self.start_map(now)
         for later in redo.then:
@@ -82,16 +87,38 @@ class JobReplica:
     def start_map(self, now: float) -> None:
         """Start timing a map phase afresh, since reports already held say nothing about its pace."""
         self.ending = Ending(self.spec)
-        self._watch_arrivals(self.table.count, now)
+        self._watch_arrivals(now)
 
-    def _watch_arrivals(self, held: int, now: float) -> None:
+    def _watch_arrivals(self, now: float) -> None:
+        self._noticed = held = self._held_at_start()
         self._arrivals = Arrivals(max(self.spec.shards - held, 1), now, self.min_shards - held)
-        self._noticed = self.table.count
+        self._infers_from, self._disputes = -math.inf, 0
+
+    def _held_at_start(self) -> int:
+        """How many reports this map phase began with. Only those beyond them count as its arrivals.
+
+        The decision that began it says, so every replica agrees, however it came by its reports.
+        Before format 4 it did not, and the reports themselves must tell.
+        """
+        table = self.table
+        if redo := next((one for one in reversed(self.redos) if one.request), None):
+            return (
+                int((table.column("generation") < table.generation).sum()) if redo.kept is None else redo.kept
+            )
+        if not self.entry or self.entry.digest == NO_REPORTS:
+            return 0
+        return self.entry.taken_over or table.count_unstamped()
 
     def resume(self, now: float) -> None:
         """After recovery, when the times of the arrivals so far are lost."""
-        self._watch_arrivals(0, now)
-        self._arrivals.resume(now, self.table.count, now - self.opened_at)
+        self._watch_arrivals(now)
+        self._arrivals.resume(now, max(self.table.count - self._noticed, 0), now - self.opened_at)
+        self._noticed = max(self._noticed, self.table.count)
+
+    def put_off_inference(self, end_in_s: float, now: float) -> None:
+        """Another replica does not see the end yet. Each seal that shows this adds a decision, so wait."""
+        self._infers_from = now + min(end_in_s, TAKEOVER_S * 2**self._disputes)
+        self._disputes += 1
 
     @property
     def infers_end(self) -> bool:
@@ -105,27 +132,39 @@ class JobReplica:
         self._arrivals.add(changed_at, count - self._noticed)
         if self._disturbed_at < disturbed_at >= changed_at:
             self._arrivals.disturb(disturbed_at)
-        self._noticed, self._disturbed_at = count, max(self._disturbed_at, disturbed_at)
+        if count > self._noticed:
+            self._noticed, self._infers_from, self._disputes = count, -math.inf, 0
+        self._disturbed_at = max(self._disturbed_at, disturbed_at)
         return self._arrivals
 
     def take_note(self, note: Note, now: float) -> None:
-        if note.map_ended and note.generation >= self.table.generation:
+        if note.generation < self.table.generation:
+            standing = [one for one in note.failures if self._failures_from(one.shard) <= note.generation]
+            note = replace(note, map_ended=False, failures=standing)
+        if note.map_ended:
             self.ending.end(now, note.expect)
         self.notes.add(note)
+        self.noted_at, self._fingerprint = now, _NO_FINGERPRINT
         if note.redos:
             for redo in self.redos:
                 self.notes.redos.pop(redo.request, None)
 
+    def _failures_from(self, shard: int) -> int:
+        """The least generation whose failures stand. After any redo, a scheduler retries every shard."""
+        return self.table.generation if self.spec.task else self.table.floor(shard)
+
     def take_age(self, age_s: float, now: float) -> None:
         self.opened_at = min(self.opened_at, now - age_s)
 
-    def failures(self) -> list[Failure]:
-        """The failures of the shards that still have no report."""
-        failures = self.notes.failures
-        return [failures[shard] for shard in sorted(failures) if not self.table.has(shard)]
+    def failures(self, shard: int | None = None) -> list[Failure]:
+        """The failures of the shards that still have no report, or that one's."""
+        if not (failures := self.notes.failures.by_shard):
+            return []
+        shards = np.sort(np.fromiter(failures if shard is None else failures.keys() & {shard}, np.int64))
+        return [failures[one] for one in shards[~self.table.seen()[shards]].tolist()]
 
-    def note(self) -> Note:
-        total, ending = self.notes.total(self.failures() if self.notes.failures else []), self.ending
+    def note(self, shard: int | None = None) -> Note:
+        total, ending = self.notes.total(self.failures(shard)), self.ending
         if ending.ended_at is None:
             return total
         return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
@@ -133,20 +172,29 @@ class JobReplica:
     def copy(
         self, names: Names, now: float, *, but: bytes = b"", part: slice = WHOLE, whole: bool = False
     ) -> Copy:
-        """A copy of `part`, less the shards in the bitmap `but`. Only a `whole` copy has the register."""
+        """A copy of `part`, less the shards in the bitmap `but`. Only a `whole` copy has the register.
+
+        The note may be large, so only the first part has it.
+        """
         register = replace(self.register) if whole else None
         if not self.entry:
             return Copy(self.key, None, [], Reports(), Note(), 0, register)
         reports = self.table.copy(names, ~from_bitmap(but, self.spec.shards) if but else None, part)
-        return Copy(self.key, self.entry, self.redos[:], reports, self.note(), now - self.opened_at, register)
+        note = Note() if part.start else self.note()
+        return Copy(self.key, self.entry, self.redos[:], reports, note, now - self.opened_at, register)
 
-    def fingerprint(self) -> int:
-        note = self.note()
-        facts = (
-            replace(note, failures=[], expect=None, rollouts_run={}),
-            [(f.shard, f.attempt) for f in note.failures],
-        )
-        return zlib.crc32(to_bitmap(self.table.seen()), zlib.crc32(encode(facts)))
+    def fingerprint(self, of_contents: bool) -> int:
+        """Of its note, and of which shards have a report, or also of what those reports are."""
+        table = self.table
+        if self._fingerprint[0] != (table.edit, of_contents):
+            note = self.note()
+            facts = (
+                replace(note, failures=[], expect=None, rollouts_run={}),
+                [(f.shard, f.attempt) for f in note.failures],
+            )
+            reports = table.checksum() if of_contents else to_bitmap(table.seen())
+            self._fingerprint = (table.edit, of_contents), zlib.crc32(reports, zlib.crc32(encode(facts)))
+        return self._fingerprint[1]
 
     def is_covered(self) -> bool:
         """Whether it would close as final."""
@@ -193,22 +241,30 @@ class JobReplica:
             if self.ending.ended_at is None and not self.infers_end:
                 return deadline
             arrivals = self.arrivals()
-            arrivals.has_failures = not all(map(table.has, self.notes.failures))
+            if self.ending.waits_for_coverage and not self.is_covered():
+                return deadline
+            arrivals.has_failures = not all(map(table.has, self.notes.failures.by_shard))
             ending = self.ending.due(arrivals, table.changed_at, table.count, table.seen)
-        return ending if ending[0] < deadline[0] and (ending[0] > now or self.is_covered()) else deadline
+            if ending[1] == "inferred":
+                ending = max(ending[0], self._infers_from), "inferred"
+        if ending[0] <= now and not self.is_covered():
+            self.ending.lose_coverage()
+            return deadline
+        return ending if ending[0] < deadline[0] else deadline
 
     def next_count_to_check(self) -> int:
-        """The count of reports at which `due` may next come sooner."""
+        """The count of reports at which `due` may next come sooner.
+
+        The present count means any change, since a report that replaces another may bring coverage.
+        """
         count, expect = self.table.count, self.ending.expect
         if self.looks:
-            return count + 1
+            return count
         if count < self.min_shards:
             return self.min_shards if expect is None else max(count + 1, self.min_shards - 1)
-        if count == self.spec.shards:
-            return NEVER
         if isinstance(expect, int) and count < expect and self.is_covered():
             return min(expect, self.spec.shards)
-        return count + 1 if self.ending.ended_at is not None or self.infers_end else self.spec.shards
+        return count if self.ending.ended_at is not None or self.infers_end else self.spec.shards
 
 
 def step_for(reason: Reason) -> Step:

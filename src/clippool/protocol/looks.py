@@ -9,7 +9,7 @@ from clippool.protocol.tables import Table
 from clippool.stopping import Rule, Scores
 
 SOON_S = 0.05  # between readings, once a look has more reports
-LATER_S = 2.0  # otherwise. A report that replaces another changes no count, and wakes nobody
+LATER_S = 2.0  # otherwise, as when a report replaces another
 
 
 class Looks:

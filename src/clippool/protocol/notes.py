@@ -1,15 +1,11 @@
-"""The sum of a job's notes. Like reports, they merge in any order and are never undone."""
-
-import sys
+"""The sum of a job's notes. Like reports, they merge in any order, and only a redo undoes any."""
 
 from msgspec.structs import replace
 
 from clippool.model.job import Failure
-from clippool.model.note import Note, RedoRequest, keep_end
+from clippool.model.note import Note, RedoRequest
+from clippool.protocol.failures import Failures
 
-MAX_FAILED_SHARDS = 100_000
-MAX_FAILURE_TEXT_CHARS = 2**20  # of distinct texts in one job; past it, each new one keeps only its end
-SHORT_FAILURE_CHARS = 120
 _NO_NOTE = Note()
 
 
@@ -19,9 +15,7 @@ class Notes:
     def __init__(self) -> None:
         self.cancelled = False
         self.redos: dict[str, RedoRequest] = {}
-        self.failures: dict[int, Failure] = {}
-        self._texts: set[str] = set()
-        self._text_chars = 0
+        self.failures = Failures()
         self._task_code: dict[str, set[str]] = {}
         self._convicted: set[str] = set()
         self._unvouched: set[str] = set()
@@ -32,27 +26,13 @@ class Notes:
         for redo in note.redos:
             self.redos.setdefault(redo.request, redo)
         for failure in note.failures:
-            self._add_failure(failure)
+            self.failures.add(failure)
         for fingerprint, workers in note.task_code.items():
             self._task_code.setdefault(fingerprint, set()).update(workers)
         self._convicted.update(note.convicted_workers)
         self._unvouched.update(note.unvouched_workers)
         for scheduler, count in note.rollouts_run.items():
             self._rollouts_run[scheduler] = max(count, self._rollouts_run.get(scheduler, 0))
-
-    def _add_failure(self, failure: Failure) -> None:
-        """Keep the failure of each shard's latest attempt."""
-        known = self.failures.get(failure.shard)
-        if _order(failure) <= _order(known) if known else len(self.failures) >= MAX_FAILED_SHARDS:
-            return
-        text = sys.intern(failure.error)
-        if text not in self._texts:
-            if self._text_chars < MAX_FAILURE_TEXT_CHARS:
-                self._texts.add(text)
-                self._text_chars += len(text)
-            else:
-                text = keep_end(text, SHORT_FAILURE_CHARS)
-        self.failures[failure.shard] = replace(failure, error=text)
 
     def total(self, failures: list[Failure]) -> Note:
         workers = self._task_code or self._convicted or self._unvouched
@@ -69,14 +49,12 @@ class Notes:
         )
 
 
-def _order(failure: Failure) -> tuple[int, str, str]:
-    return failure.attempt, failure.worker, failure.error
-
-
 def add_up(notes: list[Note]) -> Note:
     """Merge the notes that several replicas hold in one generation."""
+    if notes and all(note == notes[0] for note in notes[1:]):
+        return notes[0]
     summed = Notes()
     for note in notes:
         summed.add(note)
-    total = summed.total([summed.failures[shard] for shard in sorted(summed.failures)])
+    total = summed.total(summed.failures.listed())
     return replace(total, map_ended=any(note.map_ended for note in notes))

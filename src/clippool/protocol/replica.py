@@ -238,14 +238,16 @@ class Replica:
 
     def on_note(self, request: AddNote, now: float) -> Message:
         def take(job: JobReplica | None) -> Message:
-            if not job or not job.entry:
+            note = request.note
+            if not job or not job.entry or note.generation > job.table.generation:
                 self.out.wanted.add(request.key)
             elif not job.is_sealed:
-                note = replace(request.note, generation=job.table.generation)
+                if not request.names_generation:
+                    note = replace(note, generation=job.table.generation)
                 job.take_note(note, now)
                 self.out.records.append(AddNote(request.version, job.key, note))
                 self.touch(job)
-                return Done()
+                return Done(job.table.generation)
             return Nothing()
 
         return self._ask(request.key, request.version, take)
@@ -261,7 +263,7 @@ class Replica:
             state = JobState(job.step, entry, job.redos[:], table.count, now - job.opened_at)
             state.is_sealed = job.is_sealed
             if look.detail in ("progress", "reports"):
-                state.seen, state.note = to_bitmap(table.seen()), job.note()
+                state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)
                 state.setback = job.setbacks.describe()
             if look.detail not in ("entry", "count"):
                 wanted, part = (

@@ -191,11 +191,11 @@ class Round:
         promised = [promise.reports or Reports() for promise in self._promises.values()]
         merged = self.job.table.copy(self._names)
         try:
-            redos = decide_redos(self.job, merged, promised, self._replica.map.known_format)
+            proposal = decide_redos(self.job, merged, promised, self._replica.map.known_format)
         except Exception as error:
             self._set_back("redo", error, now)
         else:
-            self.propose(Proposal(redos), now)
+            self.propose(proposal, now)
 
     def _lift_seal(self, now: float) -> None:
         self.propose(Proposal(RedoDecision()), now)
@@ -211,6 +211,7 @@ class Round:
         if not (cause := _cause(job, self._reason, end_in_s, now)):
             if self._reason == "inferred":
                 self.next_not_before = now + min(end_in_s, TAKEOVER_S)
+                job.put_off_inference(end_in_s, now)
             self._lift_seal(now)
         elif job.table.has_quick_snapshot:
             self.phase = Phase.POOLING
@@ -261,7 +262,9 @@ class Round:
 
     def propose(self, proposal: Proposal, now: float, checksum: bytes = b"") -> None:
         self.phase, self._proposal = Phase.ACCEPTING, proposal
-        accept = self._accept(with_reports=not self.job.entry, checksum=checksum)
+        accept = self._accept(
+            with_reports=not self.job.entry or isinstance(proposal.value, RedoDecision), checksum=checksum
+        )
         vote = self._replica.on_accept(accept, now)
         if isinstance(vote, Reject) and vote.why == "lacks_reports":
             vote = self._replica.on_accept(self._accept(with_reports=True), now)

@@ -8,6 +8,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model import limits
 from clippool.model.coverage import required_column
@@ -131,6 +132,9 @@ class State:
 
     def accept(self, job: JobReplica, accept: Accept, proposal: Proposal, now: float) -> None:
         job.register.accept(accept.ballot, proposal)
+        if isinstance(proposal.value, RedoDecision) and job.entry:  # see `decide_redos`
+            self.names.by_key.update(proposal.reports.names)
+            job.table.merge(proposal.reports, now)
         job.register_changed_at = now
 
     def _reports_for(self, job: JobReplica, digest: bytes) -> Reports | None:
@@ -234,7 +238,7 @@ class State:
             job.take_age(copy.age_s, now)
             if is_new:
                 job.resume(now)
-            job.take_note(copy.note, now)
+            job.take_note(replace(copy.note, generation=sum(bool(one.request) for one in copy.redos)), now)
         elif job.entry and copy.register:
             self._keep_taken_over(job.table, job.entry, copy.register, now)
         if copy.register and not copy.register.is_empty and job.step == bool(copy.entry) + len(copy.redos):

@@ -87,6 +87,7 @@ class Tables:
         self.count, self.edits = np.zeros(FIRST_JOBS, np.int64), np.zeros(FIRST_JOBS, np.int64)
         self.wake_at_count = np.full(FIRST_JOBS, NEVER)
         self.changed_at = np.zeros(FIRST_JOBS)
+        self._asleep_at = np.zeros(FIRST_JOBS, np.int64)  # the edit at which `wake_at_count` was set
         self._swept = np.zeros(FIRST_JOBS, np.int64)  # the edit that `paused` last gave
 
     def open(
@@ -137,6 +138,7 @@ class Tables:
         if handle == len(self.count):
             self._keys, self._gates, self._swept = map(_doubled, (self._keys, self._gates, self._swept))
             self.count, self.edits, self.changed_at = map(_doubled, (self.count, self.edits, self.changed_at))
+            self._asleep_at = _doubled(self._asleep_at)
             self.wake_at_count = np.concatenate([self.wake_at_count, np.full(handle, NEVER)])
         self._spare_handles.append(handle)
 
@@ -211,8 +213,8 @@ class Tables:
         resolve(self._cells.array, self.cell_dtype, np.frombuffer(duplicates, self._cells.array.dtype), bases)
 
     def woken(self) -> list[int]:
-        """The keys of the jobs that have reached their `wake_at_count`, which is then cleared."""
-        handles = (self.count >= self.wake_at_count).nonzero()[0]
+        """The keys of the jobs that have changed and reached their `wake_at_count`, which is then cleared."""
+        handles = ((self.count >= self.wake_at_count) & (self.edits > self._asleep_at)).nonzero()[0]
         if not len(handles):
             return []
         self.wake_at_count[handles] = NEVER
@@ -266,7 +268,8 @@ class Table:
         return self.tables.edits.item(self.handle)
 
     def wake_at(self, count: int) -> None:
-        self.tables.wake_at_count[self.handle] = count
+        """At its next change that leaves it with so many reports. One that replaces another is a change."""
+        self.tables.wake_at_count[self.handle], self.tables._asleep_at[self.handle] = count, self.edit
 
     def open_from(self, version: int) -> None:
         if version != self._open_from:
@@ -301,6 +304,10 @@ class Table:
 
     def has(self, shard: int) -> bool:
         return bool(self.tables._seen.array.item(self.base + shard))
+
+    def count_unstamped(self) -> int:
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
+        return int(np.count_nonzero((stamps == 0) & self._own(self.tables._seen)))
 
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))

@@ -62,6 +62,7 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     owner: str | None = None
     digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
     task_code: dict[str, list[str]] = {}  # what the workers of those reports ran
+    taken_over: int = 0  # how many those reports are. 0 before format 4
 
     @property
     def spec(self) -> Spec:
@@ -76,6 +77,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     workers: list[str] = []  # whose reports those were
     then: "list[RedoDecision]" = []  # decided with it. Each takes a step of its own, which has no register
     without: list[str] = []  # the workers that the request named. The job is dealt to them no more
+    kept: int | None = None  # how many reports the job has left. None before format 4
 
 
 class _WithSpec(msgspec.Struct):

@@ -183,8 +183,9 @@ class Jobs:
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
         digest = reports.digest() if reports.rows else NO_REPORTS
+        count = len(reports.array) if stored.format >= 4 else 0
         return Proposal(
-            Entry(job_id, stored, self._clock.wall_ns() // 10**6, nonce, owner, digest, task_code),
+            Entry(job_id, stored, self._clock.wall_ns() // 10**6, nonce, owner, digest, task_code, count),
             reports,
         )
 
@@ -242,25 +243,54 @@ class Jobs:
 
     # Notes
 
-    async def note(self, key: int, note: Note) -> Closed | None:
+    async def note(self, key: int, note: Note, generation: int | None = None) -> Closed | None:
         """Returns once a quorum has it, or the job is closed."""
-        answer = await self._quorum.ask(key, lambda version: AddNote(version, key, note))
+        answer = await self._add(key, note, generation)
         return answer if isinstance(answer, Closed) else None
 
-    async def end_map(self, job_id: str, expect: int | Ranges | None = None) -> None:
+    async def _add(self, key: int, note: Note, generation: int | None) -> Closed | int:
+        """Add the note to that generation, or else to the present one. Returns the present one.
+
+        Every message names a generation, so a copy that is held up cannot act after a redo. A quorum knows
+        of each redo that was decided before the call, so one more try is enough.
+        """
+        named = replace(note, generation=generation or 0)
+        answer = await self._quorum.ask(key, lambda version: AddNote(version, key, named, True))
+        if isinstance(answer, Closed):
+            return answer
+        present: int = max(one.generation for one in answer)
+        if present and generation is None and (note.map_ended or note.failures):
+            return await self._add(key, note, present)
+        return present
+
+    async def _note_in(self, key: int, note: Note, generation: int | None) -> int | None:
+        """Returns the job's generation, if that is later than the one that a client named."""
+        if generation and not isinstance(states := await self.look(key, "count"), Closed):
+            present = len(redone(states[0].redos))
+            if generation > present:
+                raise Invalid(f"generation is {generation}, and the job's is only {present}")
+        found = await self._add(key, note, generation)
+        return found if generation is not None and isinstance(found, int) and found > generation else None
+
+    async def end_map(
+        self, job_id: str, expect: int | Ranges | None = None, generation: int | None = None
+    ) -> int | None:
         found = await self.find(job_id)
         check_expected(expect, found.spec.shards)
-        if isinstance(found, Entry):
-            await self.note(key_of(job_id), Note(map_ended=True, expect=expect))
+        if isinstance(found, Closed):
+            return None
+        return await self._note_in(key_of(job_id), Note(map_ended=True, expect=expect), generation)
 
-    async def record_failure(self, job_id: str, failure: Failure) -> None:
+    async def record_failure(
+        self, job_id: str, failure: Failure, generation: int | None = None
+    ) -> int | None:
         check_shard((await self.find(job_id)).spec, failure.shard)
         if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
             raise Invalid(f"attempt must be from 0 to {limits.MAX_ATTEMPT}, not {failure.attempt}")
         failure = replace(
             failure, error=keep_end(failure.error), worker=failure.worker[: limits.MAX_WORKER_CHARS]
         )
-        await self.note(key_of(job_id), Note(failures=[failure]))
+        return await self._note_in(key_of(job_id), Note(failures=[failure]), generation)
 
     async def cancel(self, job_id: str) -> Closed:
         key, shards = key_of(job_id), (await self.find(job_id)).spec.shards

@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.coverage import are_short
 from clippool.protocol.messages import Detail, JobState, ReadJob
 from clippool.protocol.tables import merged
 from clippool.protocol.values import Closed, Reports
@@ -19,7 +20,11 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
 
     while True:
         first = await ask(detail, 0)
-        if isinstance(first, Closed) or not any(one.next for one in first):
+        if isinstance(first, Closed):
+            return first
+        if detail == "progress" and _is_disputed(first, first):
+            return await _progress_from_all(quorum, key)
+        if not any(one.next for one in first):
             return first
         # Shards that come meanwhile are left out, so that the reports agree with the rest of the answer.
         seen = np.unpackbits(np.bitwise_or.reduce([np.frombuffer(one.seen, np.uint8) for one in first]))
@@ -38,7 +43,30 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
                 more = await ask("more_short" if detail == "progress" else "more", end)
                 if isinstance(more, Closed):
                     return more
+                if detail == "progress" and _is_disputed(more, first):
+                    return await _progress_from_all(quorum, key)
                 page = more
+
+
+def _is_disputed(page: list[JobState], first: list[JobState]) -> bool:
+    """Whether a shard's report may be short on one replica, and whole on another."""
+    shorts = [one.reports.array["shard"] for one in page if one.reports]
+    if not any(map(len, shorts)):
+        return False
+    shards, short_on = np.unique(np.concatenate(shorts), return_counts=True)
+    held_on = sum(np.unpackbits(np.frombuffer(one.seen, np.uint8))[shards] for one in first)
+    end = min((one.next for one in page if one.next), default=np.inf)
+    return bool(((short_on < held_on) & (shards < end)).any())
+
+
+async def _progress_from_all(quorum: Quorum, key: int) -> Closed | list[JobState]:
+    """From every report and not only the short ones, to see which of two rivals counts."""
+    if isinstance(states := await look(quorum, key, "reports", None), Closed):
+        return states
+    rows = (whole := reports_in(states)).array
+    short = rows[are_short(rows["values"][:, :, 2], rows["unscored"])]
+    reports = replace(whole, rows=short.tobytes(), stamps=b"")
+    return [replace(one, reports=None if at else reports) for at, one in enumerate(states)]
 
 
 def _step_of(state: JobState) -> int:

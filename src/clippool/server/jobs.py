@@ -14,7 +14,7 @@ from clippool.model.job import Failure, Job, Status
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
 from clippool.model.tokens import may_report, why_not_theirs
-from clippool.model.views import Close, Redo
+from clippool.model.views import Close, FailedAttempt, Noted, Redo
 from clippool.protocol.outcome import without_unused
 from clippool.protocol.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
@@ -108,8 +108,8 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         return await _job(await reading.read(request.params["id"], wait_s))
 
     async def close(request: Request) -> Response:
-        await jobs.end_map(await owned(request), from_json(request.body or b"{}", Close).expect)
-        return Response(b"{}", 202)
+        job_id, asked = await owned(request), from_json(request.body or b"{}", Close)
+        return Response(to_json(Noted(await jobs.end_map(job_id, asked.expect, asked.generation))), 202)
 
     async def cancel(request: Request) -> Response:
         return await _job(await jobs.cancel(await owned(request)))
@@ -121,11 +121,11 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         )
 
     async def fail(request: Request) -> Response:
-        job_id, failure, team = request.params["id"], from_json(request.body, Failure), request.caller.team
+        job_id, one, team = request.params["id"], from_json(request.body, FailedAttempt), request.caller.team
         if team and not may_report(team, owner := owner_of(await jobs.find(job_id))):
             raise Forbidden(why_not_theirs(job_id, owner))
-        await jobs.record_failure(job_id, failure)
-        return Response(b"{}", 202)
+        failure = Failure(one.shard, one.error, one.worker, one.attempt)
+        return Response(to_json(Noted(await jobs.record_failure(job_id, failure, one.generation))), 202)
 
     async def counted(request: Request) -> Response:
         closed = await reading.with_reports(job_id := request.params["id"])

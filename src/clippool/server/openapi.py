@@ -13,13 +13,13 @@ from clippool.model import limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import to_json
 from clippool.model.fleet import WorkerChoice, WorkerList
-from clippool.model.job import Failure, Job, JobPage, Status
+from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Receipt
 from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import JOB_ID
 from clippool.model.submission import SpecRequest
-from clippool.model.views import Close, Explanation, Peek, Redo, Wanted
+from clippool.model.views import Close, Explanation, FailedAttempt, Noted, Peek, Redo, Wanted
 from clippool.server.auth import any_of
 from clippool.server.health import Health
 from clippool.server.reports import Batch, Report, Unsaved
@@ -27,10 +27,6 @@ from clippool.server.routing import Problem, Request, Response, Route, Router
 from clippool.wire.work import Assignment, Mailbox, Order, Take, Tell, WorkerInfo
 
 Json = dict[str, Any]
-
-
-class Empty(msgspec.Struct):
-    pass
 
 
 class Operation(NamedTuple):
@@ -56,7 +52,7 @@ OPERATIONS = {
     ),
     "GET /v1/jobs/{id}": Operation("getJob", "Read a job", {200: Job}, errors=_NO_JOB),
     "POST /v1/jobs/{id}/close": Operation(
-        "closeJob", "Say that the map phase has ended", {202: Empty}, Close, _NO_JOB
+        "closeJob", "Say that the map phase has ended", {202: Noted}, Close, _NO_JOB
     ),
     "POST /v1/jobs/{id}/cancel": Operation(
         "cancelJob", "Cancel a job, and read it as it stands, which may be final", {200: Job}, errors=_NO_JOB
@@ -74,7 +70,7 @@ OPERATIONS = {
         "explainShard", "Say what became of one shard", {200: Explanation}, errors=_NO_JOB
     ),
     "POST /v1/jobs/{id}/failures": Operation(
-        "reportFailure", "Record why an attempt gave no report", {202: Empty}, Failure, _NO_JOB
+        "reportFailure", "Record why an attempt gave no report", {202: Noted}, FailedAttempt, _NO_JOB
     ),
     "GET /v1/jobs/{id}/reports": Operation(
         "getReports",

@@ -27,6 +27,7 @@ from clippool.server import explaining
 from clippool.stopping import Rule, Scores
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
+MAX_INLINE_FAILURES = 2_000
 
 Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and the slow ones
 
@@ -44,7 +45,8 @@ class JobReader:
         if isinstance(answer, Closed):
             return answer
         work = partial(with_progress, found, answer, fleet)
-        return await self._offload(work) if found.spec.shards > MAX_INLINE_SHARDS else work()
+        is_large = found.spec.shards > MAX_INLINE_SHARDS or len(answer[0].note.failures) > MAX_INLINE_FAILURES
+        return await self._offload(work) if is_large else work()
 
     async def with_reports(self, job_id: str) -> Closed:
         """The closed job. Raises if it is still running, or if its counted reports have expired."""
