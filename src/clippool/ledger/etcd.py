@@ -33,6 +33,10 @@ FENCE_KEY = b"fence"
 T = TypeVar("T")
 
 
+class _Behind(Unavailable):
+    """Some member has yet to reach a revision that this store has seen."""
+
+
 class EtcdStore:
     """Build it inside a running loop. It asks the member on the node `prefer` first.
 
@@ -103,9 +107,13 @@ class EtcdStore:
                 key=start, range_end=end, limit=wanted, keys_only=keys_only, serializable=True
             )
             needed = len(self.members) // 2 + 1 if self._trust_s else 2
-            page, revision = await self._agreed(
-                request, lambda page: list(map(_stored, page.kvs)), self._seen_revision, needed
-            )
+            try:
+                page, revision = await self._agreed(
+                    request, lambda page: list(map(_stored, page.kvs)), self._seen_revision, needed
+                )
+            except _Behind:  # revisions fall if the ledger is recovered from an older log, which a read shows
+                await self.read([])
+                raise
             found += page
             if is_one_key:
                 if revision != self._scanned_revision:
@@ -130,6 +138,7 @@ class EtcdStore:
         members, now = self.members, asyncio.get_running_loop().time
         turns, needed = itertools.cycle(members), min(needed, len(members))
         give_up_at, trouble = now() + self.give_up_after_s, "the ledger is not answering"
+        is_behind = False
         asking: dict[asyncio.Task[Any], Member] = {}
         answers: list[tuple[Member, T, int]] = []
 
@@ -150,6 +159,7 @@ class EtcdStore:
                     try:
                         response = task.result()
                         if response.header.revision < not_before:
+                            is_behind = True
                             raise Unavailable(f"the ledger on {member.name} is behind")
                     except Unavailable as error:
                         trouble, has_failed = str(error), True
@@ -168,7 +178,7 @@ class EtcdStore:
             for task in asking:
                 task.cancel()
                 task.add_done_callback(lambda task: task.cancelled() or task.exception())
-        raise Unavailable(trouble)
+        raise (_Behind if is_behind else Unavailable)(trouble)
 
 
 def _stored(pair: Any) -> Stored:

@@ -51,6 +51,13 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     def address(self, port: int) -> str:
         return host_and_port(self.host, port)
 
+    def successor_among(self, nodes: "list[Node]") -> "Node | None":
+        """The node that has this one's name at another address, since this one was removed."""
+        here = self.address(self.port).lower()
+        return next(
+            (one for one in nodes if one.name == self.name and one.address(one.port).lower() != here), None
+        )
+
 
 def host_and_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

@@ -196,7 +196,8 @@ class LedgerProcess:
                 if info:
                     await ledger.remove(info.id)
                 self._folder.set_ledger_aside("they belong to a member that was removed")
-                if not any(node.name == self._node.name and node.ledger for node in nodes):
+                is_wanted = any(node.name == self._node.name and node.ledger for node in nodes)
+                if not is_wanted or self._node.successor_among(nodes):
                     return None
                 await ledger.add_learner(self._node)
                 infos = await ledger.list_members()

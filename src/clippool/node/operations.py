@@ -18,7 +18,7 @@ from clippool.node import certificates, guard
 from clippool.node.config import MIN_NODES, Config, check_node
 from clippool.node.link import ForceStart, Link
 from clippool.protocol.layout import reducers_of, replicas_for
-from clippool.protocol.partitions import PartitionMap, node_of
+from clippool.protocol.partitions import PartitionMap, majority, node_of
 
 POLL_EVERY_S = 0.2
 PROPAGATION_S = 2.5  # for every reducer to read a change of membership, and to report its new state
@@ -133,6 +133,8 @@ class Operator:
             if not ready:
                 return f"{' or '.join(spares) or 'a new node'} to run, and take {name}'s place in the ledger"
             changed = _with(changed, ready[:1], ledger=True)
+        elif leaver.ledger and (down := _down_if_most(others, running)):
+            return f"{down} to run, since the ledger would have no quorum without {name}"
         else:
             if not leaver.ledger and admin.member_of(leaver, await self.ledger.list_members()):
                 await asyncio.sleep(PROPAGATION_S)
@@ -166,6 +168,8 @@ class Operator:
         running = await self.link.reports(nodes)
         if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
             raise Unavailable(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
+        if down := _down_if_most(wanted, running):
+            raise Unavailable(f"start {down} first: most of the ledger's new members must run")
 
         def check_undisturbed(latest: list[Node]) -> list[Node]:
             if lost := set(names) - {node.name for node in latest if node.ledger}:
@@ -309,6 +313,12 @@ def find(nodes: list[Node], name: str) -> Node:
 def _with(nodes: list[Node], names: Collection[str], **changes: bool) -> list[Node]:
     chosen = [find(nodes, name) for name in names]
     return [replace(node, **changes) if node in chosen else node for node in nodes]
+
+
+def _down_if_most(members: list[Node], running: Collection[str]) -> str:
+    """Those that do not run, if the rest are no quorum."""
+    down = [node.name for node in members if node.name not in running]
+    return ", ".join(down) if len(members) - len(down) < majority(len(members)) else ""
 
 
 def _partitions_on(partition_map: PartitionMap, node: str) -> int:

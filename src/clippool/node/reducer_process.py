@@ -85,10 +85,11 @@ class ReducerProcess:
 
     def _settings(self, supervision_id: str) -> ReducerSettings:
         config, name, known = self._config, self._node.name, self._folder.known.nodes
+        is_known = any(each.name == name for each in known) and not self._node.successor_among(known)
         return ReducerSettings(
             node=name,
             index=self._index,
-            nodes=known if any(each.name == name for each in known) else config.nodes,
+            nodes=known if is_known else config.nodes,
             data_dir=str(self._folder.reducer(self._index)),
             tokens={token: [role] for role, token in config.secrets.tokens.items()},
             secret=config.secrets.secret,

@@ -56,13 +56,24 @@ async def _supervise(config: Config, node: Node, folder: DataFolder, etcds: list
     reducers = [ReducerProcess(config, node, folder, index) for index in range(node.reducers)]
 
     server = await link.serve(node, config.tls(node.name), partial(_answer, reducers, member))
-    async with asyncio.TaskGroup() as group:
-        jobs = *(reducer.run() for reducer in reducers), member.run(), _follow(config, node, folder, member)
-        tasks = [group.create_task(job) for job in jobs]
-        await stop.wait()
+
+    async def until_succeeded() -> None:
+        successor = await _follow(config, node, folder, member)
+        log.error(
+            "this machine was removed, and its name is now another's", extra={"url": config.url(successor)}
+        )
+        end()  # and not exit, since a service manager would start it again
+
+    def end() -> None:
         server.close()
         for task in tasks:
             task.cancel()
+
+    async with asyncio.TaskGroup() as group:
+        jobs = *(reducer.run() for reducer in reducers), member.run(), until_succeeded()
+        tasks = [group.create_task(job) for job in jobs]
+        await stop.wait()
+        end()
     log.info("stopped")
 
 
@@ -74,8 +85,11 @@ async def _answer(reducers: list[ReducerProcess], member: LedgerProcess, request
     return await member.report()
 
 
-async def _follow(config: Config, node: Node, folder: DataFolder, member: LedgerProcess) -> None:
-    """Keeps `folder.known.nodes` current, so that a restart finds the ledger after its members have moved."""
+async def _follow(config: Config, node: Node, folder: DataFolder, member: LedgerProcess) -> Node:
+    """Keeps `folder.known.nodes` current, so that a restart finds the ledger after its members have moved.
+
+    Returns only if another node has taken this one's name.
+    """
     async with admin.connect(_nodes_to_try(config, folder), config.tls(node.name)) as ledger:
         read_at_index = None
         while True:
@@ -85,6 +99,10 @@ async def _follow(config: Config, node: Node, folder: DataFolder, member: Ledger
                     break
             with contextlib.suppress(Unavailable):
                 stored, read_at_index = await read_membership(ledger, fresh=False), index
+                if stored and node.successor_among(stored[0].nodes):
+                    stored = await read_membership(ledger, fresh=True)
+                if stored and (successor := node.successor_among(stored[0].nodes)):
+                    return successor
                 if stored and stored[0].nodes != folder.known.nodes:
                     folder.remember(nodes=stored[0].nodes)
             ledger.set_nodes(_nodes_to_try(config, folder))

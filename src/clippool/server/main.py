@@ -24,7 +24,8 @@ from clippool.dispatch.scheduling import Scheduling
 from clippool.ledger.etcd import EtcdStore
 from clippool.migration.steps import migrate
 from clippool.model import logs
-from clippool.model.cluster import EXIT_LOG_UNTRUSTED, ReducerSettings
+from clippool.model.cluster import EXIT_LOG_UNTRUSTED, Node, ReducerSettings
+from clippool.protocol.timing import SLOW_TICK_S
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
 from clippool.server import dashboard, health, jobs, metrics, openapi, reports, supervised, workers
@@ -97,6 +98,12 @@ def _router(reducer: Reducer, settings: ReducerSettings) -> Router:
     return router
 
 
+async def _prepare(node: Node, settings: ReducerSettings, reducer: Reducer) -> None:
+    while node.successor_among(reducer.maps.membership.nodes):  # its supervisor will stop it
+        await asyncio.sleep(SLOW_TICK_S)
+    await migrate(Path(settings.data_dir), settings.ledger_tls, reducer)
+
+
 async def _serve(settings: ReducerSettings) -> None:
     loop, name = asyncio.get_running_loop(), f"{settings.node}/{settings.index}"
     loop.set_exception_handler(_on_loop_error)
@@ -108,7 +115,7 @@ async def _serve(settings: ReducerSettings) -> None:
     network = TcpNetwork(name, settings.secret, settings.tls)
     processor = SystemProcessor(node, settings.nodes)
     ports = Ports(SystemClock(), network, log, archive, store, offload, random.Random(), processor)
-    prepare = partial(migrate, Path(settings.data_dir), settings.ledger_tls)
+    prepare = partial(_prepare, node, settings)
     reducer = Reducer(name, settings.nodes, settings.tuning, settings.supervision_id, ports, prepare)
     archive.is_reducer_busy = lambda: reducer.admission.is_surge
     reducer.maps.on_map.append(lambda latest: log.use_latest_format() if latest.known_format >= 3 else None)

@@ -1,0 +1,57 @@
+"""Changes to the ledger's members, and to its history, that running nodes must ride out."""
+
+import asyncio
+import json
+import shutil
+import subprocess
+
+import pytest
+
+from clippool.ledger.etcd import EtcdStore
+from clippool.model.errors import Unavailable
+from clippool.node.local import LocalCluster
+from tests.node.harness import cli, command, eventually
+
+
+def test_a_store_reads_again_after_the_ledgers_revision_has_fallen(cluster):
+    async def scan_twice():
+        store = EtcdStore(cluster.config.nodes, cluster.config.tls())
+        store._seen_revision = 10**9  # as before a `recover` from an older log
+        try:
+            with pytest.raises(Unavailable):
+                await store.scan(b"none", b"none\0")
+            return await store.scan(b"none", b"none\0")
+        finally:
+            await store.close()
+
+    assert asyncio.run(scan_twice()) == []
+
+
+def test_the_ledger_is_not_left_to_members_that_are_down(tmp_path):
+    with LocalCluster(tmp_path, nodes=5, reducers=1, ledger_members=5) as own:
+        own.kill("n2", "n3")
+        refusal = cli("cluster", "ledger", own.dir, "n1,n2,n3", "--timeout", 5, code=1).stderr
+        assert "start n2, n3 first" in refusal
+        assert all(node.ledger for node in own.config.nodes)
+
+
+def test_a_removed_machine_leaves_its_name_to_its_successor(tmp_path):
+    with LocalCluster(tmp_path / "own", nodes=4, reducers=1) as own:
+        own.stop("n3")
+        old = shutil.copytree(own.dir, tmp_path / "old", ignore=shutil.ignore_patterns("n[124]"))
+        cli("cluster", "remove", own.dir, "n3")
+        own.wipe("n3")
+        assert json.loads(cli("cluster", "add", own.dir, "--name", "n3", "--json").stdout)["name"] == "n3"
+        own.start("n3")
+        own.wait_healthy()
+        pids, log = own.reducer_pids("n3"), tmp_path / "old.log"
+        with (
+            log.open("w") as out,
+            subprocess.Popen(command("node", old, "--name", "n3"), stderr=out) as booted,
+        ):
+            try:
+                eventually(lambda: "is now another's" in log.read_text() or own.reducer_pids("n3") != pids)
+            finally:
+                booted.terminate()
+        own.wait_healthy()
+        assert own.reducer_pids("n3") == pids
