@@ -324,3 +324,13 @@ def test_threads_pools_and_signals_lose_no_report_while_nodes_fail(tmp_path, has
             saved, unsent, *refused = map(int, worker.stdout.read().split())
         assert (saved, unsent, refused) == (4950, 0, list(range(0, 5000, 100)))
         assert list(job.status().progress.missing) == refused
+
+
+@on_fakes(1)
+async def test_every_unsent_report_is_listed(nodes):
+    nodes[0].hold = True
+    client = AsyncClient(nodes[0].url, TOKEN)
+    client.reporter().report_many("j", range(100_001), 0.5, 10, 20)
+    with pytest.raises(Undelivered) as caught:
+        await client.close(0)
+    assert sorted(one.shard for one in caught.value.unsent) == list(range(100_001))

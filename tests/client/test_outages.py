@@ -181,3 +181,21 @@ def test_wanted_exits_3_for_a_job_with_no_estimate(cluster, client, name):
     client.submit(name, shards=1, deadline_s=600).cancel()
     command = [sys.executable, "-m", "clippool", "wanted", name]
     assert subprocess.run(command, env=os.environ | cluster.env(), capture_output=True).returncode == 3
+
+
+def test_over_plain_http_a_wait_is_held_for_under_a_second():
+    heads = []
+
+    async def serve(_, reader, writer):
+        while b"/v1/stream" in (head := await reader.readuntil(b"\r\n\r\n")):
+            answer(writer, 404, b"application/problem+json", problem("not_found", "no route"))
+        heads.append(head.split()[1])
+
+    async def main():
+        async with proxy(serve) as url, AsyncClient(url, TOKEN) as client:
+            waiting = asyncio.create_task(client.job("j").wait())
+            await until(lambda: heads)
+            waiting.cancel()
+
+    asyncio.run(main())
+    assert float(heads[0].rpartition(b"=")[2]) < 1

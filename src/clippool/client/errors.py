@@ -1,6 +1,7 @@
 """Errors that arise in the client, and the service's problem documents as exceptions."""
 
 from collections.abc import Sequence
+from functools import cached_property
 from http import HTTPStatus
 from typing import NamedTuple
 
@@ -73,7 +74,11 @@ class Undelivered(ClippoolError):
     def __init__(self, detail: str, refused: Sequence[Unsaved] = (), unsent: Sequence[Unsaved] = ()) -> None:
         super().__init__(detail)
         self.refused = list(refused)
-        self.unsent = list(unsent)
+        self._unsent = unsent
+
+    @cached_property
+    def unsent(self) -> list[Unsaved]:
+        return list(self._unsent)
 
 
 def raise_together(outcomes: Sequence[BaseException | None]) -> None:

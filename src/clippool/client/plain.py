@@ -22,7 +22,8 @@ from clippool.wire.stream import NONCE_HEADER, Answer, Call, Ping, Records, Save
 
 HEALTH = "/healthz"
 GATEWAY_STATUSES = (502, 504)
-MAX_IDLE_CONNECTIONS = 16
+MAX_IDLE_CONNECTIONS = 256
+MIN_HOLD_S, MAX_HOLD_S, MAX_WAITS_PER_S = 0.5, 5, 500
 MAX_SHORT_REQUESTS = 32  # at once; waits and pings do not count, or they could starve the rest
 FIRST_TIMEOUT_S = 8  # with no byte of an answer; it doubles each time that it passes
 MAX_TIMEOUT_S = 120
@@ -32,7 +33,6 @@ LATE_S, USUAL_MARGIN = 0.2, 3  # a request is late after this, or that many time
 
 
 class PlainHttp:
-    max_hold_s = 5  # under the time-out, so that a wait on a node that has stopped is noticed
     min_ping_gap_s = 1  # each is a line in the proxy's log
 
     def __init__(self, address: Address, answered: Callable[[Saved | Answer], None]) -> None:
@@ -43,6 +43,11 @@ class PlainHttp:
         self._short_turn = asyncio.Semaphore(MAX_SHORT_REQUESTS)
         self._timeouts_s: dict[int, float] = {}  # by request, once it has timed out
         self._usual_s = 0.0
+
+    @property
+    def max_hold_s(self) -> float:
+        """A wait on a node that has stopped shows only when it is due, so holds are short."""
+        return min(max(MIN_HOLD_S, len(self._tasks) / MAX_WAITS_PER_S), MAX_HOLD_S)
 
     def send(self, message: Records | Call | Ping) -> None:
         self._tasks.add(task := asyncio.get_running_loop().create_task(self._serve(message)))

@@ -11,25 +11,24 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import islice
 
 from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.failures import Failures
-from clippool.client.names import job_name
 from clippool.client.outbox import Batch, Outbox
 from clippool.client.plain import SLOWEST_BYTES_PER_S
 from clippool.client.records import Metrics, Source, by_job, pick, record_bytes
+from clippool.client.unsent import Unsent, unsaved_at
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
-from clippool.model.report import Refusal, packed
+from clippool.model.report import Refusal
 from clippool.model.result import Failure
 from clippool.wire.stream import Answer, Records, Saved
 
-MAX_LISTED_REPORTS = 100_000  # of each kind; more are counted and logged
+MAX_LISTED_REPORTS = 100_000  # refused or late ones; more are counted and logged
 MAX_BATCHES_IN_FLIGHT = 64
 # A busy node saves in rounds, and answers early in one. A small batch sent at once would only wait there for
 # the next round, and hold back later reports. So gather for part of the last receipt's time.
@@ -44,17 +43,6 @@ SYNC_GAP_S = 1  # between syncs of a spool that has unsaved reports
 OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
 
 log = logging.getLogger("clippool.reporter")
-
-
-def _unsaved(batch: Batch, index: int, code: str, detail: str) -> Unsaved:
-    metrics = batch.source.metrics
-    key, shard, attempt, generation, unscored, _, *values = packed(len(metrics) or 1).unpack_from(
-        batch.records, index * record_bytes(metrics)
-    )
-    by_name = {name: tuple(values[3 * at : 3 * at + 3]) for at, name in enumerate(metrics)} or None
-    estimate, precision, n = values[:3]
-    name = job_name(key)
-    return Unsaved(name, shard, attempt, estimate, precision, n, code, detail, unscored, generation, by_name)
 
 
 class Sender:
@@ -219,7 +207,7 @@ class Sender:
         if not again:
             return batch.records, final
         first = next(iter(again.values()))
-        error = Unavailable(str(_unsaved(batch, first.index, first.code, first.detail)))
+        error = Unavailable(str(unsaved_at(batch, first.index, first.code, first.detail)))
         if any(one.code == "unavailable" for one in again.values()):
             self._channel.turn_from(request, error)  # the node may be the one that is cut off
         self._retry_later(error, FIRST_RETRY_S)
@@ -252,12 +240,12 @@ class Sender:
     def _note_conflicts(self, batch: Batch, outcome: Saved) -> None:
         indexes = set(outcome.conflicting).difference(one.index for one in outcome.refused)
         if indexes and not self.conflicting:
-            first = _unsaved(batch, min(indexes), "", "")
+            first = unsaved_at(batch, min(indexes), "", "")
             log.warning("%s shard %d already had another report, and only one counts", first.job, first.shard)
         self.conflicting += len(indexes)
 
     def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
-        unsaved = [_unsaved(batch, one.index, one.code, one.detail) for one in refusals]
+        unsaved = [unsaved_at(batch, one.index, one.code, one.detail) for one in refusals]
         kept = self._keep(batch, refusals)
         if late := [one for one in unsaved if one.code == "closed"]:
             self.late += late
@@ -338,9 +326,9 @@ class Sender:
         refused, refused_count = self._refused, self._refused_count
         self._refused, self._refused_count = [], 0
         lines = [f"{refused_count:,} report(s) were refused: {name_some(refused)}"] if refused else []
-        unsent: list[Unsaved] = []
+        unsent: Sequence[Unsaved] = ()
         if batches := self.outbox.unsettled(position):
-            unsent = list(islice(self._unsent(batches, held_up), MAX_LISTED_REPORTS))
+            unsent = self._unsent(batches, held_up)
             first, count, spool = unsent[0], sum(map(len, batches)), self.outbox.spool
             where = f"; they are kept in {spool.folder}" if spool else ""
             if spool and spool.is_failing:
@@ -352,7 +340,7 @@ class Sender:
             log.error("%s", lines[-1])
         return Undelivered(". ".join(lines), refused, unsent) if lines else None
 
-    def _unsent(self, batches: list[Batch], held_up: str) -> Iterator[Unsaved]:
+    def _unsent(self, batches: list[Batch], held_up: str) -> Sequence[Unsaved]:
         unanswered = (self._channel.why_unanswered(request) for request in list(self._requests.values()))
         why = str(held_up or self._error or next(unanswered, "no answer yet"))
-        return (_unsaved(batch, index, "unsent", why) for batch in batches for index in range(len(batch)))
+        return Unsent(batches, why)

@@ -28,15 +28,14 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     >>> summarize_rollouts([{"pass": 1, "cost": 2}, None, {"pass": 0, "cost": None}])
     Summary(metrics=('cost', 'pass'), values=(2.0, inf, 1, 0.5, 4.0, 2), unscored=1, unscored_of='pass')
     """
-    if hasattr(scores, "columns"):  # it would iterate over their labels
-        raise Invalid('scores is a data frame: give one column, or frame.to_dict("records") for several')
+    check_not_a_frame(scores)
     try:
         rollouts = list(scores)
     except TypeError:
         raise Invalid(f"scores must be a list with one item for each rollout, not {scores!r}") from None
     if not rollouts or isinstance(scores, Mapping | str | bytes | bytearray):
         raise Invalid("scores is empty, or not a list: a shard with no score is missing, not zero")
-    scored: list[Any] = [score for score in rollouts if _is_score(score)]
+    scored: list[Any] = [score for score in rollouts if is_score(score)]
     if not scored:
         return None
     if not isinstance(scored[0], Mapping):
@@ -50,7 +49,12 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     return Summary(names, tuple(values), len(rollouts) - len(columns.get(headline, [])), headline)
 
 
-def _is_score(value: object) -> bool:
+def check_not_a_frame(scores: object) -> None:
+    if hasattr(scores, "columns"):  # it would iterate over their labels
+        raise Invalid('scores is a data frame: give one column, or frame.to_dict("records") for several')
+
+
+def is_score(value: object) -> bool:
     """False for None, and for what numpy and pandas have in its place. Neither is loaded to find out."""
     if isinstance(value, float | int):
         return True
@@ -70,7 +74,7 @@ def _by_metric(rollouts: list[Any]) -> dict[str, list[float]]:
             if not isinstance(name, str):
                 raise Invalid(f"a metric's name must be text, not {name!r}")
             column = columns.setdefault(name, [])
-            if _is_score(value):
+            if is_score(value):
                 column.append(value)
     return columns
 
