@@ -70,6 +70,9 @@ class Network:
     def set_nodes(self, nodes):
         pass
 
+    def arriving_bytes(self, reducer):
+        return 0
+
     def send(self, reducer, frame):
         world, weather, random = self._world, self._world.weather, self._world.random
         if not self._process.loop.alive or (reducer not in world.processes and random.random() < 0.5):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Callable
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
@@ -16,6 +17,7 @@ from clippool.model.cluster import Membership, Node, Tls
 from clippool.model.errors import Conflict, Unavailable
 
 MAX_SWAP_TRIES = 10
+NEW_TERM_TIMEOUT_S, NEW_TERM_POLL_S = 5.0, 0.02
 
 
 class MemberInfo(NamedTuple):
@@ -79,8 +81,12 @@ class LedgerAdmin(EtcdStore):
             raise Unavailable("no other ledger member can take the lead")
         successor = max(before.followers, key=lambda status: status.raftIndex).header.member_id
         await before.member.call(rpc.MoveLeaderRequest(targetID=successor))
-        if (await self.leader()).status.raftTerm <= before.status.raftTerm:
-            raise Unavailable("the ledger's leader has not changed")
+        # A status gives the term of the last entry applied, and the new leader's first one needs a sync.
+        give_up_at = time.monotonic() + NEW_TERM_TIMEOUT_S
+        while (await self.leader()).status.raftTerm <= before.status.raftTerm:
+            if time.monotonic() > give_up_at:
+                raise Unavailable("the ledger's leader has not changed")
+            await asyncio.sleep(NEW_TERM_POLL_S)
         await self.read([])
 
     async def add_learner(self, node: Node) -> None:

@@ -1,7 +1,12 @@
-"""Small files that must be whole after a power cut."""
+"""Files on a disk that may lose power, fill up or fail."""
 
+import errno
 import os
+from collections.abc import Iterator
 from pathlib import Path
+
+PAGE_BYTES = 4096
+_READ_BYTES = 256 * PAGE_BYTES
 
 
 def write_whole(path: Path, content: bytes, mode: int = 0o600) -> None:
@@ -12,6 +17,34 @@ def write_whole(path: Path, content: bytes, mode: int = 0o600) -> None:
         os.fsync(file.fileno())
     partial.replace(path)
     sync_folder(path.parent)
+
+
+def pieces_of(path: Path) -> Iterator[bytes | None]:
+    """The file's contents in order, with None for each page that the disk cannot read."""
+    with path.open("rb", buffering=0) as file:
+        at, size, careful_until = 0, os.fstat(file.fileno()).st_size, 0
+        while at < size:
+            try:
+                piece = os.pread(file.fileno(), PAGE_BYTES if at < careful_until else _READ_BYTES, at)
+            except OSError:
+                if at >= careful_until:
+                    careful_until = at + _READ_BYTES
+                    continue
+                piece = None
+            if piece == b"":
+                return
+            yield piece
+            at += len(piece) if piece else PAGE_BYTES
+
+
+def is_for_lack_of_room(error: OSError) -> bool:
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def why_unwritable(error: OSError) -> str:
+    """What a process waits for after this error."""
+    what = "room on its disk" if is_for_lack_of_room(error) else "its disk to take writes"
+    return f"{what}: {error.strerror or error}"
 
 
 def sync_folder(folder: Path) -> None:

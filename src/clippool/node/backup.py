@@ -24,7 +24,7 @@ from clippool.node.backup_file import Writer
 from clippool.node.backup_late import LateCopies
 from clippool.node.operations import Operator
 from clippool.protocol.layout import reducers_of
-from clippool.protocol.partitions import PARTITIONS, PartitionMap
+from clippool.protocol.partitions import PARTITIONS, PartitionMap, majority
 from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, Listing, ListJobs, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked
@@ -229,7 +229,9 @@ async def restore(operator: Operator, path: Path) -> Summary:
             ).append(saved)
         outcomes = await asyncio.gather(
             *(
-                _restore_to(operator, {n: homes[n] for n in names if n in homes}, jobs, silent)
+                _restore_to(
+                    operator, {n: homes[n] for n in names if n in homes}, majority(len(names)), jobs, silent
+                )
                 for names, jobs in groups.items()
             )
         )
@@ -260,32 +262,35 @@ def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list
 
 
 async def _restore_to(
-    operator: Operator, homes: dict[str, Home], jobs: list[CheckedJob], silent: set[str]
+    operator: Operator, homes: dict[str, Home], quorum: int, jobs: list[CheckedJob], silent: set[str]
 ) -> list[Outcome]:
-    """Restore through any one replica, and then repeat on the others whatever it had to repair."""
+    """Restore through any one replica, and repeat on the others what went straight into its archive.
 
-    async def send(name: str, some: list[CheckedJob]) -> list[Outcome]:
-        node, index = homes[name]
-        return await operator.link.call(node, Restore(index, [saved.packed for saved in some]), list[Outcome])
-
+    That must reach a quorum. Replicas that were `silent` before are asked last, and only if they are needed.
+    """
+    outcomes: list[Outcome] = []
+    unasked, failure = list(homes), Unavailable("a partition has too few replicas among the cluster's nodes")
     give_up_at = time.monotonic() + RESTART_TIMEOUT_S
     while True:
-        failure = Unavailable("a partition has no replica among the cluster's nodes")
-        for name in sorted(homes, key=silent.__contains__):
+        for name in sorted(unasked, key=silent.__contains__):
+            if name in silent and len(homes) - len(unasked) >= quorum:
+                break
+            node, index = homes[name]
             try:
-                outcomes = await send(name, jobs)
+                some = await operator.link.call(
+                    node, Restore(index, [one.packed for one in jobs]), list[Outcome]
+                )
             except Unavailable as error:
                 failure = error
                 silent.add(name)
                 continue
-            if mended := [
-                saved for saved, outcome in zip(jobs, outcomes, strict=True) if outcome == "mended"
-            ]:
-                for other in homes.keys() - silent - {name}:
-                    try:
-                        await send(other, mended)
-                    except Unavailable:  # repair will bring them
-                        silent.add(other)
+            silent.discard(name)
+            unasked.remove(name)
+            if not outcomes:
+                outcomes, jobs = some, [one for one, how in zip(jobs, some, strict=True) if how == "mended"]
+            if not jobs:
+                return outcomes
+        if len(homes) - len(unasked) >= quorum:
             return outcomes
         if time.monotonic() > give_up_at:
             raise failure

@@ -1,7 +1,6 @@
 """Finding etcd, and its command line."""
 
 import logging
-import mmap
 import os
 import re
 import shutil
@@ -14,6 +13,7 @@ from clippool.ledger.admin import peer_url
 from clippool.ledger.etcd import MAX_REQUEST_BYTES, MAX_TXN_OPS
 from clippool.model.cluster import Node, host_and_port
 from clippool.model.errors import ClippoolError
+from clippool.model.files import pieces_of
 from clippool.node import etcd_install, etcd_versions
 from clippool.node.config import Config
 from clippool.node.etcd_versions import Version
@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 HEARTBEATS_PER_ELECTION = 5  # the fewest that etcd allows: they are most of what an idle member does
 VERSION_TIMEOUT_S = 20
 HOW_TO_INSTALL = "Put one on PATH: a release from https://etcd.io, or `apt install etcd-server`"
+MAX_VERSION_BYTES = 32
 _LEDGER_VERSION = re.compile(rb"clusterVersion(3)\.(\d+)\.0")  # a key and its value, in etcd's database
 
 
@@ -75,15 +76,13 @@ def _examine(path: str | Path | None) -> Etcd | None:
 
 def ledger_version(folder: Path) -> Version | None:
     """The minor version that the ledger had reached, by a member's files. Freed pages may have older ones."""
-    with (
-        suppress(OSError, ValueError),
-        open(folder / "member" / "snap" / "db", "rb") as file,
-        mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as pages,
-    ):
-        found = [(int(major), int(minor)) for major, minor in _LEDGER_VERSION.findall(pages)]
-        # The files of a new ledger say 3.0.
-        return max((one for one in found if one >= etcd_versions.OLDEST[:2]), default=None)
-    return None
+    found, last = set[Version](), b""
+    with suppress(OSError):
+        for piece in pieces_of(folder / "member" / "snap" / "db"):
+            last = last[-MAX_VERSION_BYTES:] + (piece or b"")
+            found.update((int(major), int(minor)) for major, minor in _LEDGER_VERSION.findall(last))
+    # The files of a new ledger say 3.0.
+    return max((one for one in found if one >= etcd_versions.OLDEST[:2]), default=None)
 
 
 def choose(programs: list[Etcd], ledger: Version | None, last_run: Version | None) -> Etcd | str:

@@ -6,6 +6,7 @@ import logging
 import os
 import shutil
 import time
+import zlib
 from pathlib import Path
 from typing import Literal
 
@@ -14,13 +15,14 @@ import msgspec
 from clippool.model.cluster import WAITING_FILE, Node
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import write_whole
-from clippool.node.config import Config, read_json
+from clippool.node.config import Config
 from clippool.node.guard import Roster
 
 log = logging.getLogger(__name__)
 
 LOCK_TIMEOUT_S = 3  # a killed supervisor's children take a moment to die
 LOG_WAITING_EVERY_S = 30
+_CHECKSUM_KEY = b',"checksum":'
 
 
 class Known(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,6 +33,19 @@ class Known(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[Node]
     roster: Roster
     etcd: tuple[int, ...] | None = None  # the version that last served from this folder
+
+
+def _with_checksum(known: bytes) -> bytes:
+    return b"%s%s%d}" % (known[:-1], _CHECKSUM_KEY, zlib.crc32(known))
+
+
+def _read_known(path: Path) -> Known | None:
+    """None if it is missing or damaged. Releases before 0.6 wrote no checksum."""
+    with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
+        head, has_checksum, _ = (stored := path.read_bytes()).partition(_CHECKSUM_KEY)
+        if not has_checksum or stored == _with_checksum(head + b"}"):
+            return msgspec.json.decode(stored, type=Known)
+    return None
 
 
 class DataFolder:
@@ -44,9 +59,7 @@ class DataFolder:
         self._logged = ("", 0.0)
         roster = Roster(int(config.settings.founded), [node for node in config.nodes if node.ledger])
         self.known = Known(cluster_id=config.settings.id, nodes=config.nodes, roster=roster)
-        try:
-            saved = read_json(self.path / "known.json", Known)
-        except Invalid:
+        if not (saved := _read_known(self.path / "known.json")):
             self.remember()  # start afresh; the other nodes will supply what the file held
             return
         if saved.cluster_id != config.settings.id:
@@ -62,7 +75,7 @@ class DataFolder:
     def remember(self, **changes: object) -> None:
         self.known = msgspec.structs.replace(self.known, **changes)
         try:
-            write_whole(self.path / "known.json", msgspec.json.encode(self.known))
+            write_whole(self.path / "known.json", _with_checksum(msgspec.json.encode(self.known)))
         except OSError as error:
             log.warning("cannot write known.json: %s", error.strerror)
 

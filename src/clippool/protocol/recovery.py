@@ -50,13 +50,28 @@ def missing_donors(
 
 
 def judge(
-    partition_map: PartitionMap, placement: Placement, reducer: str, own: Disk, copied: Mapping[str, Disk]
+    partition_map: PartitionMap,
+    placement: Placement,
+    reducer: str,
+    own: Disk,
+    copied: Mapping[str, Disk],
+    remembers_from: int | None = None,
 ) -> Readiness:
-    """`copied` is the disks of the `donors` whose copies this replica now has."""
+    """`copied` is the disks of the `donors` whose copies this replica now has.
+
+    `remembers_from` is that of its `DiskHistory`.
+    """
     slot = placement.slots[placement.reducers.index(reducer)]
     # The leaver has all of the slot's history only if no earlier process can have voted in it since.
     if slot.leaver in copied and slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
         own = max(own, copied[slot.leaver])
+    # After a restart, a disk that would show such a vote says so. But like any disk, it may be an old copy.
+    elif (
+        slot.leaver in copied
+        and remembers_from is not None
+        and slot.since > max(remembers_from, slot.renewed)
+    ):
+        own = max(own, min(copied[slot.leaver], Disk.UNSURE))
     disks = [own, *(copied[name] for name in placement.reducers if name in copied)]
     whole = sum(disk > Disk.BLANK for disk in disks)
     if disks.count(Disk.SURE) >= placement.quorum or whole > placement.quorum:
@@ -79,6 +94,8 @@ class DiskHistory(msgspec.Struct):
     whole: dict[int, tuple[int, str]] = {}
     archive_sequence: int = 0
     partition_map: PartitionMap | None = None  # in case etcd loses it
+    # A version of the map. The disk has lost nothing since, so `whole` has each later slot in which it voted.
+    remembers_from: int | None = None
 
     def start(self, run_id: int) -> None:
         self.runs = [*self.runs[-MAX_REMEMBERED_RUNS:], run_id]

@@ -6,6 +6,7 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from clippool.model.errors import Unavailable
+from clippool.model.files import why_unwritable
 from clippool.protocol import values
 from clippool.protocol.job import JobReplica
 from clippool.protocol.messages import Ages, Checkpoint, Copy
@@ -78,7 +79,11 @@ class Archiver:
             for keys in self._portions():
                 jobs = [(k, state.unarchived[k].closed, state.unarchived[k].reports) for k in keys]
                 await self._write(self._archive.put(jobs))
-                self.on_bare(key for key, _, reports in jobs if reports is None)
+                self.on_bare(
+                    key
+                    for key, closed, reports in jobs
+                    if closed.digest != values.NO_REPORTS and not (reports and reports.rows)
+                )
                 for key in keys:
                     del state.unarchived[key]
             if late:
@@ -100,7 +105,7 @@ class Archiver:
         except OSError as error:
             if not self.problem:
                 logger.error("the archive cannot be written: %s", error)
-            self.problem = f"room on its disk: {error.strerror or error}"
+            self.problem = why_unwritable(error)
             raise Unavailable(f"the archive cannot be written: {error}") from None
         else:
             self.problem = None

@@ -69,6 +69,8 @@ class CatchUp:
         self._cut_off_from: set[str] = set()
         self._sweeps_wanted, self._sweeps_done = 1, 0
         self._sweep_at = -math.inf
+        # Set once the disk has been judged. A claim needs a write, and a full or failed disk can still give.
+        self.unclaimed_run_id = 0
         self._archive.note_expired(self.expired_before_ms())
         archiver.on_bare = self._bare.update
         self._archive.on_corrupt = self._on_corrupt
@@ -182,7 +184,8 @@ class CatchUp:
         self, name: str, followed: Followed, shared: Shared, *, with_unarchived: bool
     ) -> None:
         request = seal(AskNews(followed.run_id, followed.position, with_unarchived))
-        news = unseal(await self._peers.call_extension(name, "news", request, 2 * CALL_TIMEOUT_S), News)
+        answer = await self._peers.call_extension(name, "news", request, 2 * CALL_TIMEOUT_S, is_copy=True)
+        news = unseal(answer, News)
         if news.keys is None:
             await self._compare(name, followed, shared)
         elif followed.compared is not shared:
@@ -267,7 +270,7 @@ class CatchUp:
     async def _ask(self, reducer: str, body: bytes) -> bytes:
         if self._peers.is_lost(reducer):
             raise Unavailable(f"reducer {reducer} is silent")
-        return await self._peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S)
+        return await self._peers.call_extension(reducer, "repair", body, REPAIR_TIMEOUT_S, is_copy=True)
 
     def _is_on_its_way(self, key: int) -> bool:
         """Whether the archive will get this job, which has closed elsewhere. If it is open here, pull it."""
@@ -276,12 +279,19 @@ class CatchUp:
             self._driver.flush_soon()
         return key in self._state.jobs or key in self._state.unarchived
 
+    def donates_as(self) -> int:
+        """The id of this run if others may copy from it, and else 0."""
+        if self._replica.run_id:
+            return self._replica.run_id if self._replica.has_claimed else 0
+        return self.unclaimed_run_id
+
     def _require_claim(self) -> None:
         if not self._replica.has_claimed:
             raise Unavailable("this reducer is starting")
 
     async def _answer_repair(self, body: bytes) -> bytes:
-        self._require_claim()
+        if not self.donates_as():
+            raise Unavailable("this reducer is starting")
         return await self.repair.answer(body)
 
     async def _answer_news(self, body: bytes) -> bytes:

@@ -24,6 +24,7 @@ from clippool.reducer.tasks import Tasks, resolve, within
 
 MAX_BEATS_PER_SLOW_TICK = 48  # to reducers that are not siblings, unless the heartbeat has changed
 FORGET_CALL_AFTER_S = 30 * CALL_TIMEOUT_S
+MAX_ARRIVING_S = 10 * FORGET_CALL_AFTER_S  # the longest that a call waits on a slow link
 
 Reply = Callable[[Any], None]
 Handler = Callable[[str, Any, Reply], None]
@@ -56,6 +57,9 @@ class Peers:
         self._network, self._now, self._tasks = ports.network, ports.clock.now, tasks
         self._heard_at: dict[str, float] = {}
         self._live_at: dict[str, float] = {}
+        self._arriving: dict[
+            str, tuple[int, float]
+        ] = {}  # the bytes of a part of a frame, and when it last grew
         self._watched_since: dict[str, float] = {}
         self._versions: dict[str, int] = {}  # of the map, in each reducer's last frame
         self._heard, self._live = {name}, {name}
@@ -127,6 +131,15 @@ class Peers:
         self.ask(reducer, message, partial(resolve, future))
         return await within(timeout_s, future)
 
+    async def call_patiently(self, reducer: str, message: Message, timeout_s: float) -> Any:
+        """For copies, which nobody waits for. On a slow link, asking again would only send the same again."""
+        future = asyncio.get_running_loop().create_future()
+        self.ask(reducer, message, partial(resolve, future))
+        await asyncio.wait([future], timeout=timeout_s)
+        while not future.done() and self._is_arriving(reducer):
+            await asyncio.wait([future], timeout=SLOW_TICK_S)
+        return future.result() if future.done() else None
+
     def poll(self, reducers: Iterable[str], message: Message, timeout_s: float = CALL_TIMEOUT_S) -> "Poll":
         """Ask several reducers now. Iterate to get the answers as they come."""
         poll = Poll(self, self._now() + timeout_s, self._now)
@@ -138,9 +151,17 @@ class Peers:
         self._extensions[name] = handler
 
     async def call_extension(
-        self, reducer: str, name: str, body: bytes, timeout_s: float = CALL_TIMEOUT_S
+        self,
+        reducer: str,
+        name: str,
+        body: bytes,
+        timeout_s: float = CALL_TIMEOUT_S,
+        *,
+        is_copy: bool = False,
     ) -> bytes:
-        answer = await self.call(reducer, Extension(name, body), timeout_s)
+        answer = await (self.call_patiently if is_copy else self.call)(
+            reducer, Extension(name, body), timeout_s
+        )
         if not isinstance(answer, Extension):
             raise Unavailable(f"reducer {reducer} did not answer")
         return answer.body
@@ -207,6 +228,8 @@ class Peers:
         """
         now = self._now()
         self._on_heartbeat(self.name, heartbeat, _ignore)
+        for reducer in self.everyone if to_everyone else self.siblings:
+            self._note_arriving(reducer, now)
         turns = math.ceil(len(self.everyone) / MAX_BEATS_PER_SLOW_TICK)
         for reducer in sorted(self._heard - {self.name} if to_everyone else self._heard & self.siblings):
             if lag_s > FAILURE_TIMEOUT_S / 2:
@@ -227,9 +250,19 @@ class Peers:
             if reducer != self.name:
                 self._network.send(reducer, frames[reducer in self._heard])
         if to_everyone:
-            self._give_up(
-                lambda reducer, at: now - at > FORGET_CALL_AFTER_S or self._is_long_lost(reducer, at)
-            )
+            self._give_up(self._is_hopeless)
+
+    def _note_arriving(self, reducer: str, now: float) -> None:
+        """A peer whose bytes keep coming is alive, though its heartbeats wait behind them."""
+        size = self._network.arriving_bytes(reducer)
+        if size and size != self._arriving.get(reducer, (0, 0))[0]:
+            self._arriving[reducer] = size, now
+            if reducer in self.heartbeats:
+                self._heard_at[reducer] = now
+                self._on_heartbeat(reducer, self.heartbeats[reducer], _ignore)
+
+    def _is_arriving(self, reducer: str) -> bool:
+        return self._now() - self._arriving.get(reducer, (0, -math.inf))[1] < CALL_TIMEOUT_S
 
     def _next_to_tell(self, heartbeat: Heartbeat, turns: int) -> list[str]:
         """Who gets this heartbeat. In a large cluster, non-siblings take turns, which bounds the traffic."""
@@ -240,8 +273,11 @@ class Peers:
         numbered = enumerate(self.everyone, self._slow_beats)
         return [name for at, name in numbered if at % turns == 0 or name in self.siblings]
 
-    def _is_long_lost(self, reducer: str, asked_at: float) -> bool:
-        return self.is_lost(reducer) and self._now() - asked_at > SLOW_TICK_S
+    def _is_hopeless(self, reducer: str, asked_at: float) -> bool:
+        waited_s = self._now() - asked_at
+        if self._is_arriving(reducer):
+            return waited_s > MAX_ARRIVING_S
+        return waited_s > (SLOW_TICK_S if self.is_lost(reducer) else FORGET_CALL_AFTER_S)
 
     def _on_heartbeat(self, sender: str, heartbeat: Heartbeat, _reply: Reply) -> None:
         last = self.heartbeats.get(sender) if sender in self._abstains else None

@@ -64,6 +64,9 @@ class Network(Protocol):
     def send(self, reducer: str, frame: bytes) -> bool:
         """False if the frame is already known to be lost."""
 
+    def arriving_bytes(self, reducer: str) -> int:
+        """How much has come of a frame from that reducer that is not whole yet."""
+
 
 class Log(Protocol):
     """Records in numbered segments. They become durable in the order in which they were appended."""

@@ -101,6 +101,8 @@ class Reducer:
         history, archive = self._history, self.ports.archive
         if not is_log_whole or misfits:
             self.archiver.first_sound_segment = self.ports.log.segment
+        if not is_log_whole or misfits or not archive.intact or archive.sequence < history.archive_sequence:
+            history.remembers_from = None
         if not self.ports.log.knows_its_end:
             history.whole = {partition: (since, "") for partition, (since, _) in history.whole.items()}
         everything = set(history.whole)
@@ -120,6 +122,7 @@ class Reducer:
     async def run(self) -> None:
         self.tasks.every(TICK_S, self._tick)
         self.tasks.every(SLOW_TICK_S / 4, self._pace)
+        self.tasks.every(UPKEEP_S, self._expire)  # also before the claim, which may be waiting for the room
         self.tasks.spawn(self._start())
         try:
             await self.tasks.failed
@@ -256,6 +259,8 @@ class Reducer:
         self._tell_quiet(again=True)
         await self.archiver.log_ages()
         self.status.check_disk(self.tuning.min_free_disk_bytes)
+
+    async def _expire(self) -> None:
         with suppress(OSError):
             await self.ports.archive.expire(self._catch_up.expired_before_ms())
 

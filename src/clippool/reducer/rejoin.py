@@ -43,7 +43,7 @@ class Rejoin:
     ) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
         self._history, self._supervision_id, self._archiver = history, supervision_id, archiver
-        self._repair, self._pacer = catch_up.repair, catch_up.pacer
+        self._catch_up, self._repair, self._pacer = catch_up, catch_up.repair, catch_up.pacer
         self._maps, self._peers, self._ports, self._tasks = maps, peers, ports, tasks
         self._reasons: dict[Placement, str] = {}
         self._failed_at: dict[str, float] = {}  # the donors whose last copy failed
@@ -55,6 +55,7 @@ class Rejoin:
         name, history = self._replica.name, self._history
         run_id = self._ports.random.getrandbits(62) + 1
         history.start(run_id)
+        remembers_from = history.remembers_from
         while True:
             with suppress(Unavailable):
                 latest, stored = await self._maps.latest()
@@ -62,9 +63,12 @@ class Rejoin:
                     break
                 if history.check(last):
                     logger.error("this disk counts as lost: it is a copy from before the last run")
+                if remembers_from is None or (last.incarnation and last.id not in history.runs):
+                    history.remembers_from = latest.version
                 for placement, partitions in latest.grouped if not last.incarnation else ():
                     if placement.kept_since(name) == 0:  # it has never voted, so it has forgotten nothing
                         history.whole |= dict.fromkeys(partitions, (0, self._supervision_id))
+                self._catch_up.unclaimed_run_id = run_id
                 await self._archiver.checkpoint()
                 await self._maps.swap(stored, latest.claim(name, run_id))
                 if self._maps.current.run_of(name).id == run_id:
@@ -84,10 +88,10 @@ class Rejoin:
         """Answer only with the requester's map or a later one, so that this replica has left the old
         epoch."""
         replica, state, now = self._replica, self._state, self._ports.clock.now()
-        if replica.map.version < recover.version or not replica.has_claimed:
+        if replica.map.version < recover.version or not (run_id := self._catch_up.donates_as()):
             return None
         self._driver.flush()
-        donation = Donation(replica.map.version, replica.run_id, self._disks(recover.partitions), [], [])
+        donation = Donation(replica.map.version, run_id, self._disks(recover.partitions), [], [])
         if recover.after is not None:
             donate(state, recover, recover.after, donation, now)
         return donation
@@ -106,9 +110,9 @@ class Rejoin:
             self._tasks.once(("recover", placement.slots), self._recover, placement, partitions)
 
     async def _ask(self, donor: str, request: Recover) -> Donation | None:
-        if not self._peers.is_started(donor):
+        if not self._peers.is_live(donor):
             return None
-        answer = await self._peers.call(
+        answer = await self._peers.call_patiently(
             donor, request, CALL_TIMEOUT_S if request.after is None else DONATION_TIMEOUT_S
         )
         return answer if isinstance(answer, Donation) else None
@@ -125,7 +129,9 @@ class Rejoin:
         combinations = list(zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True))
         for own, *others in set(combinations):
             copied = dict(zip(given, others, strict=True))
-            known[own, *others] = judge(self._replica.map, placement, self._replica.name, own, copied)
+            known[own, *others] = judge(
+                self._replica.map, placement, self._replica.name, own, copied, self._history.remembers_from
+            )
         return [known[disks] for disks in combinations]
 
     async def _recover(self, placement: Placement, partitions: list[int]) -> None:

@@ -32,6 +32,7 @@ class TcpNetwork:
         self._dial_tls = tls_context(tls, ssl.PROTOCOL_TLS_CLIENT) if tls else None
         self._dialers: dict[tuple[str, str, int], asyncio.Task[None]] = {}
         self._links: dict[str, asyncio.Transport] = {}
+        self._framed: dict[str, Framed] = {}  # of the same links
         self._gathered: dict[asyncio.Transport, list[bytes]] = {}
         self._loop = asyncio.get_running_loop()
 
@@ -68,6 +69,10 @@ class TcpNetwork:
             transport.writelines(self._gathered.pop(transport))
         return True
 
+    def arriving_bytes(self, reducer: str) -> int:
+        link = self._framed.get(reducer)
+        return link.partial_bytes if link else 0
+
     def _write_gathered(self) -> None:
         """A write costs more than most frames do, so those of one turn of the loop go together."""
         gathered, self._gathered = self._gathered, {}
@@ -88,15 +93,15 @@ class TcpNetwork:
                     transport.abort()
             await asyncio.sleep(REDIAL_S)
 
-    def add_link(self, reducer: str, transport: asyncio.Transport) -> None:
+    def add_link(self, reducer: str, link: Framed) -> None:
         if earlier := self._links.get(reducer):
             earlier.abort()
             self.drop_link(reducer, earlier)
-        self._links[reducer] = transport
+        self._links[reducer], self._framed[reducer] = link.transport, link
 
     def drop_link(self, reducer: str, transport: asyncio.Transport) -> None:
         if self._links.get(reducer) is transport:
-            del self._links[reducer]
+            del self._links[reducer], self._framed[reducer]
             self._on_lost(reducer)
 
 
@@ -140,4 +145,4 @@ class _Link(Framed):
         self._peer, self.max_frame_bytes = peer, MAX_FRAME_BYTES
         if not self._dialled:
             self._say_hello(peer)
-        network.add_link(peer, self.transport)
+        network.add_link(peer, self)

@@ -65,7 +65,7 @@ class Restore(msgspec.Struct, tag="restore"):
 
 
 Request = ListJobs | Export | Restore
-Outcome = Literal["stands", "mended", "conflicts"]  # mended: the reducer's own archive gained something
+Outcome = Literal["stands", "mended", "conflicts"]  # mended: the other replicas must be sent the job too
 
 
 def serve(reducer: Reducer) -> None:
@@ -153,6 +153,8 @@ async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
     counted = job.counted if standing.digest == closed.digest else None
     if counted and (was_here or is_large) and not await archive.has_counted(key):
         await archive.absorb("counted", [(key, standing.closed_ms, counted)])
+        outcome = "mended"
+    if counted and is_large:  # also on a repeat, which may be for the sake of the other replicas
         outcome = "mended"
     if job.late or outcome == "mended":
         await archive.put([(key, standing, reports if counted else None)])

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
+from clippool.model.files import is_for_lack_of_room
 from clippool.protocol import values
 from clippool.protocol.late import LateRows
 from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unreadable
@@ -238,10 +239,17 @@ class Archive:
         def expire_one(store: SegmentStore, remove: Callable[[int], object]) -> bool:
             for number, span in list(store.spans.items()):
                 if span.newest_ms < before_ms:
-                    remove(number)
+                    try:
+                        remove(number)
+                    except OSError as error:
+                        if not is_for_lack_of_room(error):
+                            raise
+                        store.free(number)
+                        remove(number)
                     return True
-                if number == store.active and span.oldest_ms + span.newest_ms < 2 * before_ms:
-                    store.seal()  # or a trickle of new jobs would keep this segment from ever expiring
+                if number == store.active and span.oldest_ms < before_ms:
+                    with suppress(OSError):
+                        store.seal()  # or a trickle of new jobs would keep this segment from ever expiring
             return False
 
         while await self._write(

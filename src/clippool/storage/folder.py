@@ -2,6 +2,7 @@
 
 import os
 import struct
+from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -60,15 +61,23 @@ class DiskFolder:
     """Keeps no file open, so a deleted one is noticed at once, and its space is freed."""
 
     def __init__(self, path: Path) -> None:
-        path.mkdir(parents=True, exist_ok=True)
-        for made in (path.parent, path.parent.parent):
-            sync_folder(made)
-        self._path, self._prefix = path, f"{path}/"
+        self._path, self._prefix, self._is_made = path, f"{path}/", False
+        with suppress(OSError):  # a full or failed disk can still be read
+            self._make()
+
+    def _make(self) -> None:
+        if not self._is_made:
+            self._path.mkdir(parents=True, exist_ok=True)
+            for made in (self._path.parent, self._path.parent.parent):
+                sync_folder(made)
+            self._is_made = True
 
     def __str__(self) -> str:
         return str(self._path)
 
     def sizes(self) -> dict[str, int]:
+        if not self._path.exists():
+            return {}
         return {entry.name: entry.stat().st_size for entry in os.scandir(self._path)}
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
@@ -96,10 +105,12 @@ class DiskFolder:
 
     def truncate(self, name: str, size: int) -> None:
         with (self._path / name).open("r+b") as file:
-            file.truncate(size)
+            if file.seek(0, os.SEEK_END) != size:  # even then it would read the last page, which may be bad
+                file.truncate(size)
             os.fsync(file.fileno())
 
     def replace(self, name: str, data: bytes) -> None:
+        self._make()
         write_whole(self._path / name, data)
 
     def remove(self, name: str) -> None:

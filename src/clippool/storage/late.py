@@ -199,7 +199,7 @@ class LateReports:
             self.read(key)
 
     def _append(self, records: Iterable[Record]) -> None:
-        table = self.store.append(list(records))
+        table = self.store.append([one for one in records if one.closed_ms >= self.expired_before_ms])
         self.digests.set_many(table["key"], table["tag"])
 
     def remove(self, number: int) -> None:

@@ -5,7 +5,9 @@ the oldest segment that is still needed. So a missing segment is noticed at eith
 """
 
 import asyncio
+import errno
 import logging
+import math
 import os
 import queue
 import shutil
@@ -15,14 +17,15 @@ from collections.abc import Callable, Iterable
 from itertools import chain
 from pathlib import Path
 
-from clippool.model.files import sync_folder
-from clippool.storage.blocks import FORMAT, Contents, read_segment, records_in
+from clippool.model.files import PAGE_BYTES, pieces_of, sync_folder, why_unwritable
+from clippool.storage.blocks import FORMAT, SECTOR_BYTES, Contents, read_segment, records_in
 from clippool.storage.log_end import LogEnd
-from clippool.storage.log_writer import LogWriter, path_of
+from clippool.storage.log_writer import RETRY_FULL_DISK_S, LogWriter
 from clippool.wire.frames import LENGTH
 
 IDLE_AFTER_S = 0.01
 STUCK_AFTER_S = 5.0
+UNREADABLE = errno.EIO, errno.EBADMSG, errno.EUCLEAN  # as file systems report a bad inode
 
 logger = logging.getLogger(__name__)
 
@@ -52,19 +55,15 @@ class FileLog:
     def __init__(
         self, folder: Path, on_failure: Callable[[OSError], None], end: LogEnd | None = None
     ) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
-        for made in (folder.parent, folder.parent.parent):
-            sync_folder(made)
         self._folder, self._on_failure = folder, on_failure
         earlier = {int(path.stem): self._read(path) for path in sorted(folder.glob("*.log"))}
         self.oldest_segment = max(found.oldest for found in [Contents(), *earlier.values()]) or min(
             earlier, default=1
         )
-        _remove([path_of(folder, number) for number in earlier if number < self.oldest_segment])
-        _remove(folder.glob("*.spare"))
+        self._unwritable = self._tidy()  # such a log can still be read, for the other replicas' sake
         earlier = {number: found for number, found in earlier.items() if number >= self.oldest_segment}
         confirmed = end.read() if end else None
-        self.knows_its_end = confirmed is not None
+        self.knows_its_end = confirmed is not None and not self._unwritable
         last = max(((number, found.end) for number, found in earlier.items() if found.end), default=(0, 0))
         self._intact = _is_intact(earlier, self.oldest_segment) and last >= (confirmed or last)
         self._payloads = [payload for found in earlier.values() for payload in found.payloads]
@@ -84,6 +83,8 @@ class FileLog:
 
     @property
     def problem(self) -> str | None:
+        if self._unwritable:
+            return why_unwritable(self._unwritable)
         stuck = self._in_flight is not None and time.monotonic() - self._in_flight_since > STUCK_AFTER_S
         return self._writer.full or ("its disk, which has not finished a write for 5 s" if stuck else None)
 
@@ -93,9 +94,36 @@ class FileLog:
 
     @staticmethod
     def _read(path: Path) -> Contents:
-        with path.open("rb") as file:
-            os.fsync(file.fileno())  # a killed run may have left a block in the page cache alone
-            return read_segment(int(path.stem), file.read())
+        data, first_unreadable = bytearray(), math.inf
+        try:
+            for piece in pieces_of(path):
+                first_unreadable = first_unreadable if piece else min(first_unreadable, len(data))
+                data += piece or bytes(PAGE_BYTES)
+        except OSError as error:
+            if error.errno not in UNREADABLE:
+                raise
+            first_unreadable = 0
+        found = read_segment(int(path.stem), bytes(data))
+        found.is_damaged |= first_unreadable < found.end + (0 if found.is_ended else SECTOR_BYTES)
+        return found
+
+    def _tidy(self) -> OSError | None:
+        """Make what was read durable, since a killed run may have left a block in the page cache alone."""
+        folder = self._folder
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+            for made in (folder.parent, folder.parent.parent):
+                sync_folder(made)
+            _remove(folder.glob("*.spare"))
+            for path in folder.glob("*.log"):
+                if int(path.stem) < self.oldest_segment:
+                    path.unlink()
+                else:
+                    with path.open("rb") as file:
+                        os.fsync(file.fileno())
+        except OSError as error:
+            return error
+        return None
 
     def replay(self) -> tuple[Iterable[bytes], bool]:
         payloads, self._payloads = self._payloads, []
@@ -138,6 +166,12 @@ class FileLog:
 
     def _write_blocks(self) -> None:
         writer = self._writer
+        if self._unwritable:  # a failed sync may have dropped what was read, so start again once one works
+            logger.error("the log in %s cannot be written: %s", self._folder, self._unwritable)
+            while self._tidy():
+                time.sleep(RETRY_FULL_DISK_S)
+            self._on_failure(self._unwritable)
+            return
         try:
             while True:
                 try:

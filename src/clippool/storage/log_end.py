@@ -10,9 +10,9 @@ import struct
 from contextlib import suppress
 from pathlib import Path
 
+from clippool.model.files import PAGE_BYTES
 from clippool.storage.folder import either_copy, twice
 
-PAGE_BYTES = 4096  # a whole page is written, so that a bad one need not be read first
 _END = struct.Struct("<QQ")
 _NOTE_BYTES = len(twice(bytes(_END.size)))
 
@@ -40,5 +40,6 @@ class LogEnd:
         self._write(twice(_END.pack(segment, at)))
 
     def _write(self, note: bytes) -> None:
+        """A whole page is written, so that a bad one need not be read first."""
         if os.pwrite(self._descriptor, note.ljust(PAGE_BYTES, b"\0"), 0) < PAGE_BYTES:
             raise OSError("a write to the log was cut short")

@@ -12,7 +12,7 @@ from collections import deque
 from contextlib import suppress
 from pathlib import Path
 
-from clippool.model.files import sync_folder
+from clippool.model.files import sync_folder, why_unwritable
 from clippool.storage import blocks
 from clippool.storage.blocks import SECTOR_BYTES, Contents, Framer, aligned
 from clippool.storage.log_end import LogEnd
@@ -125,13 +125,15 @@ class LogWriter:
                 spare.rename(path_of(self._folder, self.segment))
                 self._filled = written
             self._open(self._format)
-            os.posix_fallocate(self._descriptor, 0, self._size)
+            # On some file systems libc does this with single bytes, which O_DIRECT refuses.
+            with path_of(self._folder, self.segment).open("r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, self._size)
             os.fsync(self._descriptor)
             if self._end:
                 self._end.reserve()
             sync_folder(self._folder)
         except OSError as error:
-            self.full = f"room on its disk: {error.strerror}"
+            self.full = why_unwritable(error)
             return False
         self.full = None
         return True

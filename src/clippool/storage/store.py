@@ -8,6 +8,7 @@ The index is built from verified bytes only, and the manifest tells whether any 
 not in the index was never stored, unless `intact` is false. One thread writes, and any may read.
 """
 
+import errno
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -132,7 +133,7 @@ class SegmentStore:
             if number > last:
                 manifest.lengths[number] = 0
             elif number not in manifest.lengths:
-                self._unlink(number)
+                self._deferred.append(partial(self._unlink, number))
         return manifest
 
     def _load(self, sizes: dict[str, int]) -> Iterator[tuple[Keys, Keys]]:
@@ -153,10 +154,12 @@ class SegmentStore:
                 if size < MARK_BYTES:
                     del lengths[number]
                     continue
-                self.folder.truncate(name, end)  # a killed run may have left records in the page cache alone
-                self._deferred.append(partial(self.folder.write, name, 0, segment.mark(end), sync=False))
+                end = end if whole else size  # a bad page may refuse any change
+                # A killed run may have left records in the page cache alone, so this sync goes first.
+                self._deferred.appendleft(partial(self.folder.truncate, name, end))
                 self._rows[number], self._end = bytearray(table.tobytes()), end
                 if number == self.active and whole:
+                    self._deferred.append(partial(self.folder.write, name, 0, segment.mark(end), sync=False))
                     can_grow = True
                 else:
                     lengths[number] = end
@@ -278,8 +281,13 @@ class SegmentStore:
             self.seal()
         table, data = segment.pack(records, self._end)
         name, end = file_name(self.active), self._end + len(data)
-        self.folder.write(name, self._end, data, sync=True)
-        self.folder.write(name, 0, segment.mark(end), sync=False)
+        try:
+            self.folder.write(name, self._end, data, sync=True)
+            self.folder.write(name, 0, segment.mark(end), sync=False)
+        except OSError as error:
+            if error.errno == errno.EIO:  # a write to part of a page fails if that page cannot be read
+                self._note_rot(self.active)
+            raise
         self._end = end
         self._rows[self.active] += table.tobytes()
         self._widen(self.active, table)
@@ -288,10 +296,15 @@ class SegmentStore:
 
     def seal(self) -> None:
         self._catch_up()
-        number = self.active
-        self.folder.truncate(file_name(number), self._end)  # a failed write may have left more
+        number, length = self.active, self._end
+        try:
+            self.folder.truncate(file_name(number), length)  # a failed write may have left more
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            length = self.folder.sizes().get(file_name(number), length)
         self._write_table(number, self.table(number))
-        self._start_segment(self._manifest.lengths | {number: self._end}, number + 1)
+        self._start_segment(self._manifest.lengths | {number: length}, number + 1)
         del self._rows[number]
 
     def _start_segment(self, lengths: dict[int, int], number: int) -> None:
@@ -312,6 +325,11 @@ class SegmentStore:
         lost = np.array([self.index.discard(key, place) for key, place in entries], bool)
         self._unlink(number)
         return table.compress(lost)
+
+    def free(self, number: int) -> None:
+        """Give back the space of a segment that is to be removed, on a disk too full to record that."""
+        self._note_rot(number)
+        self.folder.truncate(file_name(number), MARK_BYTES)
 
     def _unlink(self, number: int) -> None:
         for kind in ("terms", "table", "data"):
@@ -354,7 +372,9 @@ class SegmentStore:
         self._catch_up()
         self._seal_if_rotten()
         if not self.folder.read(name := file_name(self.active), 0, 1):
-            raise FileNotFoundError(f"{self.folder}/{name}")
+            if not self.folder.sizes().get(name):
+                raise FileNotFoundError(f"{self.folder}/{name}")
+            self._note_rot(self.active)
 
     def mend(self, number: int) -> None:
         """Rewrite the manifest or the segment's table, if either is corrupt."""

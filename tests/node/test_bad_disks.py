@@ -1,0 +1,73 @@
+"""A node's own files and its ledger member, on disks that rot, lag or hang."""
+
+import asyncio
+import os
+import types
+
+import msgspec
+import pytest
+
+from clippool.ledger.admin import Leader, LedgerAdmin
+from clippool.model.cluster import Node
+from clippool.model.errors import Unavailable
+from clippool.node import backup
+from clippool.node.folder import DataFolder
+
+NODES = [
+    Node(name=f"n{at}", host="127.0.0.1", port=7000 + 16 * at, reducers=1, ledger=True) for at in range(3)
+]
+
+
+def known_in(path):
+    settings = types.SimpleNamespace(id="c1", founded=True)
+    config = types.SimpleNamespace(data_dir=lambda _: path, settings=settings, nodes=NODES)
+    os.close((folder := DataFolder(config, "n0")).lock_fd)
+    return folder
+
+
+def test_no_flipped_bit_in_known_json_is_believed(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    fresh = known_in(tmp_path).known
+    (folder := known_in(tmp_path)).remember(nodes=NODES[:2], etcd=(3, 5, 1))
+    stored = (path := tmp_path / "known.json").read_bytes()
+    assert known_in(tmp_path).known == folder.known
+    for at in range(len(stored)):
+        path.write_bytes(stored[:at] + bytes([stored[at] ^ 1 << at % 2]) + stored[at + 1 :])
+        assert known_in(tmp_path).known in (fresh, folder.known)
+    path.write_bytes(msgspec.json.encode(folder.known))  # as earlier releases wrote it
+    assert known_in(tmp_path).known == folder.known
+
+
+def test_a_change_of_leader_waits_for_the_new_terms_first_entry():
+    async def call(_):
+        pass
+
+    async def leader():
+        status = types.SimpleNamespace(
+            raftTerm=next(terms), raftIndex=1, header=types.SimpleNamespace(member_id=1)
+        )
+        return Leader(types.SimpleNamespace(call=call), status, [status])
+
+    terms = iter([2, 2, 2, 2, 3])
+    asyncio.run(LedgerAdmin.change_leader(types.SimpleNamespace(leader=leader, read=call)))
+    assert not list(terms)
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_restore_puts_what_skips_the_register_on_a_quorum(returns, monkeypatch):
+    async def call(node, request, _):
+        tries.append(node.name)
+        if node.name != "n0" and not (returns and len(tries) > 4):
+            raise Unavailable("no answer")
+        return ["mended"] * len(request.jobs)
+
+    monkeypatch.setattr(backup, "RESTART_TIMEOUT_S", 30 if returns else 0)
+    monkeypatch.setattr(backup, "RESTART_POLL_S", 0)
+    tries, operator = [], types.SimpleNamespace(link=types.SimpleNamespace(call=call))
+    homes, jobs = {node.name: (node, 0) for node in NODES}, [types.SimpleNamespace(packed=None)]
+    restoring = backup._restore_to(operator, homes, 2, jobs, {"n1", "n2"})
+    if returns:
+        assert asyncio.run(restoring) == ["mended"] and tries[-1] != "n0"
+    else:
+        with pytest.raises(Unavailable):
+            asyncio.run(restoring)

@@ -1,0 +1,71 @@
+"""One disk that is full or lost needs no operator, also after a power cut or in a move."""
+
+import asyncio
+
+import pytest
+
+from clippool.model.spec import key_of
+from tests.reducer.staging import finish, report, run, submit
+from tests.reducer.test_rejoin import JOBS, needing_an_operator, with_closed_jobs
+from tests.seeded.fakes import Disk
+
+
+def test_the_others_go_on_after_a_power_cut_though_one_disk_is_full():
+    async def scenario(world):
+        await with_closed_jobs(world)
+        await submit(world, "open")
+        assert await report(world, "open", 0) == []
+        for machine in world.machines.values():
+            world.shut_down(machine)
+        world.machines["n0"].troubles["full"] = 1
+        for machine in world.machines.values():
+            world.boot(machine)
+        await asyncio.sleep(5)
+        assert world.waiting() == {"n0/0": "room on its disk"}
+        assert await report(world, "open", 1) == [] and await finish(world, "later")
+        assert (await world.call(lambda reducer: reducer.jobs.wait("open", 1), "n1/0")).job.status == "final"
+
+    run(scenario)
+
+
+async def cut_power_in_a_move(world, wiped):
+    """n3 leaves. Returns the reducer that had taken one of its slots, and not yet voted in it."""
+
+    def unsettled():
+        return [slot for one in world.map.placements for slot in one.slots if not slot.settled]
+
+    for job_id in JOBS:
+        await submit(world, job_id)
+        assert await report(world, job_id, 0) == []
+    world.change_node("n3", draining=True)
+    while not unsettled():
+        await asyncio.sleep(0.0001)
+    newcomer = unsettled()[0].reducer.removesuffix("/0")
+    other = min({"n0", "n1", "n2"} - {newcomer})
+    for machine in world.machines.values():
+        world.shut_down(machine)
+    for node in {"newcomer": [newcomer], "another": [other], "both": [newcomer, other]}[wiped]:
+        world.machines[node].disks = {f"{node}/0": Disk()}
+    for machine in world.machines.values():
+        world.boot(machine)
+    await asyncio.sleep(15)
+
+
+@pytest.mark.parametrize("wiped", ["newcomer", "another"])
+def test_one_wiped_disk_in_a_move_needs_no_operator(wiped):
+    async def scenario(world):
+        await cut_power_in_a_move(world, wiped)
+        assert not world.waiting()
+        for key in map(key_of, JOBS):
+            states = await world.call(lambda one, key=key: one.jobs.look(key, "count"), "n1/0")
+            assert [state.count for state in states] == [1, 1]
+
+    run(scenario, nodes=4)
+
+
+def test_a_wiped_newcomer_cannot_say_that_it_never_voted():
+    async def scenario(world):
+        await cut_power_in_a_move(world, "both")
+        assert needing_an_operator(world)
+
+    run(scenario, nodes=4)
