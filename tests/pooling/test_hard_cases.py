@@ -9,6 +9,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from clippool import pool
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, difference, holds, stop
 
@@ -89,7 +90,7 @@ def a_suite_dealt_at_random_to_its_own_workers(rng):
 def groups_of_one_shard(rng):
     ids = np.arange(rng.choice([10, 40, 200]))
     group = np.minimum(ids, len(ids) // rng.choice([1, 2]))
-    run = Run.of_passes(rng, rng.beta(2, 2, len(ids)), 200, ids % 7)
+    run = Run.of_passes(rng, rng.beta(2, 2, len(ids)), 50, ids % 7)
     return run.pool(group=group, equal_groups=bool(rng.integers(2))).interval, 0.5
 
 
@@ -176,6 +177,20 @@ def a_look_with_one_shard_of_each_small_group(rng):
     fields = {"rollouts_per_shard": 500, "equal_groups": True, "own_scores": bool(rng.integers(2))}
     result = run.pool(group=group, stop=Goal(rng.choice([0.03, 0.06])), **fields)
     return result.interval, np.mean(np.bincount(group, run.x) / np.bincount(group))
+
+
+@case
+def a_tenth_of_the_workers_lying_on_some_shards(rng):
+    x, worker = rng.standard_normal(2000), rng.integers(600, size=2000)
+    x += rng.uniform(5, 9) * (worker < 60) * (rng.random(2000) < rng.uniform(0.25, 0.5))
+    return pool(x, 1.0, 20, workers=worker).interval, 0
+
+
+@case
+def a_lie_in_a_metric_that_tests_no_worker(rng):
+    worker, cost = rng.integers(rng.choice([4, 12, 40]), size=400), rng.normal(2, 0.3, 400)
+    x = {"score": rng.standard_normal(400), "cost": np.where(worker == 0, rng.choice([10, 1000]), cost)}
+    return pool(x, 1.0, 20, workers=worker).metrics["cost"].interval, 2
 
 
 @pytest.mark.parametrize("draw", CASES)

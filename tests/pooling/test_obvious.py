@@ -63,9 +63,18 @@ class Obvious:
     def nearest(self, own):
         return min(self.d[shard] for shard in own)
 
+    def gather(self, level):
+        voters = [own for own in self.workers.values() if len(own) > 1 and self.nearest(own) <= self.typical]
+        far = [sum(self.believable[shard] > level for shard in own) for own in voters]
+        some, again, fleet = sum(one > 0 for one in far), sum(one > 1 for one in far), len(self.workers)
+        return 0 < some <= 5 * again and some**2 <= fleet * min(again / 2.5, again**2 / 10)
+
     def vouched(self):
         if self.workers_vote:
-            return top(self.votes, 3 + self.liars // 2)
+            gathered = [
+                level * self.typical / 2.5 for level in (30, 300) if self.gather(level * self.typical)
+            ]
+            return min([top(self.votes, 3 + self.liars // 2), *gathered])
         third, common = top(self.believable, 3), 3 * top(self.believable, 3 + self.k // 100)
         explained = [min(d, 4 * error) for d, error in zip(self.believable, self.error, strict=True)]
         return third if third <= common else max(common, top(explained, 3))

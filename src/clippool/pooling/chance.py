@@ -11,6 +11,7 @@ from clippool.pooling.reports import TINY, WITNESSES, Floats, count, most, total
 from clippool.pooling.survey import HERE
 
 Z_975 = 1.959963984540054
+SUITE_ROLLOUTS = 100  # a group planned as one shard of so many is a whole suite, whose claim covers its tasks
 UNSEEN_ROLLOUTS = 2.0  # where shards tie: 0 passes in 600 is not certainty
 
 
@@ -89,6 +90,9 @@ class Chance:
         planned, means, unknown = mean.planned / groups.total(mean.planned), mean.of_group, 1 - mean.known
         if groups.several:
             own_freedom, is_single = freedom, (shards < 1.01) & (mean.known > 0)
+            if count(is_single) and not survey.settings.is_look:
+                is_suite = (groups.planned == 1) & (groups.max(survey.reports.n) >= SUITE_ROLLOUTS)
+                is_single &= ~is_suite | (claimed == 0)
             if count(is_single) and not self.is_fixed:
                 seen, own_freedom = _with_borrowed_spread(mean, is_single, shards, seen, claimed)
             square = np.square(planned * mean.known / max(groups.total(planned * mean.known), TINY))
@@ -118,7 +122,7 @@ def _with_borrowed_spread(
     Several such groups are read as one. One or two are taken to scatter as the other groups' shards do.
     """
     means, singles = mean.of_group, count(is_single)
-    degrees = (shards - 1) * (~is_single & (mean.known > 0))
+    degrees = (shards - 1) * (shards >= 1.01) * (mean.known > 0)
     if singles >= WITNESSES or total(degrees) < 1:
         own = np.square(means - total(means * is_single) / singles) * singles / max(singles - 1, 1)
         usual, freedom = total(own * is_single) / singles, singles - 1.0

@@ -79,6 +79,7 @@ def pool_counted(
     own_scores: bool = False,
     equal_groups: bool = False,
     judged: Collection[str] = (),
+    is_look: bool = False,
     conflicting: ShardSet = _NONE,
     on_interval: OnInterval | None = None,
 ) -> Result:
@@ -94,7 +95,7 @@ def pool_counted(
     plan = Plan(
         total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups)
+    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look)
     return pool_planned(
         shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting, on_interval
     )

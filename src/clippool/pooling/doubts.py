@@ -18,6 +18,7 @@ STANDS_OUT = 7.0  # times the median worker's distance from the median worker
 VAST_ERROR = 100.0  # times a report's distance: no wild rollout explains that
 FAR = 3.0  # typical distances
 GATHERED = 3.0  # times the pairs of far reports that chance gives to one worker
+BY_CHANCE, MAX_RUN = 0.05, 32  # honest jobs with a worker in doubt, and the most reports that tell
 LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
 
 
@@ -35,6 +36,8 @@ def interval_of(fit: Fit) -> Interval:
     if fit.judge.survey.is_tested:
         _if_workers_differ(interval)
         (_if_far_reports_gather if fit.judge.survey.workers_vote else _if_far_set_lies)(interval)
+    else:
+        _if_untested_workers_are_broken(interval)
     return interval
 
 
@@ -183,16 +186,36 @@ def _if_far_reports_gather(interval: Interval) -> None:
     Hard tasks scatter. Far reports that share a worker much more often than by chance may all be lies.
     """
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
-    if survey.distances[-WITNESSES] <= (level := FENCE * survey.typical[HERE]):
+    for least in (one * survey.typical[HERE] for one in (FENCE, FAR, NEAR)):
+        if survey.distances[-WITNESSES] <= least:
+            continue
+        level = max(least, survey.distances[-1 - int(LYING_SHARE * reports.count)])
+        far = (survey.distance > level) & (fit.kept > 0)
+        if reports.groups.several:  # a far group accounts for them, unless it is one worker's word
+            far &= interval.alone | (
+                survey.distance > FAR_MEDIANS * reports.groups.each(fit.judge.medians(HERE))
+            )
+        own, sent = reports.worker_sum(far), reports.sent
+        pairs, share = total(own * (own - 1)), total(own) / reports.count
+        if pairs > GATHERED * share * share * total(sent * (sent - 1)) + 2 * WITNESSES:
+            interval.consider("workers_counted", far, 0.0)
+        if level > least:
+            break
+
+
+def _if_untested_workers_are_broken(interval: Interval) -> None:
+    """In a metric that tests no worker, one that stands far apart may be a slow machine, or may be wrong."""
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    if reports.senders < WITNESSES or reports.most_sent == 1:
         return
-    level = max(level, survey.distances[-1 - int(LYING_SHARE * reports.count)])
-    far = (survey.distance > level) & (fit.kept > 0)
-    if reports.groups.several:  # a far group accounts for them, unless it is one worker's word
-        far &= interval.alone | (survey.distance > FAR_MEDIANS * reports.groups.each(fit.judge.medians(HERE)))
-    own, sent = reports.worker_sum(far), reports.sent
-    pairs, share = total(own * (own - 1)), total(own) / reports.count
-    if pairs > GATHERED * share * share * total(sent * (sent - 1)) + 2 * WITNESSES:
-        interval.consider("workers_counted", far, 0.0)
+    is_far = survey.distance > STANDS_OUT * survey.distances[reports.count // 2] + survey.noise[HERE]
+    if reports.groups.several:
+        is_far &= survey.distance > FAR_MEDIANS * reports.groups.each(fit.judge.medians(HERE))
+    # A worker is in doubt if all its reports are far, and chance would give no worker so many.
+    sent, share = reports.sent, count(is_far) / reports.count
+    by_chance = reports.senders * np.cumprod(np.full(MAX_RUN, share))
+    is_apart = (reports.worker_sum(is_far) == sent) & (by_chance.take(sent - 1, mode="clip") < BY_CHANCE)
+    interval.consider("workers_counted", reports.each(is_apart) & (fit.kept > 0), 0.0)
 
 
 def _if_far_set_lies(interval: Interval) -> None:

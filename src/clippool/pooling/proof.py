@@ -49,10 +49,11 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
         return [None] * 3, [None] * 3
     at = (survey.claim > limits[STRICT]).nonzero()[0]
     x, n, claim, worker = reports.x[at], reports.n[at], survey.claim[at], reports.worker[at]
+    luck = LUCK.take(np.minimum(n, 4).astype(int))
     # A score that is nearly at an end of its scale may have a spread as tiny as its distance from there.
     errors = np.abs([x - end for end in reports.scale_ends]) * np.sqrt(reports.precision[at])
-    is_odd = ((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n))).all(axis=0)
-    excess = is_odd * claim / LUCK.take(np.minimum(n, 4).astype(int))
+    is_odd = ((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n * luck))).all(axis=0)
+    excess = is_odd * claim / luck
     claims_made = reports.worker_sum(survey.has_claim | is_single)
 
     def among(limit: float, opposite: float) -> tuple[Mask, int, int, int]:

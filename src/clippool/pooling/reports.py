@@ -38,6 +38,7 @@ class Settings(Struct, frozen=True):
     assignment: Assignment = "unknown"
     own_scores: bool = False
     equal_groups: bool = False
+    is_look: bool = False  # the plan is a sample of a job's, whose groups have more shards
 
 
 class Workers:

@@ -14,6 +14,7 @@ from clippool.pooling.reports import HUGE, WITNESSES, Floats, count, most
 from clippool.pooling.survey import SIDES, STRICT, Survey, fade, largest, ordered
 
 NEAR, LONE, FENCE = 1.55, 2.5, 7.0  # in typical distances
+GATHERING = 30.0, 300.0  # in typical distances: past these, votes must scatter to count
 VOTES = 2.5  # the fence, in vouched distances
 FENCE_END, TRUST_END = 2.0, 1.3
 CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
@@ -63,10 +64,30 @@ class Judge:
         """A change can take two workers' votes away, but can raise only that of the new report's sender."""
         return largest(self.votes[side], rank + (0, -1, 2)[side]) + side * self.survey.drift
 
+    def _gather(self, level: float, side: int) -> bool:
+        """Whether the votes past so many typical distances come from a few workers that keep sending such.
+
+        That is a fault that comes and goes, such as a wrong unit. Rare tasks seldom meet one worker twice.
+        """
+        survey, found = self.survey, []
+        for way in (side, -side):  # the most voters that a neighbour can have, and the fewest that repeat
+            is_far = self.believable(way) + way * survey.drift > level * survey.typical[-way]
+            has_vote = self._nearest_of_several <= survey.typical[way] + way * survey.drift
+            found.append(self.reports.worker_sum(is_far) * has_vote)
+        voters, again = count(found[0]) + side, count(found[1] > 1) - side
+        fleet = self.reports.senders - side
+        voters = max(voters, 1)
+        chance = voters * voters / (2 * fleet)  # that many repeat in an honest job
+        return again >= max(voters / 5, 5 * chance, math.sqrt(20 * chance))
+
     def _vouched(self, side: int) -> float:
         survey = self.survey
         if survey.workers_vote:  # some liars get a vote by luck, so the more there are, the more it takes
-            return self._vote(WITNESSES + self.liars[side] // 2, side)
+            vouched = self._vote(WITNESSES + self.liars[side] // 2, side)
+            for level in GATHERING:
+                if VOTES * vouched > level * survey.typical[side] and self._gather(level, side):
+                    return level * survey.typical[side] / VOTES
+            return vouched
 
         def at(ascending: Floats, rank: int) -> float:
             return largest(ascending, rank - side) + side * survey.drift

@@ -87,7 +87,7 @@ class Look:
         group = arguments["group"] if spec.groups else np.zeros(spec.shards, np.int64)
         self._group, self._planned = group[shards], (planned := np.bincount(group))
         self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards
-        arguments.update(total_shards=len(shards), group=self._group)
+        arguments.update(total_shards=len(shards), group=self._group, is_look=len(shards) < spec.shards)
         self.pooled, self._side_of = pool_sides(*self.scores, name_of, arguments)
 
     @property

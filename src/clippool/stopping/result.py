@@ -40,8 +40,9 @@ def with_baseline(spec: Spec, baseline: Job, scores: Scores) -> Spec:
 
 
 def earlier_results(spec: Spec, old: Job) -> int:
-    """How many answers were seen before this `from_job`. One counts if `shards` or `stop` then changed."""
+    """How many answers were seen before this `from_job`. One counts if its reports or goal then changed."""
     ends_elsewhere = spec.shards != old.spec.shards or bool(differences(spec, old.spec, ("stop",)))
+    ends_elsewhere |= bool(spec.stop and (spec.without_workers or spec.without_shards))
     return old.spec.earlier_results + (old.status == "final" and ends_elsewhere)
 
 
