@@ -16,12 +16,13 @@ from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
-from clippool.pooling import arguments_of
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of
 from clippool.pooling.pairs import MIN_PAIRS, Paired, Pairs
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import unmet_share, widened
 
 Z_975 = 1.96
+NO_FINDING = "no clear difference"
 MAX_CHANGED, PRINTED_CHANGES = 20, 5
 
 Reports = Sequence[CountedReport]
@@ -43,7 +44,7 @@ class Difference(msgspec.Struct, frozen=True, kw_only=True):
 
     def finding(self, b: str) -> str:
         low, high = self.interval
-        return f"{b} is higher" if low > 0 else f"{b} is lower" if high < 0 else "no clear difference"
+        return f"{b} is higher" if low > 0 else f"{b} is lower" if high < 0 else NO_FINDING
 
     def __str__(self) -> str:
         return f"{self.difference:+.4g} (95% interval {self.interval[0]:.4g} to {self.interval[1]:.4g})"
@@ -184,6 +185,11 @@ def _after_looks(found: Difference, a: Job, b: Job, unmet: float) -> Difference:
                 "stderr": stop.stderr,
                 "interval": (low, high),
             }
+            if found.paired and _final(job).estimator_version != ESTIMATOR_VERSION:
+                # An earlier estimator lacked some readings, so its verdict stands only if ours agrees.
+                ours = found.interval
+                if replace(found, interval=(low, high)).finding("") not in (found.finding(""), NO_FINDING):
+                    figures["interval"] = min(low, ours[0]), max(high, ours[1])
             if not found.paired:
                 found = replace(found, paired=True, pairs=len(_final(job).counted), widened={})
             return replace(found, **figures)
