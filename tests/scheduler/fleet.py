@@ -146,7 +146,7 @@ class Fleet:
         records, parked, self._parked = self.scheduler.standings.records(), self._parked, set()
         self.scheduler = TaskScheduler("t", "secret", self.random, self.now)
         self.scheduler.standings.restore(records)
-        self.scheduler.set_verdicts(self.verdicts, self.now)
+        self.scheduler.set_verdicts(self.verdicts.values(), self.now)
         for job in self.jobs.values():
             if job.closed_at is not None:
                 self.scheduler.close(job.id)

@@ -116,6 +116,6 @@ def test_none_reruns_a_banned_workers_shard_only_once_it_has_had_time_to_stop():
     )
     fleet.submit(shards=2, redundancy="none")
     ban = {"0": Verdict(worker="0", kind="banned", reason="")}
-    fleet.at(5, lambda: fleet.scheduler.set_verdicts(ban, fleet.now))
+    fleet.at(5, lambda: fleet.scheduler.set_verdicts(ban.values(), fleet.now))
     fleet.run()
     assert max(starts.values()) > 5 + 3  # a heartbeat, and the time that a function has to stop

@@ -136,7 +136,7 @@ def test_a_ban_has_open_jobs_redone_and_gives_no_probation():
     wave = small(jobs=5).start()
     wave.fleet.run(until=20)
     assert 7 in counted_workers(wave)
-    wave.fleet.scheduler.set_verdicts({"7": Verdict(worker="7", kind="banned", reason="")}, wave.fleet.now)
+    wave.fleet.scheduler.set_verdicts([Verdict(worker="7", kind="banned", reason="")], wave.fleet.now)
     wave.fleet.run()
     assert 7 not in counted_workers(wave) and not wave.fleet.trials
 

@@ -199,11 +199,16 @@ class AsyncClient(AsyncClosesOnExit):
 
     async def ban(self, worker: str) -> None:
         """Give this worker no more shards, and have others redo its reports in open jobs."""
-        body_of(await self.call("POST", "/v1/workers/ban", to_json({"worker": worker})))
+        await self._rule("ban", worker)
 
     async def clear(self, worker: str) -> None:
         """Lift a worker's ban or conviction."""
-        body_of(await self.call("POST", "/v1/workers/clear", to_json({"worker": worker})))
+        await self._rule("clear", worker)
+
+    async def _rule(self, verb: str, worker: str) -> None:
+        """The nonce keeps a try that was held up on some node from undoing a later call."""
+        call = _call("POST", f"/v1/workers/{verb}", to_json({"worker": worker}), uuid.uuid4().hex)
+        body_of(await self._ask(Request(call, self._deadline(None))))
 
     def reporter(
         self,

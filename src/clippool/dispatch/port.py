@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
+from clippool.dispatch.verdicts import Verdicts
 from clippool.model.note import Note
 from clippool.model.report import Refusal
 from clippool.model.rows import Rows
@@ -63,6 +64,7 @@ class SchedulingPort(Protocol):
     """The reducers' side."""
 
     name: str
+    verdicts: Verdicts
 
     def listen(self, listener: Listener) -> None: ...
 

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.dispatch.port import Listener, OpenJob, SoFar
+from clippool.dispatch.verdicts import Verdicts
 from clippool.ledger.store import PAST_ALL, Txn
 from clippool.model import limits
 from clippool.model.errors import Conflict, Unavailable
@@ -22,11 +23,11 @@ from clippool.protocol.messages import Reconcile
 from clippool.protocol.outcome import redone
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Search
+from clippool.protocol.verdicts import kept_out
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 
 STORE_PREFIX = "scheduling/"
-OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 MAX_ANNOUNCED_JOBS = 200  # in one call
 MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
@@ -51,6 +52,7 @@ class _Audience:
 class ScheduledJobs:
     def __init__(self, reducer: Reducer) -> None:
         self.name, self._reducer, self._peers, self._jobs = reducer.name, reducer, reducer.peers, reducer.jobs
+        self.verdicts = Verdicts(reducer)
         self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
         self._audiences: dict[str, _Audience] = defaultdict(_Audience)
         self._candidates: list[str] = []
@@ -193,8 +195,7 @@ class ScheduledJobs:
         rows = reports.array[np.logical_and.reduce(seen)[reports.array["shard"]]]
         workers = list(map(reports.names.__getitem__, rows["worker"].tolist()))
         redos = answer[0].redos
-        without = [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]
-        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, without, rows)
+        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, kept_out(redos), rows)
 
     async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
         metrics = (await self._jobs.find(job)).spec.metric_names
@@ -222,11 +223,11 @@ class ScheduledJobs:
         found = await self._jobs.find(job)
         if isinstance(found, Entry) and found.stored.format < 3:  # older nodes would drop the counts
             note = replace(note, rollouts_run={})
-        if await self._jobs.note(key_of(job), note):
+        if await self._jobs.note(key_of(job), note, note.generation):
             raise Conflict(f"job {job} is closed")
 
     async def redo(self, job: str, workers: Sequence[str], request: str) -> None:
-        await self._jobs.redo(job, [], workers, OWN_REDO + request)
+        await self._jobs.redo(job, [], workers, request)
 
     async def closed_jobs_counting(self, workers: Sequence[str], since_ms: int) -> dict[str, list[str]]:
         found = {}

@@ -15,6 +15,7 @@ from clippool.model.fleet import WorkerStatus
 from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import key_of
+from clippool.protocol.verdicts import redo_request
 from clippool.scheduler import tickets
 from clippool.scheduler.fleet import Eligibility
 from clippool.scheduler.job import TaskJob
@@ -170,7 +171,7 @@ class Schedulers:
             for job, step in scheduler.steps(now):
                 self._port.spawn(self._take_step(task, job, step))
             while scheduler.standings.to_store:
-                self._verdicts.change_soon(*scheduler.standings.to_store.popitem())
+                self._verdicts.find(*scheduler.standings.to_store.popitem(), task.name)
 
     async def _tick(self) -> None:
         while busy := [task for task in self._tasks.values() if not task.scheduler.is_idle]:
@@ -203,10 +204,13 @@ class Schedulers:
                     job.keep_out(seen.without)
                     scheduler.read(job, seen.generation, seen.shards, seen.workers, port.now(), seen.rows)
                 elif isinstance(step, RedoWorkers):
-                    await port.redo(job.id, step.workers, f"{self._random.getrandbits(64):x}")
+                    await port.redo(
+                        job.id, step.workers, redo_request(job.generation, is_verdict=step.is_verdict)
+                    )
                     scheduler.done(job, port.now())
                 else:
-                    await port.note(job.id, Note(map_ended=True) if isinstance(step, EndMap) else step)
+                    ended = Note(map_ended=True, generation=job.generation)
+                    await port.note(job.id, ended if isinstance(step, EndMap) else step)
                     scheduler.done(job, port.now())
         except Unavailable:
             scheduler.failed(job, step, port.now())
@@ -229,7 +233,6 @@ class Schedulers:
     async def _restore(self, task: _Task) -> None:
         while self._tasks.get(task.name) is task:
             with suppress(Unavailable):
-                await self._verdicts.refresh()
                 for records in (await self._port.stored(_records_key(task))).values():
                     task.scheduler.standings.restore(records)
                 task.records_at = self._port.now() + RECORDS_EVERY_S
@@ -252,8 +255,6 @@ class Schedulers:
                     self._store_records(task, now)
                 if now - task.busy_at > RETIRE_AFTER_S and not task.scheduler.jobs:
                     self._retire(task)
-            if self._tasks:
-                self._verdicts.refresh_soon()
             for name, since in list(self._away_since.items()):
                 if self._port.scheduler_of(name) == self._port.name:
                     del self._away_since[name]

@@ -1,6 +1,7 @@
 """Calls from workers and about them, as JSON. Any reducer takes one, for the task's scheduler."""
 
 import asyncio
+import hashlib
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import zip_longest
@@ -13,7 +14,6 @@ from msgspec.structs import replace
 
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.schedulers import Schedulers
-from clippool.dispatch.verdicts import Verdicts
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailable
 from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
@@ -64,6 +64,8 @@ class _Statuses(_Message):
 
 
 class _Changed(_Message):
+    """A ban or a clear, as releases before 0.6.0 tell and hear of one."""
+
     worker: str
     verdict: Verdict | None
 
@@ -104,8 +106,9 @@ class Scheduling:
 
     def __init__(self, port: SchedulingPort, secret: str, random: Random | None = None) -> None:
         self._port = port
-        self._verdicts = Verdicts(port)
-        self._schedulers = Schedulers(port, secret, self._verdicts, random or Random())
+        self._verdicts = port.verdicts
+        self._random = random or Random()
+        self._schedulers = Schedulers(port, secret, self._verdicts, self._random)
         self._queues: dict[str, list[_QueuedTell]] = {}  # by reducer
         self._queued_bytes = 0
         port.listen(self)
@@ -157,7 +160,7 @@ class Scheduling:
         if isinstance(message, _Fleet):
             return encode(self._schedulers.fleet(message.task, message.version, message.job))
         if isinstance(message, _Changed):
-            self._verdicts.learn(message.worker, message.verdict)
+            await self._verdicts.refresh(is_fresh=True)
             return b""
         return encode(self._schedulers.statuses())
 
@@ -257,11 +260,12 @@ class Scheduling:
             one for body in answers if body for one in msgspec.json.decode(body, type=list[WorkerStatus])
         ]
         verdicts, closed_jobs, is_partial = (
-            self._verdicts.all,
+            {one.worker: one for one in reversed(self._verdicts.all)},
             {},
             None in answers or not (answers and is_fresh),
         )
-        for name in verdicts.keys() - {worker.name for worker in workers}:
+        shown = {worker.name for worker in workers if worker.reason}
+        for name in verdicts.keys() - shown:
             verdict = verdicts[name]
             workers.append(
                 WorkerStatus(name=name, task=verdict.task, standing=verdict.kind, reason=verdict.reason)
@@ -276,18 +280,21 @@ class Scheduling:
         workers.sort(key=lambda worker: (worker.task or "", worker.name))
         return to_json(WorkerList(workers, is_partial))
 
-    async def ban(self, body: bytes) -> bytes:
+    async def ban(self, body: bytes, nonce: str = "") -> bytes:
         worker, at_ms = from_json(body, WorkerChoice).worker, int(self._port.wall_s() * 1000)
-        return await self._change(
-            worker, Verdict(worker=worker, kind="banned", reason="by an operator", at_ms=at_ms)
-        )
+        verdict = Verdict(worker=worker, kind="banned", reason="by an operator", at_ms=at_ms)
+        return await self._change(worker, verdict, nonce)
 
-    async def clear(self, body: bytes) -> bytes:
-        return await self._change(from_json(body, WorkerChoice).worker, None)
+    async def clear(self, body: bytes, nonce: str = "") -> bytes:
+        return await self._change(from_json(body, WorkerChoice).worker, None, nonce)
 
-    async def _change(self, worker: str, verdict: Verdict | None) -> bytes:
-        await self._verdicts.change(worker, verdict)
-        await self._ask_all(_Changed(worker, verdict))
+    async def _change(self, worker: str, verdict: Verdict | None, nonce: str) -> bytes:
+        """All tries of one call have the same nonce, and only the first is carried out."""
+        call = ascii((worker, bool(verdict), nonce or self._random.getrandbits(128))).encode()
+        ruling = await self._verdicts.rule(worker, verdict, hashlib.sha256(call).hexdigest()[:32].encode())
+        if self._verdicts.has_older_peers:
+            await self._ask_all(_Changed(worker, ruling.verdict))
+        await self._verdicts.spread(ruling)
         return b"{}"
 
 

@@ -1,97 +1,192 @@
-"""This process's copy of the stored convictions and bans."""
+"""Keeps this reducer's rulings on workers current, and has its open jobs obey them.
+
+The ledger stores rulings, and each reducer reads them before it votes. Reducers also pass them to each other,
+so they spread while the ledger is down.
+"""
 
 import asyncio
 import logging
-import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 import msgspec
 
-from clippool.dispatch.port import SchedulingPort
+from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
-from clippool.model.fleet import Verdict
+from clippool.model.fleet import Ruling, Subject, Verdict
+from clippool.protocol.timing import RETRY_S
+from clippool.protocol.values import Decision, Entry
+from clippool.protocol.verdicts import voiding_note
+from clippool.reducer.process import Reducer
 
-PREFIX = "verdicts/"
-CLEARED_PREFIX = "cleared/"  # when a worker was last cleared, so that no restore undoes it
 REFRESH_S = 1.0
-STALE_S = 3.0  # a read of the store may lack a change for this long
+MAX_READS_PER_S = 6  # of all reducers together
+OBEY_S = 2.0  # how long a reducer may take to redo its open jobs
 
 logger = logging.getLogger(__name__)
 
 
+class _Exchange(msgspec.Struct):
+    """Answered with the receiver's rulings, unless they match `digest`."""
+
+    digest: bytes
+    rulings: list[Ruling] = []
+    must_obey: bool = False  # answer only once no open job here can close against them
+
+
 class Verdicts:
-    def __init__(self, port: SchedulingPort) -> None:
-        self.all: dict[str, Verdict] = {}
+    def __init__(self, reducer: Reducer) -> None:
         self.on_change: Callable[[], None] = lambda: None
-        self._port = port
-        self._changes: dict[str, tuple[Verdict | None, float]] = {}  # and until when each outranks the store
-        self._refresh_at = -math.inf
+        self._reducer, self._peers, self._store = reducer, reducer.peers, reducer.ports.store
+        self._rulings, self._now = reducer.replica.rulings, reducer.ports.clock.now
+        self._applied = b""  # the digest of the rulings that jobs and schedulers were last told of
+        reducer.before_voting.append(self._start)
+        reducer.driver.on_decided.append(self._on_decided)
+        self._peers.handle_extension("verdicts", self._on_exchange)
 
-    def learn(self, worker: str, verdict: Verdict | None, for_s: float = STALE_S) -> None:
-        self._changes[worker] = verdict, self._port.now() + for_s
-        self._update(dict(self.all))
+    @property
+    def all(self) -> list[Verdict]:
+        return self._rulings.verdicts
 
-    def _update(self, verdicts: dict[str, Verdict]) -> None:
-        for worker, (verdict, _) in self._changes.items():
-            if verdict:
-                verdicts[worker] = verdict
-            else:
-                verdicts.pop(worker, None)
-        if verdicts != self.all:
-            self.all = verdicts
+    @property
+    def has_older_peers(self) -> bool:
+        return self._reducer.maps.current.known_format < 4
+
+    def _wall_ms(self) -> int:
+        return self._reducer.ports.clock.wall_ns() // 10**6
+
+    # Learning
+
+    async def _start(self) -> None:
+        while True:
+            with suppress(Unavailable):
+                await self.refresh(is_fresh=True)
+                break
+            await asyncio.sleep(10 * RETRY_S)
+        self._reducer.tasks.spawn(self._follow_ledger())
+        self._reducer.tasks.every(REFRESH_S, self._gossip)
+
+    async def refresh(self, *, is_fresh: bool = False) -> dict[Subject, Ruling]:
+        """Returns the stored rulings."""
+        if is_fresh:
+            await self._store.read([])  # no scan is older than this
+        stored = await read_rulings(self._store)
+        self._learn(stored.values())
+        return stored
+
+    async def _follow_ledger(self) -> None:
+        """It may lack a finding whose scheduler died, or have been put back to an older state."""
+        while True:
+            await asyncio.sleep(max(REFRESH_S, len(self._peers.everyone) / MAX_READS_PER_S))
+            with suppress(Unavailable):
+                stored = await self.refresh()
+                for ruling in list(self._rulings.latest.values()):
+                    if ruling.outranks(stored.get(ruling.subject)):
+                        await self._save(ruling)
+
+    async def _save(self, ruling: Ruling) -> None:
+        await change_ruling(self._store, ruling.subject, lambda old: ruling if ruling.outranks(old) else None)
+
+    async def _gossip(self) -> None:
+        self._learn([])  # a promise may have brought some
+        others = [name for name in self._peers.everyone if self._peers.is_live(name)]
+        if self._rulings.digest and others:
+            other = self._reducer.ports.random.choice(others)
+            if await self._exchange(other, _Exchange(self._rulings.digest)) is not None:
+                await self._exchange(other, _Exchange(self._rulings.digest, [*self._rulings.latest.values()]))
+
+    async def _exchange(self, reducer: str, message: _Exchange) -> list[Ruling] | None:
+        body = msgspec.msgpack.encode(message)
+        answer = await self._peers.call_extension(reducer, "verdicts", body, OBEY_S + REFRESH_S)
+        theirs: list[Ruling] | None = msgspec.msgpack.decode(answer, type=list[Ruling] | None)
+        self._learn(theirs or [])
+        return theirs
+
+    async def _on_exchange(self, body: bytes) -> bytes:
+        message = msgspec.msgpack.decode(body, type=_Exchange)
+        self._learn(message.rulings)
+        if message.must_obey:
+            await self._obey()
+        is_same = message.digest == self._rulings.digest
+        return msgspec.msgpack.encode(None if is_same else list(self._rulings.latest.values()))
+
+    def _learn(self, rulings: Iterable[Ruling]) -> None:
+        self._rulings.merge(rulings)
+        if self._applied != self._rulings.digest:
+            self._applied = self._rulings.digest
+            self._enforce(list(self._reducer.state.jobs))
             self.on_change()
 
-    async def refresh(self) -> None:
-        asked_at = self._port.now()
-        stored = await self._port.stored(PREFIX)
-        self._changes = {worker: change for worker, change in self._changes.items() if change[1] > asked_at}
-        verdicts = {}
-        for key, value in stored.items():
-            try:
-                verdict = msgspec.json.decode(value, type=Verdict)
-            except (msgspec.DecodeError, UnicodeDecodeError):
-                logger.error("the stored %s cannot be read", key)
-            else:
-                verdicts[verdict.worker] = verdict
-        self._update(verdicts)
+    # Open jobs
 
-    def refresh_soon(self) -> None:
-        async def refresh() -> None:
+    def _on_decided(self, key: int, value: Decision) -> None:
+        if self.all and isinstance(value, Entry) and value.spec.from_job:
+            asyncio.get_running_loop().call_soon(self._enforce, [key])
+
+    def _enforce(self, keys: Iterable[int]) -> None:
+        for key in keys:
+            if job := self._reducer.state.jobs.get(key):
+                self._reducer.replica.enforce_verdicts(job, self._now())
+        self._reducer.driver.flush_soon()
+
+    async def _obey(self) -> None:
+        """A job that is sealed may be closing on a promise that was given before the ruling came."""
+        jobs, give_up_at = self._reducer.state.jobs, self._now() + OBEY_S
+        with_task = {key: job for key, job in jobs.items() if job.entry and job.spec.task}
+        sealed_at = {key: job.step for key, job in with_task.items() if job.is_sealed}
+        while with_task := {
+            key: job
+            for key, job in with_task.items()
+            if jobs.get(key) is job and (job.step == sealed_at.get(key) or voiding_note(job, self._rulings))
+        }:
+            if self._now() > give_up_at:
+                raise Unavailable("some open jobs are yet to be redone")
+            self._enforce(with_task)
+            await asyncio.sleep(RETRY_S)
+
+    # Ruling
+
+    async def rule(self, worker: str, verdict: Verdict | None, request: bytes) -> Ruling:
+        """Store an operator's ban or clear, unless this request has been. Returns the ruling that holds."""
+
+        def change(stored: Ruling | None) -> Ruling:
+            self._rulings.merge([stored] if stored else [])
+            return self._rulings.by_operator(worker, verdict, self._wall_ms())
+
+        if not (stored := await change_ruling(self._store, (worker, None), change, request)):
+            raise Unavailable(f"the stored ruling on {worker} cannot be read")
+        self._learn([stored])
+        return self._rulings.latest[worker, None]
+
+    async def spread(self, ruling: Ruling) -> None:
+        """Returns once no job can close against it."""
+        message = _Exchange(self._rulings.digest, [ruling], must_obey=True)
+
+        async def tell(reducer: str) -> str | None:
             with suppress(Unavailable):
-                await self.refresh()
-            self._refresh_at = self._port.now() + REFRESH_S
+                await self._exchange(reducer, message)
+                return reducer
+            return None
 
-        if self._port.now() >= self._refresh_at:
-            self._refresh_at = math.inf
-            self._port.spawn(refresh())
+        peers, partition_map = self._peers, self._reducer.maps.current
+        told = set(await asyncio.gather(*(tell(name) for name in peers.everyone if not peers.is_lost(name))))
+        if not self.has_older_peers and any(
+            len(told.intersection(one.reducers)) < one.quorum for one in partition_map.placements
+        ):
+            raise Unavailable(f"the ruling on {ruling.worker} is stored, but open jobs may not know it yet")
 
-    async def _store(self, worker: str, verdict: Verdict | None) -> None:
-        if not verdict:
-            cleared = {"at_ms": int(self._port.wall_s() * 1000)}
-            await self._port.store(CLEARED_PREFIX + worker, msgspec.json.encode(cleared))
-        await self._port.store(PREFIX + worker, msgspec.json.encode(verdict) if verdict else None)
-
-    async def change(self, worker: str, verdict: Verdict | None) -> None:
-        await self._store(worker, verdict)
-        self.learn(worker, verdict)
-
-    def change_soon(self, worker: str, verdict: Verdict | None) -> None:
+    def find(self, worker: str, verdict: Verdict | None, task: str) -> None:
         """A scheduler's finding holds at once, and is stored as soon as it can be."""
-        verdict = verdict and msgspec.structs.replace(verdict, at_ms=int(self._port.wall_s() * 1000))
         logger.warning(
             "worker %s %s", worker, f"is convicted: {verdict.reason}" if verdict else "passed probation"
         )
-        self.learn(worker, verdict, math.inf)
-
-        async def store() -> None:
-            while self._changes.get(worker) == (verdict, math.inf):
-                try:
-                    await self._store(worker, verdict)
-                except Unavailable:
-                    await asyncio.sleep(REFRESH_S)
-                else:
-                    if self._changes.get(worker) == (verdict, math.inf):
-                        self.learn(worker, verdict)
-
-        self._port.spawn(store())
+        if verdict:
+            team = None if self.has_older_peers else verdict.team
+        else:
+            team = next((one.team for one in self.all if (one.worker, one.task) == (worker, task)), None)
+        if not (ruling := self._rulings.by_scheduler((worker, team), verdict, self._wall_ms())):
+            self.on_change()
+            return
+        self._learn([ruling])
+        self._reducer.tasks.spawn(self.spread(ruling))
+        self._reducer.tasks.spawn(self._save(ruling))

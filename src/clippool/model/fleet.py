@@ -20,6 +20,35 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     task: str | None = None
     metric: str = ""
     bet: int = 0  # the index of the reputation test's bet that convicted it; its probation uses the same bet
+    team: str | None = None  # of a convicted worker's token. Other teams' jobs are not affected
+
+
+Subject = tuple[str, str | None]  # a worker's name, and its team if the ruling is for that team's jobs
+
+
+class Ruling(msgspec.Struct, frozen=True):
+    """A verdict, or its lifting. Of two on one subject, the one of higher `order` holds.
+
+    An operator's ruling raises the first number, and a scheduler's only the second. So no scheduler, however
+    stale, undoes a ban or a clear.
+    """
+
+    worker: str
+    order: tuple[int, int]
+    at_ms: int
+    verdict: Verdict | None
+    team: str | None = None
+
+    @property
+    def subject(self) -> Subject:
+        return self.worker, self.team
+
+    def outranks(self, other: "Ruling | None") -> bool:
+        return not other or self._rank > other._rank
+
+    @property
+    def _rank(self) -> tuple[tuple[int, int], bool, bytes]:
+        return self.order, bool(self.verdict), msgspec.msgpack.encode(self)
 
 
 class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):

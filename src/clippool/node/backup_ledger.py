@@ -4,20 +4,14 @@ A revocation and a cleared verdict each leave a record, which a backup holds too
 in whatever order backups are restored.
 """
 
-from contextlib import suppress
+from functools import partial
 
-import msgspec
+from msgspec.structs import replace
 
-from clippool.dispatch import scheduled_jobs, verdicts
 from clippool.ledger.store import PAST_ALL, Store, Txn
 from clippool.ledger.tokens import REVOKED, TOKENS_KEY, change_tokens, revocation_key, unpack_tokens
-
-VERDICTS = (scheduled_jobs.STORE_PREFIX + verdicts.PREFIX).encode()  # each is followed by the worker's name
-CLEARED = (scheduled_jobs.STORE_PREFIX + verdicts.CLEARED_PREFIX).encode()
-
-
-class _Dated(msgspec.Struct):
-    at_ms: int = 0
+from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, unpack
+from clippool.model.fleet import Ruling
 
 
 async def read(ledger: Store) -> dict[bytes, bytes]:
@@ -27,27 +21,19 @@ async def read(ledger: Store) -> dict[bytes, bytes]:
 
 
 async def restore(ledger: Store, saved: dict[bytes, bytes]) -> None:
-    for worker in {
-        key.removeprefix(one) for key in saved for one in (VERDICTS, CLEARED) if key.startswith(one)
-    }:
-        await _restore_verdict(ledger, worker, saved)
+    for subject, ruling in unpack(saved.items()).items():
+        await change_ruling(ledger, subject, partial(_restored, ruling))
     await _restore_tokens(ledger, saved)
 
 
-def _time_of(value: bytes | None) -> int:
-    with suppress(ValueError):  # a missing or damaged record loses to any other
-        return msgspec.json.decode(value or b"", type=_Dated).at_ms
-    return -1
-
-
-async def _restore_verdict(ledger: Store, worker: bytes, saved: dict[bytes, bytes]) -> None:
-    """Keep the later of the backup's and the cluster's records for this worker."""
-    keys = [VERDICTS + worker, CLEARED + worker]
-    latest = max(keys, key=lambda key: _time_of(saved.get(key)))
-    found = await ledger.read(keys)
-    while _time_of(saved.get(latest)) > max(_time_of(one.value if one else None) for one in found):
-        guards = {key: one.revision if one else 0 for key, one in zip(keys, found, strict=True)}
-        found = await ledger.commit(Txn(guards, {latest: saved[latest]}, [k for k in keys if k != latest]))
+def _restored(saved: Ruling, stored: Ruling | None) -> Ruling | None:
+    """The later of the two. A rebuilt cluster may have convicted the worker without knowing of the backup."""
+    if not saved.outranks(stored):
+        return None
+    is_convicted = stored and stored.verdict and stored.verdict.kind == "convicted"
+    if stored and is_convicted and not saved.verdict and stored.at_ms > saved.at_ms:
+        return replace(stored, order=(saved.order[0], saved.order[1] + 1))
+    return saved
 
 
 async def _restore_tokens(ledger: Store, saved: dict[bytes, bytes]) -> None:

@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from clippool.model.fleet import Ruling
 from clippool.model.note import Note
 from clippool.protocol.late import LateRows
 from clippool.protocol.partitions import PartitionMap
@@ -111,6 +112,7 @@ class Prepare(Message, tag=5):
     submitted: Proposal | None = None
     have: bytes = b""  # a bitmap of shards
     hints: bytes = b""  # hashes of blocks of those shards. Also send the blocks that differ
+    rulings: bytes = b""  # for a job with a task: the digest of the proposer's rulings on workers
 
 
 class Promise(Message, tag=6):
@@ -123,6 +125,7 @@ class Promise(Message, tag=6):
     note: Note = Note()
     end_in_s: float = 0  # until this replica too would infer that the map phase has ended
     overlap: Overlap | None = None
+    rulings: list[Ruling] = []  # if they differ from the proposer's
 
 
 class Accept(Message, tag=7):

@@ -17,6 +17,7 @@ from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job import headline_column
 from clippool.protocol.names import distinct
 from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
+from clippool.protocol.verdicts import redone_for_verdicts
 from clippool.stopping import Scores, pool_to_goal
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
@@ -125,7 +126,7 @@ def conclude(sealed: Sealed, closed_ms: int) -> Closed:
         closed_at=iso_time(closed_ms),
         redone=redone(sealed.redos),
         task_code=note.task_code if len(note.task_code) > 1 else {},
-        convicted_workers=note.convicted_workers,
+        convicted_workers=sorted({*note.convicted_workers, *redone_for_verdicts(sealed.redos)}),
         unvouched_workers=note.unvouched_workers,
         rollouts_run=_rollouts_run(sealed),
     )

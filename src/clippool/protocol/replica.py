@@ -37,7 +37,8 @@ from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, pa
 from clippool.protocol.register import NO_BALLOT
 from clippool.protocol.state import State
 from clippool.protocol.tables import NEVER, WHOLE
-from clippool.protocol.values import Closed, Decision, Unreadable
+from clippool.protocol.values import Closed, Decision, Reports, Unreadable
+from clippool.protocol.verdicts import Rulings, voiding_note
 
 
 @dataclass
@@ -60,6 +61,7 @@ class Replica:
         self.abstains = 0  # a bit mask of the partitions that it holds, and cannot vote in
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has recovered
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
+        self.rulings = Rulings()
         self._disk_works = True
 
     # Where it votes
@@ -174,6 +176,7 @@ class Replica:
                 promise.reports = job.table.copy(names, ~from_bitmap(have, job.table.shards))
                 promise.overlap = overlap(job.table, have)
             promise.note = job.note()
+            promise.rulings = self.rulings.unless_same(prepare.rulings) if job.spec.task else []
             promise.end_in_s = max(job.arrivals().inferred_end_at() - now, 0) if job.infers_end else 0
         return promise
 
@@ -225,6 +228,11 @@ class Replica:
             if job.entry:
                 decisions: list[Decision] = [job.entry, *job.redos]
                 self.out.decided += [(job.key, value) for value in decisions[step:]]
+
+    def enforce_verdicts(self, job: JobReplica, now: float) -> None:
+        """Ask for a redo, if the job holds reports that it may not count."""
+        if not job.notes.redos and (note := voiding_note(job, self.rulings)):
+            self.on_copy(Copy(job.key, job.entry, job.redos[:], Reports(), note, 0), now)
 
     # Notes and reads
 

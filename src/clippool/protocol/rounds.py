@@ -122,6 +122,7 @@ class Round:
         prepare = Prepare(
             replica.map.version, job.key, job.step, self.ballot, self._checksum, submitted, self._have
         )
+        prepare.rulings = replica.rulings.digest if job.entry and job.spec.task else b""
         self._ask_all(prepare, replica.on_prepare(prepare, now), now)
 
     def pool_ahead(self) -> None:
@@ -135,6 +136,7 @@ class Round:
             self._on_late_promise(sender, promise)
             return
         if job.entry and sender != self._replica.name:
+            self._replica.rulings.merge(promise.rulings)
             if promise.overlap and not holds(job.table, promise.overlap):
                 self._ask_for_differences(sender, promise.overlap.shards)
                 return
@@ -175,10 +177,12 @@ class Round:
             self.propose(earlier, now)
         elif not job.entry:
             self.end()
-        elif job.notes.redos and not job.notes.cancelled:
-            self._choose_redos(now)
         else:
-            self._choose_result(now)
+            self._replica.enforce_verdicts(job, now)
+            if job.notes.redos and not job.notes.cancelled:
+                self._choose_redos(now)
+            else:
+                self._choose_result(now)
 
     def _choose_redos(self, now: float) -> None:
         if self.job.setbacks.until("redo") > now:

@@ -67,6 +67,7 @@ class Reducer:
             state, map(decode_record, records), self.started_at, ports.archive.can_read_counted
         )
         self._history = history
+        self.before_voting: list[Callable[[], Awaitable[None]]] = []
         self.tasks = tasks = Tasks(ports.clock.wall_ns)
         self.peers = peers = Peers(name, ports, tasks, self._on_peer_change)
         self.maps = maps = Maps(nodes, peers, ports)
@@ -142,6 +143,8 @@ class Reducer:
         tasks.spawn(self.maps.follow_ledger())
         if self._prepare:
             await self._prepare(self)
+        for step in self.before_voting:
+            await step()
         await self._rejoin.claim()
         await archiver.mend_archive()
         self.driver.listen()

@@ -42,7 +42,8 @@ class TaskJob:
     def __init__(self, id: str, spec: Spec, accepted_ms: int, owner: str | None, shared: Shared, now: float):
         self.id, self.spec, self.accepted_ms, self.owner = id, spec, accepted_ms, owner
         self.key, self.policy, self.metrics = key_of(id), spec.policy, tuple(spec.metrics or ())
-        self.eligibility = Eligibility(spec.task_version, owner, frozenset(spec.without_workers or ()))
+        self.invited = Eligibility(spec.task_version, owner, frozenset(spec.without_workers or ()))
+        self.eligibility, self._barred = self.invited, frozenset[str]()  # less those that have a verdict
         self.judged = _judged_columns(spec)
         self.generation = 0
         self.opens_at = self.tick_at = self.hold_until = now
@@ -282,7 +283,7 @@ class TaskJob:
 
     def _note(self, attempt: Attempt, error: str) -> None:
         index = self.shards.attempts[attempt].index
-        self.outbox.note_failure(Failure(index, error, attempt.worker.name, attempt.number))
+        self.outbox.note_failure(Failure(index, error, attempt.worker.name, attempt.number), self.generation)
 
     def fail(self, attempt: Attempt, error: str, now: float) -> None:
         self._retries.note_failure(self.shards.attempts[attempt], attempt, self.eligibility, now)
@@ -360,24 +361,31 @@ class TaskJob:
         self.shards.undo([report.shard])
         self.shards.opened(report.shard).is_refused = True
         self.shards.review(report.shard, now)
-        self.outbox.note_failure(Failure(report.shard, error, report.worker, report.attempt))
+        self.outbox.note_failure(Failure(report.shard, error, report.worker, report.attempt), self.generation)
 
-    def drop(self, worker: Worker, now: float) -> None:
-        """Stop the attempts of a worker that has a verdict or is kept out, and void its reports."""
-        if not (member := self.paces.members.pop(worker.name, None)):
-            return
-        self.paces.note_change()
-        for attempt in [each for each in self.shards.attempts if each.worker is worker]:
-            self._stop(attempt, now)
-            self.release(attempt, now)
-        if member.won:
-            self.shards.undo(unsaved := self.outbox.forget(worker.name))
-            if worker.verdict or member.won > len(unsaved):
-                self.outbox.void(worker.name, is_verdict=bool(worker.verdict))
+    def drop_kept_out(self, now: float) -> None:
+        """Stop the attempts of the workers that may not run this job, and void their reports."""
+        for name in sorted(self.paces.members.keys() & self.eligibility.without):
+            member, is_verdict = self.paces.members.pop(name), name in self._barred
+            self.paces.note_change()
+            for attempt in [each for each in self.shards.attempts if each.worker.name == name]:
+                self._stop(attempt, now)
+                self.release(attempt, now)
+            if member.won:
+                self.shards.undo(unsaved := self.outbox.forget(name))
+                if is_verdict or member.won > len(unsaved):
+                    self.outbox.void(name, is_verdict=is_verdict)
 
     def keep_out(self, workers: Sequence[str]) -> None:
         """Deal them no more of this job, or a worker whose reports were redone would run its shards again."""
-        self.eligibility = self.eligibility._replace(without=self.eligibility.without.union(workers))
+        self.invited = self.invited._replace(without=self.invited.without.union(workers))
+        self.bar(self._barred)
+
+    def bar(self, workers: frozenset[str]) -> bool:
+        """These have a verdict. Returns whether that is news."""
+        before, self._barred = self._barred, workers
+        self.eligibility = self.invited._replace(without=self.invited.without | workers)
+        return before != workers
 
     def reconcile(
         self, generation: int, shards: Sequence[int], workers: Sequence[str], rows: Rows | None

@@ -81,11 +81,12 @@ class JobOutbox:
         self._note = self._note or Note()  # its lists fill until it is sent
         return self._note
 
-    def note_failure(self, failure: Failure) -> None:
+    def note_failure(self, failure: Failure, generation: int = 0) -> None:
         failure = replace(failure, error=keep_end(failure.error))
         added_bytes = _size_bytes(failure) - _size_bytes(self._failures.get(failure.shard))
         if self._failure_bytes + added_bytes <= MAX_FAILURE_BYTES:
-            self._note, self._failures[failure.shard] = self.note, failure
+            self._note = self.note if self._failures else replace(self.note, generation=generation)
+            self._failures[failure.shard] = failure
             self._failure_bytes += added_bytes
 
     def note_code(self, code: str, worker: str) -> None:

@@ -1,13 +1,14 @@
 """Each worker's standing with one task: its evidence, its verdict and its probation."""
 
 import statistics
-from collections.abc import KeysView, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from math import exp
 from random import Random
 
 import msgspec
 
 from clippool.model.fleet import Standing, Verdict, WorkerStatus
+from clippool.model.tokens import may_report
 from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry
 from clippool.scheduler.fleet import Eligibility, Fleet, Worker
 from clippool.scheduler.probation import Probation
@@ -27,25 +28,30 @@ class Standings:
         self.is_in_doubt = True
         self.probation = Probation(random)
         self.to_store: dict[str, Verdict | None] = {}  # None: it has passed its probation
-        self.newly_out: list[Worker] = []
+        self.has_changed = False  # its verdicts, since the jobs were last told
         self._task, self._fleet = task, fleet
         self.reputation = Reputation()
         self._verdicts: dict[str, Verdict] = {}
+        self._elsewhere: list[Verdict] = []
 
-    @property
-    def quarantined(self) -> KeysView[str]:
-        return self._verdicts.keys()
+    def barred_from(self, owner: str | None) -> frozenset[str]:
+        """The workers whose reports a job of this owner may not count."""
+        verdicts = *self._verdicts.values(), *self._elsewhere
+        return frozenset(one.worker for one in verdicts if may_report(one.team, owner))
 
-    def set_verdicts(self, verdicts: Mapping[str, Verdict], now: float) -> None:
-        """Every verdict that holds, from any task or operator."""
+    def set_verdicts(self, holding: Iterable[Verdict], now: float) -> None:
+        """Every verdict that holds. Another task's team may only happen to use the name of a worker here."""
+        self.has_changed = True
+        by_team = sorted(holding, key=lambda one: not one.team)
+        self._elsewhere = [one for one in by_team if one.team and one.task != self._task]
+        verdicts = {one.worker: one for one in by_team if not one.team or one.task == self._task}
         for name in sorted(self._verdicts.keys() | verdicts.keys()):
             if verdicts.get(name) != self._verdicts.get(name) and name not in self.to_store:
                 self._set(name, verdicts.get(name), now)
 
     def _set(self, name: str, verdict: Verdict | None, now: float) -> None:
         worker = self._fleet.named(name)
-        if verdict and not worker.verdict:
-            self.newly_out.append(worker)
+        self.has_changed = True
         worker.verdict, worker.is_suspect = verdict, False
         self.probation.end(name)
         self.reputation.forget(name)
@@ -66,8 +72,15 @@ class Standings:
             live = sum(bool(one.info and eligibility.admits(one.info)) for one in self._fleet.live.values())
             if 2 * (self._fleet.census(eligibility, now).workers - 1) > live:
                 reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
+                info = self._fleet.named(name).info
                 verdict = Verdict(
-                    worker=name, kind="convicted", reason=reason, task=self._task, metric=metric, bet=bet
+                    worker=name,
+                    kind="convicted",
+                    reason=reason,
+                    task=self._task,
+                    metric=metric,
+                    bet=bet,
+                    team=info.team if info else None,
                 )
                 self._set(name, verdict, now)
                 self.to_store[name] = verdict

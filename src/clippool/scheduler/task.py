@@ -2,7 +2,8 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Sequence
+from functools import cache
 from random import Random
 
 from clippool.model import limits
@@ -92,6 +93,7 @@ class TaskScheduler:
         job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._shared, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
         job.hold_until = now - age_s + MAX_HOLD * spec.deadline_s
+        job.bar(self.standings.barred_from(owner))
         self._unread[id] = job
         self.standings.reputation.judge_on(job.judged)
         if self.fleet.census(job.eligibility, now).workers:
@@ -110,7 +112,7 @@ class TaskScheduler:
         if len(self._closed) > MAX_CLOSED_JOBS:
             self._closed.popitem(last=False)
 
-    def set_verdicts(self, verdicts: Mapping[str, Verdict], now: float) -> None:
+    def set_verdicts(self, verdicts: Iterable[Verdict], now: float) -> None:
         self.standings.set_verdicts(verdicts, now)
         self._follow_up(now)
 
@@ -141,11 +143,12 @@ class TaskScheduler:
             if job := self.jobs.get(strike.job):
                 job.shards.review(strike.shard, now)
                 self._changed(job, now)
-        while self.standings.newly_out:
-            worker = self.standings.newly_out.pop()
+        while self.standings.has_changed:
+            self.standings.has_changed, self.fleet.has_grown = False, True
+            barred_from = cache(self.standings.barred_from)
             for job in self.jobs.values():
-                if worker.name in job.paces.members or job.id in self._unread:
-                    job.drop(worker, now)
+                if job.bar(barred_from(job.owner)) and job.id not in self._unread:
+                    job.drop_kept_out(now)
                     self._changed(job, now)
 
     # Workers
@@ -225,7 +228,7 @@ class TaskScheduler:
         for id, block in reversed(self._references.items()):
             job = self.jobs[id]
             column = job.judged.get(worker.verdict.metric)
-            if column is None or job.shards.undealt <= 1 or not job.eligibility.admits(info):
+            if column is None or job.shards.undealt <= 1 or not job.invited.admits(info):
                 continue
             if sound := comparable(block):
                 trial = probation.deal(worker.name, id, sound, column, now)
@@ -309,7 +312,7 @@ class TaskScheduler:
     def _score(self, job: TaskJob, now: float) -> None:
         while job.blocks.complete:
             entries = job.blocks.complete.pop(0).entries
-            self.standings.score(entries, job.judged, job.eligibility, now)
+            self.standings.score(entries, job.judged, job.invited, now)
             if self.jobs.get(job.id) is not job:
                 continue
             self._references.pop(job.id, None)
@@ -429,8 +432,5 @@ class TaskScheduler:
     ) -> None:
         if self.jobs.get(job.id) is job:
             job.reconcile(generation, shards, workers, rows)
-            for name in sorted(
-                job.paces.members.keys() & {*self.standings.quarantined, *job.eligibility.without}
-            ):
-                job.drop(self.fleet.named(name), now)
+            job.drop_kept_out(now)
         self.done(job, now)

@@ -11,7 +11,7 @@ def routes(scheduling: Scheduling) -> list[Route]:
         Route("POST", "/v1/work/take", "report", _for_worker(scheduling.take)),
         Route("POST", "/v1/work/tell", "report", _for_worker(scheduling.tell)),
         Route("POST", "/v1/work/mates", "report", _for_worker(scheduling.parity_peers)),
-        Route("GET", "/v1/workers", "read", _handler(lambda _: scheduling.workers()), bulky=True),
+        Route("GET", "/v1/workers", "read", _handler(lambda *_: scheduling.workers()), bulky=True),
         Route("POST", "/v1/workers/ban", "admin", _handler(scheduling.ban)),
         Route("POST", "/v1/workers/clear", "admin", _handler(scheduling.clear)),
     ]
@@ -26,8 +26,8 @@ def _for_worker(
     return handle
 
 
-def _handler(call: Callable[[bytes], Awaitable[bytes]]) -> Callable[[Request], Awaitable[Response]]:
+def _handler(call: Callable[[bytes, str], Awaitable[bytes]]) -> Callable[[Request], Awaitable[Response]]:
     async def handle(request: Request) -> Response:
-        return Response(await call(request.body))
+        return Response(await call(request.body, request.nonce))
 
     return handle

@@ -1,0 +1,98 @@
+"""Which workers' reports a job with a task may not count, and the redo that voids them.
+
+A ban returns once a quorum of every partition knows it. A promise brings the proposer what its sender knows,
+so whichever quorum closes a job afterwards, the proposer has heard of the ban, and decides a redo instead.
+"""
+
+import hashlib
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+
+from clippool.model.fleet import Ruling, Subject, Verdict
+from clippool.model.note import Note, RedoRequest
+from clippool.model.spec import key_of
+from clippool.model.tokens import may_report
+from clippool.protocol.job import JobReplica
+from clippool.protocol.values import RedoDecision
+
+OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
+_FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
+
+
+class Rulings:
+    """The latest ruling on each worker. They merge in any order."""
+
+    def __init__(self) -> None:
+        self.latest: dict[Subject, Ruling] = {}
+        self.verdicts: list[Verdict] = []  # those in force
+        self.digest = b""
+
+    def merge(self, rulings: Iterable[Ruling]) -> None:
+        has_changed = False
+        for ruling in rulings:
+            if ruling.outranks(self.latest.get(ruling.subject)):
+                self.latest[ruling.subject], has_changed = ruling, True
+        if has_changed:
+            ordered = sorted(self.latest.values(), key=lambda one: (one.worker, one.team or ""))
+            self.verdicts = [one.verdict for one in ordered if one.verdict and self._is_in_force(one)]
+            self.digest = hashlib.blake2b(msgspec.msgpack.encode(ordered), digest_size=8).digest()
+
+    def _is_in_force(self, ruling: Ruling) -> bool:
+        """An operator rules on a name, whatever its team."""
+        return ruling.order[0] >= self.turn_of(ruling.worker)
+
+    def turn_of(self, worker: str) -> int:
+        """The first number in the order of an operator's last ruling."""
+        return ruling.order[0] if (ruling := self.latest.get((worker, None))) else 0
+
+    def by_operator(self, worker: str, verdict: Verdict | None, at_ms: int) -> Ruling:
+        """It starts from the time, which is all that can order it with another cluster's, in a restore."""
+        return Ruling(worker, (max(at_ms, self.turn_of(worker) + 1), 0), at_ms, verdict)
+
+    def by_scheduler(self, subject: Subject, verdict: Verdict | None, at_ms: int) -> Ruling | None:
+        """None if the worker is banned."""
+        worker, team = subject
+        if any(one.worker == worker and one.kind == "banned" for one in self.verdicts):
+            return None
+        last = max(known.order if (known := self.latest.get(subject)) else (0, 0), (self.turn_of(worker), 0))
+        verdict = verdict and msgspec.structs.replace(verdict, at_ms=at_ms, team=team)
+        return Ruling(worker, (last[0], last[1] + 1), at_ms, verdict, team)
+
+    def unless_same(self, digest: bytes) -> list[Ruling]:
+        return [] if digest == self.digest else list(self.latest.values())
+
+
+def redo_request(generation: int, *, is_verdict: bool) -> str:
+    """The same on every replica and at the scheduler, so that a job is redone once, whoever asks."""
+    return f"{_FOR_VERDICT if is_verdict else _FOR_TEAM}{generation}"
+
+
+def kept_out(redos: Sequence[RedoDecision]) -> list[str]:
+    """The workers that the job's team has named in a redo."""
+    return [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]
+
+
+def redone_for_verdicts(redos: Sequence[RedoDecision]) -> set[str]:
+    return {name for one in redos if one.request.startswith(_FOR_VERDICT) for name in one.without}
+
+
+def voiding_note(job: JobReplica, rulings: Rulings) -> Note | None:
+    """What this replica's table needs before it may be pooled, if anything."""
+    if not (job.entry and job.spec.task):
+        return None
+    barred = [one.worker for one in rulings.verdicts if may_report(one.team, job.entry.owner)]
+    for names, is_verdict in (barred, True), (kept_out(job.redos), False):
+        if names and (found := _with_reports(job, names)):
+            request = RedoRequest(redo_request(job.table.generation, is_verdict=is_verdict), [], found)
+            return Note(redos=[request], convicted_workers=found if is_verdict else [])
+    return None
+
+
+def _with_reports(job: JobReplica, names: list[str]) -> list[str]:
+    if not job.table.count:
+        return []
+    keys = np.array([key_of(name) for name in names], np.uint64)
+    is_found = np.isin(keys, job.table.column("worker"))
+    return sorted({name for name, has in zip(names, is_found.tolist(), strict=True) if has})

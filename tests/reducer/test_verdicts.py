@@ -1,0 +1,142 @@
+"""A verdict holds from the moment that its call returns, wherever a job closes."""
+
+import asyncio
+import math
+
+import msgspec
+import pytest
+
+from clippool.ledger.store import Txn
+from clippool.model.errors import ClippoolError
+from clippool.model.report import packed
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import Submission
+from clippool.server.routing import Request
+from tests.reducer.staging import links_of, restart, run, until
+
+
+async def route(world, path, body=None, name="n1/0", nonce=""):
+    request = Request({}, {}, msgspec.json.encode(body), nonce=nonce)
+    answer = await world.call(lambda reducer: world.routes[reducer][path](request), name)
+    assert not isinstance(answer, ClippoolError), answer
+    return msgspec.json.decode(answer.body)
+
+
+async def banned(world, name="n1/0"):
+    return [one["name"] for one in (await route(world, "/v1/workers", name=name))["workers"]]
+
+
+async def submit(world, job_id="j", owner=None, **spec):
+    asked = Submission.of(Spec(4, 600, min_coverage=0.5, task="t:f", **spec))
+    await world.call(lambda reducer: reducer.jobs.submit(job_id, asked, owner), "n1/0")
+
+
+async def report(world, workers, job_id="j"):
+    """With tickets, so that no scheduler knows."""
+    for shard, worker in enumerate(workers):
+        row = packed().pack(key_of(job_id), shard, 0, 0, 0, 0, 0.5, math.inf, 1)
+        await world.call(lambda reducer, w=worker, r=row: reducer.ingest.save(w, r, (), True), "n1/0")
+
+
+async def close(world, job_id="j"):
+    """A redo undoes a close, so it is repeated."""
+    while True:
+        await world.call(lambda reducer: reducer.jobs.end_map(job_id), "n1/0")
+        closed = await world.call(lambda reducer: reducer.jobs.wait(job_id, 0.5), "n1/0")
+        if closed and not isinstance(closed, ClippoolError):
+            return list(closed.job.result.counted), closed.job.result.convicted_workers
+
+
+@pytest.mark.parametrize("is_ban_first", [False, True])
+def test_a_ban_needs_no_scheduler(is_ban_first):
+    async def scenario(world):
+        await submit(world, close="hold")
+        for step in ("ban", "report") if is_ban_first else ("report", "ban"):
+            if step == "ban":
+                await route(world, "/v1/workers/ban", {"worker": "bad"})
+            else:
+                await report(world, ["a", "bad", "a", "bad"])
+        assert await close(world) == ([0, 2], ["bad"])
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("away", ["n0", "n2"])
+def test_a_replica_that_missed_the_ban_does_not_close_against_it(away):
+    async def scenario(world):
+        for job_id in "abcdef":
+            await submit(world, job_id, close="hold")
+        world.cuts.update(links := links_of(world, away))
+        await route(world, "/v1/workers/ban", {"worker": "bad"})
+        world.cuts.subtract(links)
+        world.cuts.update(links_of(world, {"n0": "n2", "n2": "n0"}[away]))
+        for job_id in "abcdef":
+            await report(world, ["a", "bad", "a", "bad"], job_id)
+            assert await close(world, job_id) == ([0, 2], ["bad"])
+
+    run(scenario)
+
+
+def test_restarted_reducers_know_a_ban_before_they_vote():
+    async def scenario(world):
+        await route(world, "/v1/workers/ban", {"worker": "bad"})
+        for node in world.machines:
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        await submit(world)
+        await report(world, ["a", "bad", "a", "bad"])
+        assert await close(world) == ([0, 2], ["bad"])
+
+    run(scenario)
+
+
+def test_a_late_copy_of_a_clear_lifts_no_newer_ban():
+    async def scenario(world):
+        await route(world, "/v1/workers/clear", {"worker": "w"}, nonce="first")
+        await route(world, "/v1/workers/ban", {"worker": "w"}, nonce="second")
+        await route(world, "/v1/workers/clear", {"worker": "w"}, "n0/0", nonce="first")
+        assert await banned(world) == ["w"]
+        await route(world, "/v1/workers/clear", {"worker": "w"}, nonce="third")
+        await route(world, "/v1/workers/ban", {"worker": "w"}, "n0/0", nonce="second")
+        assert await banned(world) == []
+
+    run(scenario)
+
+
+def store_conviction(world, **more):
+    """As release 0.5.1 stores one, unless `more` has a team."""
+    key = b"scheduling/verdicts/w" + (b"\xfe" + more["team"].encode() if more else b"")
+    verdict = {"worker": "w", "kind": "convicted", "reason": "zeros", "at_ms": 5, "task": "t:f"} | more
+    world.ledger.commit(Txn({}, {key: msgspec.json.encode(verdict)}))
+
+
+def test_a_conviction_that_was_lifted_does_not_come_back_from_a_stale_copy():
+    async def scenario(world):
+        store_conviction(world)
+        await asyncio.sleep(3)
+        assert await banned(world, "n0/0") == ["w"]
+        lifted = {b"scheduling/cleared/w": b'{"at_ms": 9}'}
+        world.ledger.commit(Txn({}, lifted, [b"scheduling/verdicts/w"]))
+        await asyncio.sleep(3)
+        await submit(world, close="hold")
+        await report(world, "wwaa")
+        for name in world.processes:  # whichever has the task starts a scheduler
+            await route(world, "/v1/work/tell", {"worker": {"name": "a", "task": "t:f", "zone": "z"}}, name)
+            assert not world.processes[name].reducer.replica.rulings.verdicts
+        assert await close(world) == ([0, 1, 2, 3], [])
+
+    run(scenario)
+
+
+def test_a_teams_conviction_spares_other_teams_and_a_clear_lifts_it():
+    async def scenario(world):
+        store_conviction(world, team="red")
+        await asyncio.sleep(3)
+        for job_id, owner, counted in ("r", "red", [2, 3]), ("b", "blue", [0, 1, 2, 3]):
+            await submit(world, job_id, owner, close="hold")
+            await report(world, "wwaa", job_id)
+            assert (await close(world, job_id))[0] == counted
+        await route(world, "/v1/workers/clear", {"worker": "w"})
+        assert await banned(world) == []
+
+    run(scenario)
