@@ -26,6 +26,8 @@ SMALL = {
 LARGE = {
     "move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1",
     "whole job, restart": "REPORT RESTARTS=1",
+    "late claims": f"{ENTRY} ROUNDS=1 RESTARTS=2 LATE_CLAIMS",
+    "move, two wiped disks": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 MANY_WIPES NO_PREPARES BARE_QUORUM",
     "three proposers": f"{ENTRY} ROUNDS=3 RESTARTS=1",
     "submit, two restarts": f"{ENTRY} RESTARTS=2",
     "close, two restarts": f"{RESULT} REPORT ROUNDS=1 RESTARTS=2",
@@ -75,6 +77,10 @@ BUGS = {
     "VOUCH_BEFORE_RECOVERY": (f"{ENTRY} ROUNDS=1 RESTARTS=2", "reads_never_go_back"),
     "NO_WAIT_AFTER_TWO_LOSSES": (f"{ENTRY} ROUNDS=1 RESTARTS=2 MANY_WIPES", "reads_never_go_back"),
     "LEAVER_AFTER_RESTART": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
+    "WIPED_DISK_REMEMBERS": (
+        f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 MANY_WIPES NO_PREPARES BARE_QUORUM",
+        "reads_never_go_back",
+    ),
     "NEWCOMER_ANSWERS": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "LEAVER_NOT_AWAITED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "DONORS_MAP_IGNORED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
@@ -88,7 +94,8 @@ BUGS = {
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
     "CLOSE_IN_ANY_GENERATION": (f"{REDO} CLOSE NO_READ", "redo_undoes_close"),
 }
-SLOW_BUGS = "PROMISES_NOT_COPIED", "LEAVER_AFTER_RESTART", "NO_WAIT_TO_SETTLE"  # left out of the tests
+# Left out of the tests.
+SLOW_BUGS = "WIPED_DISK_REMEMBERS", "PROMISES_NOT_COPIED", "LEAVER_AFTER_RESTART", "NO_WAIT_TO_SETTLE"
 
 
 @dataclass(frozen=True)

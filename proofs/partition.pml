@@ -61,6 +61,7 @@ typedef Disk {
     unsigned step : 3 = FIRST_STEP; /* it knows the decisions before this one */
     unsigned rows : 4;
     unsigned standing : 2;
+    bit remembers;                  /* it has lost nothing since before its replica got its slot */
     unsigned value : 3;
     bit ended;                      /* it has taken a `close` at this step */
     byte promised;
@@ -71,6 +72,7 @@ typedef Process {
     unsigned view : 3;   /* the newest map that it has */
     unsigned tenure : 3;
     bit voting;
+    bit unclaimed;       /* it has started, and gives copies, but has yet to change the map */
     bit skipped;         /* it has skipped prepare for this step */
     bit saw_move;        /* it has run since before it got its slot */
     unsigned answered : 6;
@@ -377,7 +379,7 @@ inline confirm_report(n) {
 /* ---- Recovery ---- */
 
 #define SLOTS_OF(n) members[process[n].view]
-#define IS_RECOVERING(n) (!process[n].voting && HAS(SLOTS_OF(n), n))
+#define IS_RECOVERING(n) (!process[n].voting && !process[n].unclaimed && HAS(SLOTS_OF(n), n))
 #ifdef BUG_TRUST_UNSURE
 #define STANDING(n) (disk[n].standing == BLANK -> BLANK : SURE)
 #else
@@ -439,7 +441,14 @@ inline pull(n, d) {
 #endif
 #define SLOTS_THAT(n, set, own) (COUNT(set & SLOTS_OF(n)) + ((own) || LEAVER_IN(n, set)))
 #define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == SURE)
-#define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, STANDING(n) != BLANK)
+/* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as UNSURE. */
+#ifdef BUG_WIPED_DISK_REMEMBERS
+#define NEVER_VOTED(n) (leaver[n] != NOBODY)
+#else
+#define NEVER_VOTED(n) disk[n].remembers
+#endif
+#define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, \
+    STANDING(n) != BLANK || NEVER_VOTED(n) && HAS(process[n].intact, leaver[n]))
 #ifdef BUG_LEAVER_NOT_AWAITED
 #define LEAVER_ANSWERED(n) true
 #else
@@ -455,8 +464,15 @@ inline pull(n, d) {
     || INTACT_SLOTS(n) > MAJORITY(process[n].view) || ENOUGH_INTACT(n) && ALL_ANSWERED(n)))
 
 inline erase(n, as) {
+    disk[n].remembers = 0;
     disk[n].step = FIRST_STEP; disk[n].rows = 0; disk[n].value = 0; disk[n].promised = 0; disk[n].accepted = 0;
     disk[n].ended = 0; disk[n].standing = as
+}
+
+inline claim(n) {
+    change_map(members[latest], BIT(n));
+    adopt(n, latest);
+    process[n].unclaimed = 0
 }
 
 inline restart(n) {
@@ -464,8 +480,11 @@ inline restart(n) {
 #ifdef BUG_SEAL_NOT_SYNCED /* a promise leaves before it is on disk */
     disk[n].promised = disk[n].accepted;
 #endif
-    change_map(members[latest], BIT(n));
-    adopt(n, latest);
+#ifdef LATE_CLAIMS /* as on a full disk */
+    process[n].unclaimed = 1; process[n].voting = 0; forget_donors(n);
+#else
+    claim(n);
+#endif
     process[n].saw_move = 0
 }
 
@@ -480,7 +499,7 @@ inline restart(n) {
 
 inline settle(n) {
     unsettled = unsettled & ~BIT(n);
-    process[n].saw_move = 0;
+    process[n].saw_move = 0; disk[n].remembers = 0;
     if
     :: leaver[n] != NOBODY ->
         adopt(leaver[n], latest); erase(leaver[n], BLANK);
@@ -497,7 +516,7 @@ inline join(from) {
     unsettled = unsettled | BIT(spare);
     leaver[spare] = from;
     adopt(spare, latest);
-    process[spare].saw_move = 1;
+    process[spare].saw_move = 1; disk[spare].remembers = (from != NOBODY);
     spare++
 }
 
@@ -570,7 +589,10 @@ end:
 #else
     :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, BLANK); restart(n) }
     :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, UNSURE); restart(n) }
+    :: d_step { MAY_GO_BAD(n) && leaver[n] != NOBODY -> /* a copy from before its first vote */
+        bad_disk = n; erase(n, BLANK); disk[n].remembers = 1; restart(n) }
 #endif
+    :: d_step { process[n].unclaimed -> claim(n) }
 #ifdef OLD_COPIES
     :: d_step { MAY_RESTART(n) && copy_of == NOBODY && disk[n].standing != BLANK ->
         copy_of = n; copy.step = disk[n].step; copy.rows = disk[n].rows; copy.value = disk[n].value;
@@ -620,7 +642,8 @@ end:
 }
 
 #define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting)
-#define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == BLANK)
+#define HAS_STAND_IN(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != BLANK)
+#define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == BLANK && !HAS_STAND_IN((n) % NODES))
 #define HOW_MANY(are) (are(0) + are(1) + are(2) + are(3) + are(4) + are(5))
 
 init {

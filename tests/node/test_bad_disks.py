@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import threading
 import types
 
 import msgspec
@@ -10,8 +11,11 @@ import pytest
 from clippool.ledger.admin import Leader, LedgerAdmin
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
-from clippool.node import backup
+from clippool.node import backup, disk_probe
+from clippool.node import ledger_process as ledger_process_module
 from clippool.node.folder import DataFolder
+from clippool.node.guard import Start
+from tests.storage.test_bad_disks import spoil_page
 
 NODES = [
     Node(name=f"n{at}", host="127.0.0.1", port=7000 + 16 * at, reducers=1, ledger=True) for at in range(3)
@@ -71,3 +75,47 @@ def test_a_restore_puts_what_skips_the_register_on_a_quorum(returns, monkeypatch
     else:
         with pytest.raises(Unavailable):
             asyncio.run(restoring)
+
+
+def ledger_process(path, monkeypatch):
+    monkeypatch.setattr(ledger_process_module, "Link", lambda tls: None)
+    config = types.SimpleNamespace(tls=lambda name: None)
+    return ledger_process_module.LedgerProcess(config, NODES[0], known_in(path), [None])
+
+
+def test_a_member_whose_disk_hangs_is_stopped_so_that_others_can_start_without_it(tmp_path, monkeypatch):
+    async def silent():
+        return None
+
+    async def run():
+        member._serving, member._claimed = types.SimpleNamespace(status=silent), True
+        member._child = types.SimpleNamespace(kill=lambda: kills.append(1))
+        assert (await member.report()).led
+        async with asyncio.timeout(30):
+            while (report := await member.report()).led:
+                await asyncio.sleep(0.01)
+        assert kills == [1] and not report.claimed
+
+    member, kills, released = ledger_process(tmp_path, monkeypatch), [], threading.Event()
+    monkeypatch.setattr(disk_probe, "HUNG_AFTER_S", 0.1)
+    monkeypatch.setattr(os, "fsync", lambda _: released.wait())
+    try:
+        asyncio.run(run())
+    finally:
+        released.set()
+
+
+def test_a_member_whose_database_has_an_unreadable_page_waits_to_be_copied(tmp_path, monkeypatch):
+    async def resume():
+        return Start.RESUME
+
+    async def run():
+        assert "unreadable page" in (await member._plan_start()).reason
+        assert (await member.report()).failing
+
+    member = ledger_process(tmp_path, monkeypatch)
+    (database := tmp_path / "ledger" / "member" / "snap" / "db").parent.mkdir(parents=True)
+    database.write_bytes(bytes(20_000))
+    spoil_page(monkeypatch, database, 2)
+    monkeypatch.setattr(member, "_decide", resume)
+    asyncio.run(run())

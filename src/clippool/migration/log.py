@@ -10,10 +10,11 @@ import msgspec
 import numpy as np
 from google_crc32c import value as crc32c
 
-from clippool.migration.values import ROW, OldReports, OldSlot
+from clippool.migration.values import OldReports, OldSlot
 from clippool.model.job import Failure
 from clippool.model.ranges import Ranges
 from clippool.protocol.values import CONFLICTING
+from clippool.storage.old_rows import ROW
 from clippool.wire.frames import LENGTH
 
 MAGIC = b"\xc1\x1bPL\x00\x01"

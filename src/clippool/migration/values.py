@@ -16,22 +16,9 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import StoredSpec, key_of
 from clippool.protocol.outcome import summary_of
 from clippool.protocol.values import Closed, Entry, Reports, row_dtype
+from clippool.storage.old_rows import FOLD_BAND, FOLD_LIMIT, ROW
 
 FORMAT = b"\x01"
-ROW = np.dtype(
-    [
-        ("shard", "<u4"),
-        ("attempt", "<u4"),
-        ("estimate", "<f8"),
-        ("precision", "<f8"),
-        ("n", "<f8"),
-        ("worker", "<u8"),
-    ]
-)
-
-# A report with unscored rollouts had FOLD_BAND + unscored * FOLD_LIMIT + n in place of n.
-FOLD_LIMIT = 2**25
-FOLD_BAND = 3 * 2**51
 
 T = TypeVar("T")
 

@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+LACK_OF_ROOM = "room on its disk"
 PAGE_BYTES = 4096
 _READ_BYTES = 256 * PAGE_BYTES
 
@@ -19,9 +20,17 @@ def write_whole(path: Path, content: bytes, mode: int = 0o600) -> None:
     sync_folder(path.parent)
 
 
+def open_to_read(path: str | Path, flags: int = os.O_RDONLY) -> int:
+    """An `opener` that leaves the time of access alone. Noting it is a write, which hangs with the disk."""
+    try:
+        return os.open(path, flags | getattr(os, "O_NOATIME", 0))
+    except PermissionError:  # only the file's owner may ask that
+        return os.open(path, flags)
+
+
 def pieces_of(path: Path) -> Iterator[bytes | None]:
     """The file's contents in order, with None for each page that the disk cannot read."""
-    with path.open("rb", buffering=0) as file:
+    with open(path, "rb", buffering=0, opener=open_to_read) as file:
         at, size, careful_until = 0, os.fstat(file.fileno()).st_size, 0
         while at < size:
             try:
@@ -43,7 +52,7 @@ def is_for_lack_of_room(error: OSError) -> bool:
 
 def why_unwritable(error: OSError) -> str:
     """What a process waits for after this error."""
-    what = "room on its disk" if is_for_lack_of_room(error) else "its disk to take writes"
+    what = LACK_OF_ROOM if is_for_lack_of_room(error) else "its disk to take writes"
     return f"{what}: {error.strerror or error}"
 
 

@@ -74,11 +74,22 @@ def _examine(path: str | Path | None) -> Etcd | None:
     return Etcd(str(path), version)
 
 
+def has_unreadable_page(folder: Path) -> bool:
+    """Of a member's database. etcd maps it, so such a page ends or hangs etcd, which does not say why."""
+    with suppress(OSError):
+        return None in pieces_of(_database(folder))
+    return False
+
+
+def _database(folder: Path) -> Path:
+    return folder / "member" / "snap" / "db"
+
+
 def ledger_version(folder: Path) -> Version | None:
     """The minor version that the ledger had reached, by a member's files. Freed pages may have older ones."""
     found, last = set[Version](), b""
     with suppress(OSError):
-        for piece in pieces_of(folder / "member" / "snap" / "db"):
+        for piece in pieces_of(_database(folder)):
             last = last[-MAX_VERSION_BYTES:] + (piece or b"")
             found.update((int(major), int(minor)) for major, minor in _LEDGER_VERSION.findall(last))
     # The files of a new ledger say 3.0.

@@ -19,6 +19,7 @@ from clippool.model.errors import Unavailable
 from clippool.node import etcd_program, etcd_versions, guard, scrub, wal
 from clippool.node.children import Backoff, relay, running
 from clippool.node.config import Config
+from clippool.node.disk_probe import DiskProbe
 from clippool.node.etcd_program import Etcd
 from clippool.node.etcd_versions import Version
 from clippool.node.folder import DataFolder
@@ -55,7 +56,10 @@ class LedgerProcess:
         self._committed_index = 0
         self.applied_index: int | None = None  # while its member answers, and has a leader
         self._failed_runs = 0
+        self._child: asyncio.subprocess.Process | None = None
+        self._disk, self._was_hung = DiskProbe(folder.path / "probe"), False
         self._has_rotted = False
+        self._is_unreadable = False
         self._is_unfit = False  # no etcd here can open its data
         self._forced_without: tuple[list[str], float] = ([], 0)
         self._log_lock = asyncio.Lock()
@@ -66,18 +70,30 @@ class LedgerProcess:
         self._forced_without = (gone, time.monotonic() + FORCED_START_LASTS_S)
 
     async def report(self) -> MemberReport:
-        if self._serving:
+        self._stop_if_disk_hangs()
+        if self._serving and not self._was_hung:
             status = await self._serving.status()
             if status is None or status.leader:
                 return MemberReport(roster=self._folder.known.roster, claimed=True, led=True)
         own = await self._read_log()
         return MemberReport(
             roster=self._folder.known.roster,
-            claimed=self._claimed,
+            claimed=self._claimed and not self._was_hung,
             position=own.position,
             damaged=own.damaged,
-            failing=self._failed_runs >= FAILING_AFTER_RUNS or self._is_unfit or bool(own.unknown_type),
+            failing=self._failed_runs >= FAILING_AFTER_RUNS
+            or self._is_unfit
+            or self._is_unreadable
+            or bool(own.unknown_type),
         )
+
+    def _stop_if_disk_hangs(self) -> None:
+        """Such a member commits nothing, yet while it runs, a stopped one must wait for it to."""
+        if self._child and not self._was_hung and self._disk.is_hung():
+            log.error("this node's disk does not finish a write, so its ledger member is stopped")
+            self._was_hung = True
+            with contextlib.suppress(ProcessLookupError):
+                self._child.kill()
 
     async def run(self) -> None:
         backoff = Backoff()
@@ -85,7 +101,7 @@ class LedgerProcess:
             launch = await self._wait_until_safe_to_start()
             while await self._run_etcd(launch):
                 await backoff.wait()
-            self._claimed = False
+            self._claimed = self._was_hung = False
             await backoff.wait()
 
     async def _wait_until_safe_to_start(self) -> Launch:
@@ -114,7 +130,10 @@ class LedgerProcess:
         if self._folder.free_bytes() < MIN_FREE_BYTES:
             self._failed_runs = 0
             return Wait(f"the ledger member needs {MIN_FREE_BYTES >> 20} MiB free in {self._folder.path}")
+        await self._check_database()
         start = await self._decide()
+        if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
+            return Wait("the ledger's database has an unreadable page, so the other members must start first")
         if isinstance(start, Start):
             self._claimed = True
             start = start if start is Start.JOIN else await self._decide()
@@ -140,6 +159,9 @@ class LedgerProcess:
             extra={"how": start.value, "position": own.position, "etcd": self._etcd.path},
         )
         return launch._replace(state="new") if start is Start.FOUND else launch
+
+    async def _check_database(self) -> None:
+        self._is_unreadable = await asyncio.to_thread(etcd_program.has_unreadable_page, self._folder.ledger)
 
     async def _choose_etcd(self, others: Version | None) -> Wait | None:
         """`others` is the oldest minor version among the members that run without this one."""
@@ -187,7 +209,7 @@ class LedgerProcess:
                 # A leader remembers how far this member's log went, and would commit entries that it lacks.
                 await ledger.change_leader()
                 is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
-                if is_bad or own.member_id != info.id:
+                if is_bad or self._is_unreadable or own.member_id != info.id:
                     self._folder.set_ledger_aside(
                         "they are damaged or outdated, and the others hold everything"
                     )
@@ -220,6 +242,7 @@ class LedgerProcess:
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
+            self._child = child
             work = partial(self._watch, member), partial(self._scrub, child)
             tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
             try:
@@ -228,8 +251,10 @@ class LedgerProcess:
             finally:
                 for task in tasks:
                     task.cancel()
-                self._serving = self.applied_index = None
+                self._child = self._serving = self.applied_index = None
                 await member.close()
+        if self._was_hung:
+            await self._disk.wait_for_write()
         log.warning("the ledger member ended", extra={"exit_code": code})
         self._folder.set_waiting("this node's ledger member has ended, and will restart")
         settled = time.monotonic() - started_at > SETTLED_AFTER_S
@@ -238,7 +263,8 @@ class LedgerProcess:
         is_whole = (
             not self._has_rotted and not own.bad_tail and own.position[1] >= max(1, self._committed_index)
         )
-        return code < 0 and is_whole
+        await self._check_database()
+        return code < 0 and is_whole and not (self._was_hung or self._is_unreadable)
 
     async def _watch(self, member: Member) -> None:
         caught_up, started_at, maintained_at = False, time.monotonic(), -1

@@ -17,6 +17,8 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
+from clippool.model.files import open_to_read
+
 METADATA, ENTRY, STATE, CRC, SNAPSHOT = 1, 2, 3, 4, 5
 SECTOR_BYTES = 512
 FILE_TIME_STEP_S = 1
@@ -39,7 +41,7 @@ def read(folder: Path) -> Log:
     """`folder` is etcd's data folder. Safe while etcd runs, though the tail may then look torn."""
     log = Log()
     try:
-        for path in sorted((folder / "member" / "wal").glob("*.wal"), reverse=True):
+        for path in reversed(_segments(folder)):
             older, has_entries = _read_segment(path)
             log = Log(
                 max(log.position, older.position),
@@ -58,7 +60,7 @@ def read(folder: Path) -> Log:
 def version(folder: Path) -> object | None:
     """A value that changes with the log. None if the last change is too recent for file times to tell."""
     try:
-        times = {path: path.stat().st_ctime for path in folder.glob("member/wal/*.wal")}
+        times = {path: path.stat().st_ctime for path in _segments(folder)}
     except OSError:
         return None
     return None if any(abs(time.time() - changed) < FILE_TIME_STEP_S for changed in times.values()) else times
@@ -77,10 +79,21 @@ def cut_bad_tail(log: Log) -> None:
                 os.fsync(file.fileno())
 
 
+def _segments(folder: Path) -> list[Path]:
+    try:
+        descriptor = open_to_read(logs := folder / "member" / "wal")
+    except FileNotFoundError:
+        return []
+    try:
+        return sorted(logs / name for name in os.listdir(descriptor) if name.endswith(".wal"))
+    finally:
+        os.close(descriptor)
+
+
 def _read_segment(path: Path) -> tuple[Log, bool]:
     entry, member_id, unknown_type, end = b"", 0, 0, 0
     snapshot = received = NOTHING
-    with open(path, "rb") as file:
+    with open(path, "rb", opener=open_to_read) as file:
         for kind, data, size in _records(file):
             end += size
             if kind == ENTRY:

@@ -10,6 +10,7 @@ import msgspec
 from clippool.model.cluster import WAITING_FILE
 from clippool.model.codec import to_json
 from clippool.model.errors import Unavailable
+from clippool.model.files import LACK_OF_ROOM
 from clippool.protocol.partitions import node_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
@@ -26,7 +27,7 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
     def waiting_for() -> str | None:
         """Why any reducer of this node is not ready. They share a port, so each answers for all."""
         try:
-            return (node_dir / WAITING_FILE).read_text().strip() or "room on its disk"
+            return (node_dir / WAITING_FILE).read_text().strip() or LACK_OF_ROOM
         except FileNotFoundError:
             pass
         peers = reducer.peers
@@ -38,8 +39,13 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
                     return reason
         return None
 
+    def failing_disk() -> str | None:
+        """It is the cause of whatever else waits. The supervisor tells of a full disk itself."""
+        problem = reducer.ports.log.problem
+        return problem if problem and not problem.startswith(LACK_OF_ROOM) else None
+
     async def health(_: Request) -> Response:
-        if reason := waiting_for() or reducer.status.waiting_for():
+        if reason := failing_disk() or waiting_for() or reducer.status.waiting_for():
             return Response(to_json(Health("waiting", reason)), 503, retry_after_s=1)
         return Response(to_json(Health("ok", None)))
 

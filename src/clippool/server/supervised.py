@@ -21,7 +21,14 @@ from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed
 from clippool.reducer.process import Reducer
-from clippool.storage.encoding import PackedJob, is_one_slice, unpack_closed, unpack_reports
+from clippool.storage.encoding import (
+    PackedJob,
+    checked,
+    is_one_slice,
+    pack_closed,
+    unpack_closed,
+    unpack_reports,
+)
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
@@ -150,7 +157,9 @@ async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
     standing = await reducer.jobs.restore(closed, reports)
     if not isinstance(standing, Closed) or standing.body != closed.body:
         return "conflicts"
-    counted = job.counted if standing.digest == closed.digest else None
+    counted = job.counted
+    if standing.digest != closed.digest:
+        counted = checked(job._replace(closed=pack_closed(standing))).packed.counted
     if counted and (was_here or is_large) and not await archive.has_counted(key):
         await archive.absorb("counted", [(key, standing.closed_ms, counted)])
         outcome = "mended"

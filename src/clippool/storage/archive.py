@@ -22,6 +22,7 @@ from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpa
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
 from clippool.storage.late import Chain, LateReports
+from clippool.storage.old_rows import have_digest
 from clippool.storage.results import Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
@@ -166,7 +167,7 @@ class Archive:
                     if closed.digest == NO_REPORTS:
                         return Reports()
                     if record := self._counted.record(key):
-                        if (reports := unpack_reports(record.payload)).digest() == closed.digest:
+                        if have_digest(reports := unpack_reports(record.payload), closed.digest):
                             return reports
                         self._counted.note_corrupt(key, self._counted.store.index.get(key) or 0)
             return None

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from clippool.protocol.values import SLICE_BYTES, Closed, Reports, row_dtype
+from clippool.storage.old_rows import have_digest
 
 if sys.version_info >= (3, 14):
     from compression import zstd
@@ -106,6 +107,6 @@ class CheckedJob(NamedTuple):
 
 def checked(packed: PackedJob) -> CheckedJob:
     closed = unpack_closed(packed.closed)
-    if packed.counted and unpack_reports(packed.counted).digest() != closed.digest:
+    if packed.counted and not have_digest(unpack_reports(packed.counted), closed.digest):
         packed = packed._replace(counted=None)
     return CheckedJob(closed, packed)

@@ -8,7 +8,7 @@ from typing import Protocol
 
 from google_crc32c import value as crc32c
 
-from clippool.model.files import sync_folder, write_whole
+from clippool.model.files import open_to_read, sync_folder, write_whole
 
 _CRC = struct.Struct("<I")
 
@@ -82,7 +82,7 @@ class DiskFolder:
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         try:
-            descriptor = os.open(self._prefix + name, os.O_RDONLY)
+            descriptor = open_to_read(self._prefix + name)
         except FileNotFoundError:
             return b""
         try:
