@@ -90,7 +90,7 @@ def differences(one: Spec, other: Spec, fields: tuple[str, ...]) -> list[str]:
     return [
         name
         for name in fields
-        if (name == "metrics" or getattr(one, name) != getattr(other, name))
+        if (name in ("metrics", "params") or getattr(one, name) != getattr(other, name))
         and _meaning(one, name) != _meaning(other, name)
     ]
 
@@ -102,11 +102,22 @@ def _meaning(spec: Spec, field: str) -> object:
         return [names[place] for place in spec.group_index().tolist()]
     if field == "metrics" and value:
         return next(iter(value)), value
+    if field == "params":
+        return _with_booleans_apart(value)
     if field == "stop" and value:
         return msgspec.structs.replace(value, baseline_scores=None)
     if field == "without_shards":
         return shard_set(value or [], spec.shards, field)
     return set(value or ()) if field == "without_workers" else value
+
+
+def _with_booleans_apart(value: Any) -> Any:
+    """To Python, true equals 1. To JSON and a task it does not, though 1.0 does."""
+    if isinstance(value, dict):
+        return {name: _with_booleans_apart(one) for name, one in value.items()}
+    if isinstance(value, list | tuple):
+        return list(map(_with_booleans_apart, value))
+    return (value,) if isinstance(value, bool) else value
 
 
 def _convert(given: dict[str, Any], kind: type[Spec]) -> Spec:

@@ -121,7 +121,7 @@ class Batch:
         teams: Sequence[int] = (),
     ) -> None:
         self._metrics, self._assigned, self._names, self._stamp = metrics, assigned, names, stamp
-        self.started_at, self.tries = now, 0
+        self.started_at, self.tries, self._sent_ns = now, 0, 0
         self.awaited: set[str] = set()  # kept by the sender, for its flow control
         dtype = report_dtype(len(metrics) or 1)
         self._bytes, size = b"".join(chunks), dtype.itemsize
@@ -142,10 +142,10 @@ class Batch:
     def _name_numbers(self) -> Places:
         return np.arange(len(self._names)).repeat(self._name_counts)
 
-    def frames(self, routes: Routes, now: float) -> Iterator[Frame]:
+    def frames(self, routes: Routes, now: float, sent_ns: int = 0) -> Iterator[Frame]:
         """Route the unsent rows. Each reducer gets one frame."""
         places = self.unsent[0] if len(self.unsent) == 1 else np.sort(np.concatenate(self.unsent))
-        self.unsent, self.tries = [], self.tries + 1
+        self.unsent, self.tries, self._sent_ns = [], self.tries + 1, sent_ns
         if self.tries == 1:  # the replicas check too, but those of release 0.5.1 may still be running
             places = self._well_formed(places)
         if not len(places):
@@ -192,7 +192,7 @@ class Batch:
     ) -> Iterator[Frame]:
         head, names = (version, self._stamp, self._metrics, self._assigned), self._names
         if len(runs) == 1:
-            part, frame = runs[0][0], Append(*head, rows, keys, names, False, teams)
+            part, frame = runs[0][0], Append(*head, rows, keys, names, False, teams, self._sent_ns)
             yield from ((reducer, [part], frame) for reducer in part.reducers)
             return
         # Each frame lists all of the batch's worker names, unless that list would be larger than its rows.
@@ -214,7 +214,8 @@ class Batch:
             own = (rows, keys) if len(some) == len(runs) else (b"".join(row_runs), b"".join(key_runs))
             if is_thin:
                 names = list(map(by_key.__getitem__, dict.fromkeys(memoryview(own[1]).cast("Q"))))
-            yield reducer, list(parts), Append(*head, *own, names, False, b"".join(team_runs))
+            frame = Append(*head, *own, names, False, b"".join(team_runs), self._sent_ns)
+            yield reducer, list(parts), frame
 
     def _forwards(self, rows: bytes, runs: list[tuple[Part, int, int]]) -> Iterator[Frame]:
         size = self.rows.itemsize
@@ -225,7 +226,8 @@ class Batch:
                 names, teams = list(compress(names, counts)), list(compress(teams, counts))
                 counts = list(filter(None, counts))
             own = rows[start * size : end * size]
-            yield part.reducers[0], [part], Forward(self._metrics, self._assigned, own, names, counts, teams)
+            frame = Forward(self._metrics, self._assigned, own, names, counts, teams, self._sent_ns)
+            yield part.reducers[0], [part], frame
 
     # Counting votes
 

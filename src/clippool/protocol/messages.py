@@ -36,6 +36,7 @@ class Append(Message, tag=1):
     names: list[str]  # of at least those workers
     is_trickle: bool = False  # other reducers' frames are on their way, so it may wait a moment for them
     teams: bytes = b""  # the key of each row's `Caller.team`, or 0, as uint64. Empty if none has one
+    sent_ns: int = 0  # of this try. See `fences`
 
 
 class Forward(Message, tag=35):
@@ -47,6 +48,7 @@ class Forward(Message, tag=35):
     names: list[str]  # the workers, in the order of their rows
     counts: list[int]  # how many rows each has
     teams: list[int] = []  # the key of each one's `Caller.team`. Empty if none has one
+    sent_ns: int = 0  # as in `Append`, to which the relay passes it on
 
 
 class Vote(IntEnum):
@@ -144,6 +146,7 @@ class Accepted(Message, tag=8):
     key: int
     step: int
     ballot: Ballot
+    fence_ns: int = 0  # see `fences`
 
 
 class Reject(Message, tag=9):
@@ -158,6 +161,7 @@ class Decide(Message, tag=10):
     key: int
     step: int
     value: Decision
+    fence_ns: int = 0
 
 
 class Working(Message, tag=50):
@@ -260,6 +264,7 @@ class Copy(Message, tag=20):
     note: Note
     age_s: float
     register: Register | None = None
+    fence_ns: int = 0
 
 
 class Fingerprints(Message, tag=21):
@@ -351,6 +356,8 @@ class Done(Message, tag=30):
 
 class Nothing(Message, tag=31):
     """The receiver cannot answer, or cannot do that now."""
+
+    fence_ns: int = 0  # for an `Append` that was sent no later than this
 
 
 # Only logged

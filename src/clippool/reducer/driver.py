@@ -10,6 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from clippool.protocol.fences import Fences
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.intake import take_frames
 from clippool.protocol.messages import (
@@ -61,7 +62,7 @@ class Driver:
     ) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
         self.pooler = Pooler(self._on_pooled, ports, tasks)
-        self._snapshots = Snapshots(replica.state, tasks)
+        self._snapshots, self._fences = Snapshots(replica.state, tasks), Fences()
         self.on_decided: list[Callable[[int, Decision], None]] = []
         self.on_counted: Callable[[Append, Ack, Reply], None]  # finishes an answer that needs the archive
         self._on_result = on_result
@@ -121,6 +122,7 @@ class Driver:
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
     ) -> None:
         self._take_frames()  # frames that arrived earlier must be handled first
+        self._fences.learn(message)
         step(sender, message, reply, self._now())
         self.flush_soon()
 
@@ -149,6 +151,8 @@ class Driver:
     def _on_append(self, _sender: str, frame: Append, reply: Reply) -> None:
         if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES:
             reply(Nothing())
+        elif fence_ns := self._fences.in_the_way_of(frame):
+            reply(Nothing(fence_ns))
         else:
             self._frames.append((frame, reply))
             self.flush_soon()
@@ -158,6 +162,7 @@ class Driver:
             waiting, self._frames = self._frames, []
             acks = take_frames(self.replica, [frame for frame, _ in waiting], self._now())
             for (frame, reply), ack in zip(waiting, acks, strict=True):
+                self._fences.note_votes(frame, ack)
                 if isinstance(ack, Ack) and Vote.COUNTED in ack.votes:
                     self.on_counted(frame, ack, reply)
                 else:
@@ -179,6 +184,8 @@ class Driver:
             self._log.append(encode(record))
         out.records.clear()
         self.replica.state.segment = self._log.segment
+        for _, message in out.messages + out.votes:
+            self._fences.attach(message)
         messages, decided, answers = out.messages[:], out.decided[:], self._answers
         answers += [(partial(self._peers.tell, name), vote) for name, vote in out.votes]
         self._answers = []

@@ -13,6 +13,7 @@ from functools import partial
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.protocol.batch import VOTES, Batch, Routes
+from clippool.protocol.fences import SendingClock
 from clippool.protocol.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
 from clippool.protocol.messages import Ack, Forward, Nothing, Vote
 from clippool.protocol.partitions import PartitionMap
@@ -43,6 +44,7 @@ class Gathered:
     callbacks: list[Done] = field(default_factory=list)
     size_bytes: int = 0
     is_forwarded: bool = False
+    sent_ns: int = 0  # the earliest of the forwarded frames'
 
 
 class Reporters:
@@ -78,7 +80,7 @@ class Ingest:
         self._forwarded_at: dict[str, float] = {}  # by sender
         self._awaited: set[str] = set()  # those that sent in the last round, and have yet to in this one
         self._relay_timer: asyncio.TimerHandle | None = None
-        self._stamp = 1
+        self._stamp, self._sending = 1, SendingClock()
         peers.handle(Forward, self._on_forward)
 
     def set_map(self, partition_map: PartitionMap) -> None:
@@ -98,13 +100,17 @@ class Ingest:
         done: Done,
         assigned: bool = False,
         team: int = 0,
+        *,
+        has_room: bool = False,
     ) -> None:
         """`rows` is whole reports, packed in version 2. Each is saved unless `done` gets its refusal.
 
-        `team` is the `team_key` of the caller's team.
+        `team` is the `team_key` of the caller's team. A call with several parts checks for room once, and
+        then says `has_room`, so that it is refused whole or not at all.
         """
         if not (gathered := self._gathered.get(kind := (metrics, assigned))):
-            self._check_room()
+            if not has_room:
+                self.check_room()
             gathered = self._gathered[kind] = Gathered()
             if not self._is_gathering:
                 self._gather()
@@ -117,14 +123,23 @@ class Ingest:
             self._start(kind, self._gathered.pop(kind))
 
     async def save(
-        self, worker: str, rows: bytes, metrics: tuple[str, ...], assigned: bool = False, team: int = 0
+        self,
+        worker: str,
+        rows: bytes,
+        metrics: tuple[str, ...],
+        assigned: bool = False,
+        team: int = 0,
+        *,
+        has_room: bool = False,
     ) -> Receipt:
         future: asyncio.Future[tuple[list[Refusal], list[int]]] = self._loop.create_future()
-        self.submit(worker, rows, metrics, lambda *answer: resolve(future, answer), assigned, team)
+        self.submit(
+            worker, rows, metrics, lambda *answer: resolve(future, answer), assigned, team, has_room=has_room
+        )
         refused, conflicting = await future
         return Receipt(len(rows) // packed(len(metrics) or 1).size - len(refused), refused, conflicting)
 
-    def _check_room(self) -> None:
+    def check_room(self) -> None:
         if not self._routes:
             raise Unavailable("this node is waiting for the partition map")
         if self.backlog_bytes > MAX_BACKLOG_BYTES:
@@ -179,12 +194,13 @@ class Ingest:
 
     def _on_forward(self, sender: str, frame: Forward, reply: Reply) -> None:
         try:
-            self._check_room()
+            self.check_room()
         except (Overloaded, Unavailable):
             reply(Nothing())
             return
         if not (gathered := self._forwarded.get(kind := (frame.metrics, frame.assigned))):
             gathered = self._forwarded[kind] = Gathered(is_forwarded=True)
+        gathered.sent_ns = min(filter(None, (gathered.sent_ns, frame.sent_ns)), default=0)
         gathered.chunks.append(frame.rows)
         gathered.names += frame.names
         gathered.teams += frame.teams or [0] * len(frame.names)
@@ -250,7 +266,8 @@ class Ingest:
         return self._routes
 
     def _send(self, batch: Batch, routes: Routes | None) -> None:
-        frames = list(batch.frames(routes, self._now())) if routes and batch.unsent else []
+        sent_ns = self._batches[batch].sent_ns or self._sending.next_ns(self._clock.wall_ns())
+        frames = list(batch.frames(routes, self._now(), sent_ns)) if routes and batch.unsent else []
         batch.awaited.update([reducer for reducer, _, _ in frames])
         for reducer, parts, frame in frames:
             self._peers.ask(reducer, frame, partial(self._on_answer, batch, reducer, parts))
@@ -260,6 +277,8 @@ class Ingest:
             self._leave_window(batch)
 
     def _on_answer(self, batch: Batch, reducer: str, parts: list[Part], answer: object) -> None:
+        if isinstance(answer, Nothing) and answer.fence_ns:
+            self._sending.pass_fence(answer.fence_ns, self._clock.wall_ns())
         if batch in self._batches:
             if parts[0].is_relayed and isinstance(answer, Ack):
                 self._relays.note_answer(self._now() - parts[0].sent_at)

@@ -63,6 +63,10 @@ class _SurelyNew(Overloaded):
     """The job is refused, and a quorum has confirmed that its id is unused."""
 
 
+def _cached_bytes(entry: Entry) -> int:
+    return ENTRY_OVERHEAD_BYTES + 8 * len(entry.stored.packed)
+
+
 def check_shard(spec: Spec, shard: int) -> None:
     if not 0 <= shard < spec.shards:
         raise Invalid(out_of_range(spec, shard))
@@ -82,7 +86,7 @@ class Jobs:
     ) -> None:
         self._state, self._quorum, self._maps, self._peers, self._tuning = state, quorum, maps, peers, tuning
         self._clock, self._random, self._offload = ports.clock, ports.random, ports.offload
-        self._entries: OrderedDict[int, Entry] = OrderedDict()  # of other partitions: an entry never changes
+        self._entries: OrderedDict[int, tuple[int, Entry]] = OrderedDict()  # of other partitions, by epoch
         self._entry_bytes = 0
         self._refusals = Refusals(ports.clock)
 
@@ -105,15 +109,24 @@ class Jobs:
                 closed := self._state.closed(key)
             ):
                 return closed
-        return self._entries.get(key)
+        # An entry never changes, unless its job is lost with its disks, and their return starts an epoch.
+        epoch, entry = self._entries.get(key, (0, None))
+        return entry if entry and epoch == self._epoch(key) else None
+
+    def _epoch(self, key: int) -> int:
+        return self._maps.current.epoch(self._quorum.placement(key))
 
     def _remember(self, key: int, found: Entry | Closed | None) -> None:
-        if isinstance(found, Entry) and key not in self._entries and key not in self._state.jobs:
-            self._entries[key] = found
-            self._entry_bytes += ENTRY_OVERHEAD_BYTES + 8 * len(found.stored.packed)
+        self._forget(key)
+        if isinstance(found, Entry) and key not in self._state.jobs:
+            self._entries[key] = self._epoch(key), found
+            self._entry_bytes += _cached_bytes(found)
             while self._entry_bytes > MAX_CACHED_ENTRY_BYTES:
-                oldest = self._entries.popitem(last=False)[1]
-                self._entry_bytes -= ENTRY_OVERHEAD_BYTES + 8 * len(oldest.stored.packed)
+                self._forget(next(iter(self._entries)))
+
+    def _forget(self, key: int) -> None:
+        if cached := self._entries.pop(key, None):
+            self._entry_bytes -= _cached_bytes(cached[1])
 
     async def _look_up(self, key: int) -> Entry | Closed | None:
         answer = await self._quorum.ask(

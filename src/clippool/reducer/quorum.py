@@ -125,7 +125,10 @@ class Call:
             self.poll.ask(self.unasked.pop(0), self._message)
 
     def _must_give_up(self) -> bool:
-        return self._now() >= self._give_up_at or has_lost_quorum(self._peers, self.placement.reducers)
+        """Even with no quorum, one replica that is still to answer may have the job's result."""
+        may_answer = not self._in_turn and not all(map(self._peers.is_lost, self.poll.awaited))
+        is_hopeless = not may_answer and has_lost_quorum(self._peers, self.placement.reducers)
+        return is_hopeless or self._now() >= self._give_up_at
 
     def _is_stuck(self) -> bool:
         """Whether this try is unlikely to succeed. A busy replica gets time to answer: a new try drops the

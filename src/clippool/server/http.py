@@ -14,7 +14,7 @@ from clippool.model.errors import Malformed, TooLarge
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.buffers import Buffers
-from clippool.server.routing import Router
+from clippool.server.routing import Router, problem
 from clippool.wire.stream import NONCE_HEADER
 
 BODY_TIMEOUT_S = 30
@@ -40,6 +40,21 @@ class _Connection(web.RequestHandler):
             self.force_close()
         self._last_read_bytes = len(data) or self._last_read_bytes  # aiohttp resumes with an empty read
         self._hold(self._held_bytes + len(data))
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """A request that the parser refuses gets a problem document, like any other."""
+        if not isinstance(exc, HttpProcessingError):
+            return super().handle_error(request, status, exc, message)
+        refusal = problem(Malformed(f"the request is not valid HTTP: {exc.message[:200]}"))
+        answer = web.Response(body=refusal.body, status=refusal.status, content_type=refusal.content_type)
+        answer.force_close()
+        return answer
 
     def take(self, size: int) -> None:
         """A head or a body of about that size is whole. Unless requests wait, the last read had the rest."""

@@ -66,6 +66,8 @@ def _search(request: Request) -> Search:
     labels = [label.partition("=") for label in request.labels]
     if not all(sign for _, sign, _ in labels):
         raise Invalid("label must be NAME=VALUE")
+    if len(set(labels)) > len({name for name, _, _ in labels}):
+        raise Invalid("label names one label twice, and a job has only one value for it")
     return Search(
         limit=int(request.number("limit", DEFAULT_PAGE_JOBS, 1, limits.MAX_PAGE_JOBS)),
         before=(int(cursor[:12], 16), int(cursor[12:], 16)) if cursor else None,
@@ -129,13 +131,14 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
 
     async def counted(request: Request) -> Response:
         closed = await reading.with_reports(job_id := request.params["id"])
+        run = f"{job_id} {closed.closed_ms} {closed.digest.hex()}"  # a lost job's id can be used again
 
         async def render() -> LargeBody:
             return await LargeBody.of(
                 rendering.reports(closed.spec, without_unused(closed, await jobs.counted(closed)))
             )
 
-        return Response(await (turns.once(job_id, render) if _is_large(closed.spec) else render()))
+        return Response(await (turns.once(run, render) if _is_large(closed.spec) else render()))
 
     async def peek(request: Request) -> Response:
         async with await turn_for(request):

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.coverage import metric_coverages
-from clippool.model.errors import Conflict, Expired
+from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
@@ -44,6 +44,8 @@ class JobReader:
         answer = await self._jobs.look(key_of(job_id), "progress")
         if isinstance(answer, Closed):
             return answer
+        if not answer[0].step:
+            raise NotFound(f"no job has the id {job_id}")
         work = partial(with_progress, found, answer, fleet)
         is_large = found.spec.shards > MAX_INLINE_SHARDS or len(answer[0].note.failures) > MAX_INLINE_FAILURES
         return await self._offload(work) if is_large else work()

@@ -203,8 +203,10 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
             alike[names, assigned][index] = packed(len(names) or 1).pack(
                 key, shard, attempt, report.generation, report.unscored, sample, *values
             )
+        if alike:
+            ingest.check_room()
         saving = [
-            ingest.save(batch.worker, b"".join(rows.values()), names, assigned, team)
+            ingest.save(batch.worker, b"".join(rows.values()), names, assigned, team, has_room=True)
             for (names, assigned), rows in alike.items()
         ]
         outcomes = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)

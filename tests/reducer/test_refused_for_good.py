@@ -1,0 +1,95 @@
+"""What was refused has no effect, and what was lost is not remembered."""
+
+import asyncio
+import json
+
+import pytest
+
+from clippool.model.codec import to_json
+from clippool.model.errors import NotFound, Overloaded
+from clippool.model.spec import key_of
+from clippool.model.tokens import Caller
+from clippool.protocol.messages import Append, ReadJob
+from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.timing import TICK_S
+from clippool.protocol.values import Closed
+from clippool.reducer import ingest
+from clippool.server import reports
+from clippool.server.routing import Request
+from tests.reducer.staging import finish, restart, run, submit, until
+from tests.reducer.test_generations import Team
+
+
+@pytest.mark.parametrize("skew_s", [0, 100, -100])
+@pytest.mark.parametrize("refusal", ["unknown_job", "invalid"])
+def test_a_replica_that_reads_a_refused_report_late_does_not_save_it(refusal, skew_s):
+    async def scenario(world):
+        world.machines["n0"].skew_s = skew_s
+        team, generation, held = Team(world), int(refusal == "invalid"), []
+        if generation:
+            await team.submit()
+        peers = world.processes["n2/0"].reducer.peers
+        handle = peers._handlers[Append]
+        peers.handle(Append, lambda *request: held.append(request))
+        assert await team.report([0], generation=generation) == [refusal]
+        await (team.call("redo", [0], []) if generation else team.submit())
+        await asyncio.sleep(0.1)
+        peers.handle(Append, handle)
+        for request in held:
+            handle(*request)
+        for team.via, shard in ("n0/0", 1), ("n1/0", 2):
+            assert await team.report([shard], generation=generation) == []
+        await asyncio.sleep(15)
+        assert [job.table.seen().nonzero()[0].tolist() for job in team.replicas()] == [[1, 2]] * 3
+
+    run(scenario)
+
+
+def test_a_job_that_was_lost_with_its_disks_is_not_found_and_can_be_submitted_again():
+    async def scenario(world):
+        holders = world.map.placement_of(key_of("job")).reducers
+        team = await Team(world, via=next(name for name in world.processes if name not in holders)).submit()
+        for name in holders:
+            restart(world, name.partition("/")[0], empty=True)
+        await asyncio.sleep(5)
+        world.change_map(PartitionMap.accept_loss)
+        await until(lambda: not world.waiting())
+        await asyncio.sleep(1)
+        assert isinstance(await team.read(), NotFound)
+        assert (await submit(world, "job", team.via))[0]
+
+    run(scenario, nodes=4)
+
+
+def test_with_no_quorum_a_read_waits_for_the_one_replica_that_has_the_result():
+    async def scenario(world):
+        await finish(world, "job")
+        await asyncio.sleep(1)
+        holder, *others = world.map.placement_of(key_of("job")).reducers
+        asker = next(name for name in world.processes if name not in (holder, *others))
+        for name in others:
+            world.shut_down(world.machines[name.partition("/")[0]])
+        await asyncio.sleep(5)
+        peers = world.processes[holder].reducer.peers
+        handle = peers._handlers[ReadJob]
+        peers.handle(
+            ReadJob, lambda *asked: asyncio.get_running_loop().call_later(2 * TICK_S, handle, *asked)
+        )
+        assert isinstance(await world.call(lambda reducer: reducer.jobs.find("job"), asker), Closed)
+
+    run(scenario, nodes=4)
+
+
+def test_a_batch_of_several_kinds_is_refused_whole_or_not_at_all(monkeypatch):
+    monkeypatch.setattr(ingest, "MAX_BATCH_BYTES", 0)
+    monkeypatch.setattr(ingest, "MAX_BACKLOG_BYTES", 0)
+    plain = {"job": "job", "shard": 0, "estimate": 0.5, "precision": 1, "n": 1}
+    named = {"job": "other", "shard": 0, "metrics": {"m": {"estimate": 0.5, "precision": 1, "n": 1}}}
+    request = Request({}, {}, to_json({"reports": [plain, named]}), Caller(frozenset({"admin"})))
+
+    async def scenario(world):
+        await submit(world, "job")
+        answer = await world.call(lambda reducer: reports.routes(reducer, "")[0].handler(request), "n1/0")
+        assert not isinstance(answer, Overloaded) and json.loads(answer.body)["saved"] == 1
+
+    run(scenario)
