@@ -11,7 +11,6 @@ from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol import failures
 from clippool.protocol.messages import AddNote, encode
 from clippool.protocol.values import Closed
 from tests.reducer.staging import links_of, restart, run, until
@@ -210,6 +209,6 @@ def test_the_texts_of_many_failures_are_bounded_and_keep_their_cause(frame, dist
         assert kept[0] == texts[0] and (distinct or kept[-1] == texts[-1])
         names = world.processes["n0/0"].reducer.state.names
         sent = sum(len(encode(job.copy(names, 0, part=part))) for part in job.table.slices())
-        assert sent < 2 * failures.MAX_WHOLE_BYTES + len(texts) * 170
+        assert sent < 2 * 2**20 + len(texts) * 170
 
     run(staged)

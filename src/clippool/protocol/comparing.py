@@ -40,8 +40,8 @@ def holds(table: Table, theirs: Overlap | None) -> bool:
 
 def hints(table: Table, shards: NDArray[np.bool_]) -> bytes:
     """A weak hash of each block of those shards' reports. A collision costs only a round trip."""
-    words = table.words(shards)
-    hashes = words @ np.full(words.shape[1], _MIX).cumprod()
+    weights = np.full(table.tables.dtype.itemsize // 8, _MIX).cumprod()
+    hashes = np.concatenate([table.words(shards, part) @ weights for part in table.slices()])
     hashes = (hashes ^ (hashes >> np.uint64(32))) * _MIX
     blocks: NDArray[np.uint64] = np.add.reduceat(hashes, np.arange(0, len(hashes), HINT_SHARDS))
     return (blocks >> np.uint64(32)).astype("<u4").tobytes()

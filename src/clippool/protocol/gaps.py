@@ -25,9 +25,11 @@ class Gaps:
         self._replica, self._state, self._out = replica, replica.state, replica.out
         self._told: dict[int, tuple[int, int]] = {}  # key -> the table's edit and the fingerprint last sent
         self._pulled_until: dict[int, float] = {}
+        self._pulled_at_count: dict[int, int] = {}  # how many reports each job had at its last pull
 
     def forget(self, key: int) -> None:
         self._told.pop(key, None)
+        self._pulled_at_count.pop(key, None)
 
     def tell(self, keys: Iterable[int], now: float, quiet_s: float, *, again: bool) -> None:
         """Send fingerprints of the jobs that were quiet for `quiet_s`; only changed ones, unless `again`.
@@ -99,8 +101,11 @@ class Gaps:
                 if with_rows and job and job.entry
                 else (b"", 0)
             )
-            if job and have and self._compares_contents and job.table.count:
-                hinted[key] = hints(job.table, job.table.seen())
+            if job and have and self._compares_contents:
+                # The last pull brought no new shard, so some report may differ. Hints read the whole table.
+                if self._pulled_at_count.get(key) == job.table.count > 0:
+                    hinted[key] = hints(job.table, job.table.seen())
+                self._pulled_at_count[key] = job.table.count
             shards += size and size - self._state.jobs[key].table.count
             self._pulled_until[key] = now + PULL_AGAIN_S + size * TRANSFER_S_PER_SHARD / 10
             for name in names:

@@ -115,6 +115,7 @@ class Prepare(Message, tag=5):
     have: bytes = b""  # a bitmap of shards
     hints: bytes = b""  # hashes of blocks of those shards. Also send the blocks that differ
     rulings: bytes = b""  # for a job with a task: the digest of the proposer's rulings on workers
+    insists: bool = False  # on `submitted`, past any `Fenced`
 
 
 class Promise(Message, tag=6):
@@ -181,6 +182,15 @@ class Submit(Message, tag=11):
     is_in_doubt: bool = False  # a replica that failed may have accepted it, so it is too late to pace it
 
 
+class Fenced(Message, tag=60):
+    """The id was refused after this proposal was made. Answers `Submit`, `Prepare` or `Accept`."""
+
+    key: int
+    ballot: Ballot
+    refused_ms: int
+    step: int = 0
+
+
 class Busy(Message, tag=12):
     detail: str
     retry_after_s: float
@@ -200,6 +210,7 @@ class ReadJob(Message, tag=13):
     detail: Detail
     shard: int | None = None  # with "reports": only this one's
     start: int | None = None  # one slice of the reports, from this shard on
+    refused_ms: int = 0  # a submit of that time was refused, so if the job is unknown, fence its id
 
 
 class JobState(Message, tag=14):
@@ -375,15 +386,25 @@ class Forget(Message, tag=33):
     partitions: list[int]
 
 
+class Withdraw(Message, tag=61):
+    """This replica has taken back its proposal of a new job, which no other would accept."""
+
+    key: int
+
+
 class Checkpoint(Message, tag=34):
     history: DiskHistory
 
 
-Record = Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
+Record = (
+    Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
+    | Withdraw
+)  # fmt: skip
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
+    | Fenced
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

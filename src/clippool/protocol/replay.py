@@ -22,6 +22,7 @@ from clippool.protocol.messages import (
     Late,
     Prepare,
     Record,
+    Withdraw,
 )
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.recovery import DiskHistory
@@ -71,6 +72,9 @@ def replay(
             case Forget():
                 state.forget(partitions := set(record.partitions))
                 misfits = {key for key in misfits if partition_of(key) not in partitions}
+            case Withdraw():
+                if (job := state.jobs.get(record.key)) and not job.entry:
+                    state.drop(job)
             case Checkpoint():
                 history = record.history
             case _:

@@ -395,9 +395,9 @@ class Table:
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
         return reports_of(rows, names, stamps[rows["shard"]].tobytes())
 
-    def words(self, wanted: NDArray[np.bool_]) -> NDArray[np.uint64]:
+    def words(self, wanted: NDArray[np.bool_], part: slice = WHOLE) -> NDArray[np.uint64]:
         """Those shards' reports without their stamps, a row of words for each."""
-        return self._rows(wanted).view(np.uint64).reshape(-1, self.tables.dtype.itemsize // 8)
+        return self._rows(wanted, part).view(np.uint64).reshape(-1, self.tables.dtype.itemsize // 8)
 
     def checksum(self, wanted: NDArray[np.bool_] | None = None) -> bytes:
         """A checksum of those shards' reports, to compare with another replica's. It is never stored."""
