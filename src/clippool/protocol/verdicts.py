@@ -49,6 +49,7 @@ class Rulings:
 
     def by_operator(self, worker: str, verdict: Verdict | None, at_ms: int) -> Ruling:
         """It starts from the time, which is all that can order it with another cluster's, in a restore."""
+        verdict = verdict and msgspec.structs.replace(verdict, at_ms=at_ms)
         return Ruling(worker, (max(at_ms, self.turn_of(worker) + 1), 0), at_ms, verdict)
 
     def by_scheduler(self, subject: Subject, verdict: Verdict | None, at_ms: int) -> Ruling | None:
