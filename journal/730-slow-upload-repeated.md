@@ -1,6 +1,6 @@
 # A slow upload was taken for a silent node
 
-Found by an independent test of the clients, run by a model. At 1 to 2 Mbit/s, each batch was sent several times.
+Found by an independent test of the clients, run by a model (`clients-slow-link-resends`). At 1 to 2 Mbit/s, each batch was sent several times.
 
 **Cause.** The ping waited behind the batch, so another node answered first.
 

@@ -317,11 +317,14 @@ def test_threads_pools_and_signals_lose_no_report_while_nodes_fail(tmp_path, has
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         first, second, _ = cluster.names
         with subprocess.Popen(command, env=os.environ | cluster.env(), **pipes) as worker:
+            (watchdog := threading.Timer(240, worker.kill)).start()
             for fault, node in (cluster.kill, first), (cluster.pause, second), (cluster.resume, second):
                 worker.stdout.readline()
                 fault(node)
                 print(file=worker.stdin, flush=True)
-            saved, unsent, *refused = map(int, worker.stdout.read().split())
+            printed = worker.stdout.read()
+        watchdog.cancel()
+        saved, unsent, *refused = map(int, printed.split())
         assert (saved, unsent, refused) == (4950, 0, list(range(0, 5000, 100)))
         assert list(job.status().progress.missing) == refused
 

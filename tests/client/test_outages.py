@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import socket
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from itertools import count
 
 import numpy as np
+import pytest
 
 from clippool import AsyncClient
 from clippool.client import channel, plain
@@ -48,6 +50,8 @@ def plain_http(refuses_upgrades=False, silent_calls=0):
 
     async def serve(_, reader, writer):
         while head := await reader.readuntil(b"\r\n\r\n"):
+            if length := re.search(rb"Content-Length: (\d+)", head):
+                await reader.readexactly(int(length[1]))
             if refuses_upgrades and b"Upgrade" in head:
                 answer(writer, 403, b"text/html", b"<html>")
             elif b"/v1/stream" in head:
@@ -66,12 +70,13 @@ def test_a_proxy_that_refuses_upgrades_gets_plain_http():
     assert getattr(asyncio.run(main())[0], "body", None) == b"ok"
 
 
-def test_over_plain_http_a_silent_node_is_not_waited_for(monkeypatch):
+@pytest.mark.parametrize("body", [b"", bytes(500_000)], ids=["small", "large"])
+def test_over_plain_http_a_silent_node_is_not_waited_for(monkeypatch, body):
     monkeypatch.setattr(plain, "FIRST_TIMEOUT_S", 1000)
 
     async def main():
         async with proxy(plain_http(silent_calls=2)) as url, AsyncClient(url, TOKEN, timeout=10) as client:
-            return (await client.call("GET", "/")).body
+            return (await client.call("POST", "/", body)).body
 
     assert asyncio.run(main()) == b"ok"
 

@@ -15,6 +15,7 @@ from clippool import AsyncClient, Invalid, Undelivered
 from clippool.client.arguments import as_expected, as_ranges
 from clippool.model.rows import REPORT
 from clippool.model.scores import summarize_rollouts
+from clippool.worker import slot_main
 from tests.client.fake_node import TOKEN, on_fakes, rows_in
 
 MASK = np.isin(np.arange(20), [3, 17])
@@ -98,3 +99,13 @@ def test_the_report_verb_counts_unscored_for_the_jobs_first_metric(cluster, clie
     subprocess.run(command, input=text, text=True, env=os.environ | cluster.env(), check=True)
     job.close()
     assert job.wait(60).result.unscored == 2
+
+
+def test_a_shard_functions_frame_is_refused_and_its_masked_scores_are_unscored(monkeypatch):
+    outputs = {"frame": pd.DataFrame([1, 1]), "masked": np.ma.array([1, 0], mask=[0, 1])}
+    monkeypatch.setattr(slot_main, "load", lambda task: lambda _: outputs[task])
+    slot = slot_main._Slot(list(outputs), bytearray(64))
+    with pytest.raises(Invalid, match="data frame"):
+        slot._run("frame", None)
+    slot._run("masked", None)
+    assert slot._scores == [1, None]

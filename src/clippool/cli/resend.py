@@ -1,6 +1,5 @@
 """The verb that empties a reporter's spool."""
 
-from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,8 +9,6 @@ import clippool
 from clippool.cli import render
 from clippool.cli.options import EXIT_ERROR, AsJson
 from clippool.model import limits
-from clippool.model.errors import Forbidden, NotFound
-from clippool.model.spec import Spec
 
 if TYPE_CHECKING:
     from clippool.client import Unsaved
@@ -44,7 +41,7 @@ def resend(
         # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
         _flush(reporter)
         _take_late(reporter)
-        reporter.resend(job, to=to, generation=generation, spec=_spec_of(client, to))
+        reporter.resend(job, to=to, generation=generation)
         refused = _flush(reporter) + _take_late(reporter)
         spool = reporter._sender.outbox.spool
     assert spool
@@ -67,13 +64,6 @@ def resend(
             render.say("Void reports stay in the folder. If they are reruns, give their --generation.")
     if refused or left:
         raise typer.Exit(EXIT_ERROR)
-
-
-def _spec_of(client: "clippool.Client", job: str | None) -> "Spec | None":
-    """None if there is no such job, or the token may only report."""
-    with suppress(Forbidden, NotFound):
-        return client.job(job).status().spec if job else None
-    return None
 
 
 def _take_late(reporter: "clippool.Reporter") -> list["Unsaved"]:

@@ -18,7 +18,7 @@ from collections.abc import Callable
 from clippool.client.address import Address
 from clippool.client.errors import error_of
 from clippool.client.link import PING_ID, Link, Transport
-from clippool.client.plain import SLOWEST_BYTES_PER_S
+from clippool.client.plain import SLOWEST_BYTES_PER_S, USUAL_BYTES_PER_S
 from clippool.client.ticker import Ticker, ticker_of
 from clippool.model.errors import ClippoolError, Invalid, Overloaded, Unauthorized, Unavailable
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
@@ -37,8 +37,6 @@ MAX_LONE_LINKS = 10  # to a lone URL. One more is opened while all are silent
 LONE_GAP_S = 0.06  # the silence before that, for each that was added
 MIN_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1
-# A ping queues behind an upload, so the limits on silence grow with the request's size.
-USUAL_BYTES_PER_S = 4 * 2**20
 
 Outcome = Saved | Answer | ClippoolError
 
@@ -86,6 +84,7 @@ class Request:
     def stuck(self, now: float, ping_timeout_s: float) -> bool:
         if self.link is None:
             return False
+        # A ping queues behind an upload, so the limits on silence grow with the request's size.
         ping_timeout_s = ping_timeout_s * 2.0**self.moves + self.size / USUAL_BYTES_PER_S
         return self.link.unfit is not None or self.link.silent_s(now) > ping_timeout_s
 

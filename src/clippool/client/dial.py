@@ -3,7 +3,9 @@
 import asyncio
 import base64
 import ssl
+import sys
 from collections.abc import Callable
+from contextlib import suppress
 from typing import cast
 from urllib.parse import SplitResult, unquote
 
@@ -23,7 +25,7 @@ class Http(asyncio.Protocol):
 
     def __init__(self) -> None:
         self.on_data: Callable[[], None] | None = None
-        self._received_bytes = 0
+        self.received_bytes = 0
         self._parser = h11.Connection(h11.CLIENT)
         self._arrived = asyncio.Event()
         self._lost = False
@@ -32,7 +34,7 @@ class Http(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
 
     def data_received(self, data: bytes) -> None:
-        self._received_bytes += len(data)
+        self.received_bytes += len(data)
         self._parser.receive_data(data)
         self._arrived.set()
         if self.on_data:
@@ -60,9 +62,9 @@ class Http(asyncio.Protocol):
             h11.EndOfMessage(),
         )
         self.transport.write(b"".join(self._parser.send(event) or b"" for event in events))
-        status, fields, parts, self._received_bytes = 0, {}, [], 0
-        while self._received_bytes <= max_bytes:
-            if self._lost and not self._received_bytes:
+        status, fields, parts, self.received_bytes = 0, {}, [], 0
+        while self.received_bytes <= max_bytes:
+            if self._lost and not self.received_bytes:
                 raise ConnectionResetError("the connection was closed")
             event = self._parser.next_event()
             if event is h11.NEED_DATA:
@@ -75,6 +77,18 @@ class Http(asyncio.Protocol):
             else:  # the end of the answer, or of HTTP on this connection
                 return status, fields, b"".join(parts)
         raise h11.RemoteProtocolError(f"the answer has more than {max_bytes:,} bytes")
+
+
+def unsent_bytes(transport: asyncio.Transport) -> int:
+    """How much the other machine has yet to acknowledge, as far as this system tells."""
+    size = transport.get_write_buffer_size()
+    with suppress(ImportError, OSError, ValueError, AttributeError):
+        import fcntl
+        import termios
+
+        fd = transport.get_extra_info("socket").fileno()
+        size += int.from_bytes(fcntl.ioctl(fd, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+    return size
 
 
 async def dial(address: Address) -> Http:

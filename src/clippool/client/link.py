@@ -5,15 +5,13 @@ A link asks for the stream. A reverse proxy that does not pass the upgrade on ge
 
 import asyncio
 import math
-import sys
-from contextlib import suppress
 from typing import Protocol
 
 import h11
 import msgspec
 
 from clippool.client.address import Address
-from clippool.client.dial import Headers, Http, dial
+from clippool.client.dial import Headers, Http, dial, unsent_bytes
 from clippool.client.errors import error_of
 from clippool.client.plain import GATEWAY_STATUSES, PlainHttp
 from clippool.model import limits
@@ -55,17 +53,6 @@ class _Stream(Framed):
 
     def close(self) -> None:
         self.transport.abort()
-
-    def unsent_bytes(self) -> int:
-        """How much the other machine has yet to acknowledge, as far as this system tells."""
-        size = self.transport.get_write_buffer_size()
-        with suppress(ImportError, OSError, ValueError, AttributeError):
-            import fcntl
-            import termios
-
-            fd = self.transport.get_extra_info("socket").fileno()
-            size += int.from_bytes(fcntl.ioctl(fd, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
-        return size
 
     def data_received(self, data: bytes) -> None:
         self._link.heard = True
@@ -118,7 +105,7 @@ class Link:
         if self._pinging and now > self._looked_at and isinstance(self.transport, _Stream):
             before, self._unsent_bytes, self._looked_at = (
                 self._unsent_bytes,
-                self.transport.unsent_bytes(),
+                unsent_bytes(self.transport.transport),
                 now,
             )
             self.heard |= self._unsent_bytes < before - MIN_PROGRESS_BYTES

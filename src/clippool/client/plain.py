@@ -3,7 +3,7 @@
 Each request has a connection to itself, and may reach another node behind the proxy. So trouble costs only
 that request: it is answered here with a 503, which the channel sends again.
 
-A ping says nothing of the node that holds a request. So a small one that is late goes out a second time, and
+A ping says nothing of the node that holds a request. So one that is late goes out a second time, and
 the first answer counts.
 """
 
@@ -16,7 +16,7 @@ import h11
 import msgspec
 
 from clippool.client.address import Address
-from clippool.client.dial import Http, dial
+from clippool.client.dial import Http, dial, unsent_bytes
 from clippool.model.errors import Invalid, Unavailable
 from clippool.wire.stream import NONCE_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
@@ -28,7 +28,8 @@ MAX_SHORT_REQUESTS = 32  # at once; waits and pings do not count, or they could 
 FIRST_TIMEOUT_S = 8  # with no byte of an answer; it doubles each time that it passes
 MAX_TIMEOUT_S = 120
 SLOWEST_BYTES_PER_S = 32 * 2**10
-MAX_COPIES, MAX_COPIED_BYTES = 5, 64 * 2**10
+USUAL_BYTES_PER_S = 4 * 2**20
+MAX_COPIES = 5
 LATE_S, USUAL_MARGIN = 0.2, 3  # a request is late after this, or that many times the usual time
 
 
@@ -84,32 +85,32 @@ class PlainHttp:
     async def _call(self, call: Call) -> Answer:
         timeout_s = self._timeouts_s.pop(call.id, FIRST_TIMEOUT_S)
         hold_s = _hold_s(call)
-        answering = asyncio.Event()
-        copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, answering))]
+        busy: list[Http] = []  # the copies' connections
+        copies = [asyncio.create_task(self._try(call, timeout_s, hold_s, busy))]
         try:
-            late_s = max(LATE_S, USUAL_MARGIN * self._usual_s) + len(call.body) / SLOWEST_BYTES_PER_S
-            wait_s: float | None = hold_s + late_s
+            late_s = max(LATE_S, USUAL_MARGIN * self._usual_s) + len(call.body) / USUAL_BYTES_PER_S
+            wait_s = hold_s + late_s
             while not (
                 done := (await asyncio.wait(copies, timeout=wait_s, return_when="FIRST_COMPLETED"))[0]
             ):
-                if answering.is_set() or len(copies) == MAX_COPIES or len(call.body) > MAX_COPIED_BYTES:
-                    wait_s = None
-                else:
-                    copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, answering)))
+                wait_s = late_s
+                if len(copies) < MAX_COPIES and not any(_is_moving(http) for http in busy):
+                    copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, busy)))
+                    wait_s += hold_s
             return min(done, key=lambda copy: copy.exception() is not None).result()
         finally:
             for copy in copies:
                 if not copy.cancel() and not copy.cancelled():
                     copy.exception()  # or asyncio would log it
 
-    async def _try(self, call: Call, timeout_s: float, hold_s: float, answering: asyncio.Event) -> Answer:
+    async def _try(self, call: Call, timeout_s: float, hold_s: float, busy: list[Http]) -> Answer:
         began = time.monotonic()
         headers = self._address.headers + ([(NONCE_HEADER, call.nonce)] if call.nonce else [])
         http = None
         try:
             async with asyncio.timeout(timeout_s + len(call.body) / SLOWEST_BYTES_PER_S) as timeout:
-                http = await self._connection()
-                http.on_data = lambda: _put_off(timeout, timeout_s, answering)
+                busy.append(http := await self._connection())
+                http.on_data = lambda: _put_off(timeout, timeout_s)
                 status, fields, body = await http.exchange(
                     call.method, self._address.prefix + call.target, headers, call.body
                 )
@@ -145,8 +146,12 @@ def _hold_s(call: Call) -> float:
     return float(wait[1]) if (wait := re.search(r"\?wait=(\d+\.?\d*)", call.target)) else 0
 
 
-def _put_off(timeout: asyncio.Timeout, seconds: float, answering: asyncio.Event) -> None:
-    answering.set()
+def _is_moving(http: Http) -> bool:
+    """Whether its request is still going out, or its answer has begun to come."""
+    return bool(http.received_bytes or (not http.transport.is_closing() and unsent_bytes(http.transport)))
+
+
+def _put_off(timeout: asyncio.Timeout, seconds: float) -> None:
     if not timeout.expired():
         timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 

@@ -26,7 +26,7 @@ from typing import Any
 
 from clippool.model import limits
 from clippool.model.errors import Invalid, RetryLater
-from clippool.model.scores import summarize_rollouts
+from clippool.model.scores import check_not_a_frame, is_score, summarize_rollouts
 from clippool.model.shard import Shard
 from clippool.wire.work import MAX_RETRY_S
 from clippool.worker.seeds import MAX_ROLLOUTS, rollout_seeds
@@ -197,6 +197,7 @@ class _Slot:
         ):
             self._add(output)
         else:
+            check_not_a_frame(output)
             for score in output:
                 self._add(score)
         if not (inspect.isgenerator(output) or inspect.isasyncgen(output)):
@@ -209,7 +210,7 @@ class _Slot:
     def _add(self, score: Any) -> None:
         if len(self._scores) >= MAX_ROLLOUTS:
             raise Invalid(f"a shard may have at most {MAX_ROLLOUTS:,} scores")
-        score = _as_named(score, self._metrics)
+        score = _as_named(score if is_score(score) else None, self._metrics)
         # Validate now, so that a bad score fails before the rest of the shard runs.
         summarize_rollouts([score])
         self._scores.append(_copied(score))

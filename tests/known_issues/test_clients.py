@@ -1,0 +1,63 @@
+"""Open bugs of the SDK. The README's known issues describe them."""
+
+import asyncio
+import os
+import sys
+
+import pytest
+
+from clippool import AsyncClient
+from tests.client.fake_node import TOKEN, on_fakes
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("a reporter that has not read the new job's spec does not know whom it left out")
+def test_resend_with_no_spec_brings_back_no_worker_that_was_left_out(cluster, client, name, tmp_path):
+    old = client.submit(name, shards=9, deadline_s=600)
+    with client.reporter("broken", spool=tmp_path) as reporter:
+        reporter.report(name, 0, 0.5, 10, 20)
+        reporter.flush()
+        old.cancel()
+        reporter.report(name, 1, 0.5, 10, 20)
+    new = client.submit(f"{name}-2", from_job=name, without_workers=["broken"])
+
+    async def resend():
+        async with AsyncClient(cluster.urls, cluster.token) as other:
+            other.reporter(spool=tmp_path).resend(name, to=new.id)
+
+    asyncio.run(resend())
+    assert not list(new.status().progress.counted)
+
+
+SPAWNING = """
+import multiprocessing, sys, clippool
+def work(client):
+    global reporter
+    (reporter := client.reporter()).report("j", 0, 0.5, 10, 20)
+if __name__ == "__main__":
+    with clippool.Client(sys.argv[1], "secret", timeout=1) as client:
+        with multiprocessing.get_context("spawn").Pool(1) as pool:
+            pool.apply(work, (client,))
+"""
+
+
+@known("a spawned worker has no way to its parent, so it only logs what it could not save")
+@on_fakes(1)
+async def test_a_parent_raises_for_a_spawned_workers_unsaved_reports(nodes, tmp_path):
+    nodes[0].refuse = {0: "unavailable"}
+    (main := tmp_path / "main.py").write_text(SPAWNING)
+    parent = await asyncio.create_subprocess_exec(sys.executable, main, nodes[0].url, stderr=-1)
+    assert b"Undelivered" in (await parent.communicate())[1]
+
+
+@known("a spool is synced each second, and not before `report` returns")
+@on_fakes(1)
+async def test_a_spooled_report_outlasts_a_power_cut_at_once(nodes, tmp_path, monkeypatch):
+    synced = []
+    monkeypatch.setattr(os, "fsync", synced.append)
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        client.reporter(spool=tmp_path).report("j", 0, 0.5, 10, 20)
+        assert synced
