@@ -11,9 +11,11 @@ from clippool.model.spec import key_of
 from clippool.node import backup, backup_file
 from clippool.protocol.layout import reducers_of
 from clippool.server import supervised
-from clippool.storage.encoding import unpack_reports
-from tests.reducer.staging import run
+from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_reports
+from tests.reducer.staging import finish, run
 from tests.reducer.test_late_reports import NODES, spoil, with_a_chain
+from tests.seeded.archive import MemoryFolder
+from tests.storage.jobs import reports_of
 
 
 def back_up(world, path, monkeypatch):
@@ -62,4 +64,21 @@ def test_a_backup_names_the_jobs_whose_late_reports_it_could_not_get(tmp_path, m
             spoil(world, node, "first record")
         assert (await back_up(world, tmp_path / "backup.db", monkeypatch)).without_late == ["old"]
 
+    run(scenario)
+
+
+def test_the_jobs_of_a_restore_share_their_syncs(monkeypatch):
+    def counting(folder, name, offset, data, *, sync):
+        syncs.append(sync)
+        write(folder, name, offset, data, sync=sync)
+
+    async def scenario(world):
+        closed = [await finish(world, f"job-{number}") for number in range(40)]
+        jobs = [PackedJob(pack_closed(one), None, pack_reports(reports_of(0, [0]))) for one in closed]
+        await asyncio.sleep(3)
+        monkeypatch.setattr(MemoryFolder, "write", counting)
+        outcomes = await world.call(lambda reducer: supervised._restore_all(reducer, jobs), "n0/0")
+        assert outcomes == ["mended"] * 40 and 0 < sum(syncs) < 10
+
+    write, syncs = MemoryFolder.write, []
     run(scenario)

@@ -62,6 +62,7 @@ class Replica:
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has recovered
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self.rulings = Rulings()
+        self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to save its disk
         self._disk_works = True
 
     # Where it votes
@@ -69,6 +70,11 @@ class Replica:
     def votes_on(self, key: int, version: int) -> bool:
         """Whether this replica is in the epoch that the key's partition had in that version of the map."""
         return self.epochs[partition_of(key)] <= version <= self.map.version
+
+    def stays_out_of(self, key: int) -> bool:
+        """To the others, it is then a replica that has missed the job. One that is recovering takes all."""
+        partition = partition_of(key)
+        return partition in self.spared and self.epochs[partition] != NEVER and key not in self.state.jobs
 
     @property
     def has_claimed(self) -> bool:
@@ -154,7 +160,7 @@ class Replica:
             return Decide(key, step, job.redos[step - 1] if step else job.entry)
         if is_behind := step > (job.step if job else 0):
             self.out.wanted.add(key)
-        if is_behind or not self.votes_on(key, request.version):
+        if is_behind or not self.votes_on(key, request.version) or self.stays_out_of(key):
             return Reject(key, step, request.ballot, "not_now", NO_BALLOT)
         if job and job.register.promised > request.ballot:
             return Reject(key, step, request.ballot, "outbid", job.register.promised)
@@ -197,7 +203,7 @@ class Replica:
 
     def needs_job(self, key: int) -> bool:
         """Whether this replica keeps the job's partition, and has no result for the job."""
-        if self.map.placement_of(key).kept_since(self.name) is None:
+        if self.map.placement_of(key).kept_since(self.name) is None or self.stays_out_of(key):
             return False
         try:
             return not self.state.closed(key)

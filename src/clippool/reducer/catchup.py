@@ -207,6 +207,8 @@ class CatchUp:
         state = self._state
         if missing := [key for key in keys if key not in state.unarchived and key not in self._archive]:
             followed.has_missed |= sum(map(self._is_on_its_way, missing)) < len(missing)
+            if any(map(self._replica.stays_out_of, missing)):
+                raise Unavailable("this reducer's disk is too low for more jobs")
             try:
                 await self.repair.copy_results(name, missing)
             finally:

@@ -208,6 +208,7 @@ class Reducer:
         self._meter.tick(now := self._now())
         lag_s, self._ticks = self._meter.stall_s, self._ticks + 1
         self.replica.set_disk_works(not self.ports.log.problem)
+        self.status.spare_low_disk()
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
         self.ingest.tick()

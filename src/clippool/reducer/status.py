@@ -3,6 +3,7 @@
 from collections import Counter
 
 from clippool.model.cluster import ClusterView, ReducerHealth
+from clippool.model.files import LACK_OF_ROOM
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.partitions import PARTITIONS, node_of
 from clippool.protocol.replica import Replica
@@ -39,6 +40,17 @@ class Status:
 
     def check_disk(self, min_free_bytes: int) -> None:
         self._disk_is_low = self._log.free_bytes() < min_free_bytes
+
+    def spare_low_disk(self) -> None:
+        """Call at each tick. A low disk takes new jobs only where they could not go on without it."""
+        peers, spared = self._peers, set[int]()
+        for placement, partitions in self._replica.held() if self._disk_is_low else ():
+            others = [name for name in placement.reducers if name != peers.name]
+            roomy = [
+                n for n in others if peers.is_able(n, partitions[0]) and not peers.heartbeats[n].short_of
+            ]
+            spared.update(partitions if len(roomy) >= placement.quorum else ())
+        self._replica.spared = spared
 
     def short_of(self) -> str | None:
         """Why it should take no new jobs, or None."""
@@ -78,7 +90,7 @@ class Status:
         if self._log.oldest_segment < self._archiver.first_sound_segment:
             return "its damaged log to be rewritten"
         if self._catch_up.lacks_copies:
-            return "copies of the reports of closed jobs"
+            return LACK_OF_ROOM if self._replica.spared else "copies of the reports of closed jobs"
         return self._waiting_to_leave(self._replica.name)
 
     def _waiting_to_leave(self, reducer: str) -> str | None:

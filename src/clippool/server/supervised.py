@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable
-from typing import Literal, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
@@ -19,8 +19,9 @@ from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
 from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
-from clippool.protocol.values import Closed
+from clippool.protocol.values import Closed, Reports
 from clippool.reducer.process import Reducer
+from clippool.storage.archive import Item
 from clippool.storage.encoding import (
     PackedJob,
     checked,
@@ -135,16 +136,28 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
     return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), archive.doubts_late)
 
 
+class _Direct(NamedTuple):
+    """What goes straight into this reducer's archive. It is gathered, so that a page shares its syncs."""
+
+    jobs: list[tuple[int, Closed, Reports | None]]
+    counted: list[Item]
+    late: list[Item]
+
+
 async def _restore_all(reducer: Reducer, jobs: list[PackedJob]) -> list[Outcome]:
     outcomes: list[Outcome] = []
+    archive, direct = reducer.ports.archive, _Direct([], [], [])
     for at in range(0, len(jobs), RESTORED_AT_ONCE):
-        some = asyncio.gather(*(_restore(reducer, job) for job in jobs[at : at + RESTORED_AT_ONCE]))
+        some = asyncio.gather(*(_restore(reducer, job, direct) for job in jobs[at : at + RESTORED_AT_ONCE]))
         outcomes += await _paced(reducer, some)
+    await archive.absorb("counted", direct.counted)
+    await archive.put(direct.jobs)
+    await archive.absorb("late", direct.late)
     await reducer.archiver.archive()  # so that a restore goes no faster than the disk, and hears if it fails
     return outcomes
 
 
-async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
+async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct) -> Outcome:
     """Restore one job. Large reports skip the register, and go straight to each replica's archive."""
     archive, closed = reducer.ports.archive, unpack_closed(job.closed)
     key, is_large = key_of(closed.summary.id), bool(job.counted and not is_one_slice(job.counted))
@@ -161,13 +174,13 @@ async def _restore(reducer: Reducer, job: PackedJob) -> Outcome:
     if standing.digest != closed.digest:
         counted = checked(job._replace(closed=pack_closed(standing))).packed.counted
     if counted and (was_here or is_large) and not await archive.has_counted(key):
-        await archive.absorb("counted", [(key, standing.closed_ms, counted)])
+        direct.counted.append((key, standing.closed_ms, counted))
         outcome = "mended"
     if counted and is_large:  # also on a repeat, which may be for the sake of the other replicas
         outcome = "mended"
     if job.late or outcome == "mended":
-        await archive.put([(key, standing, reports if counted else None)])
+        direct.jobs.append((key, standing, reports if counted else None))
     if job.late:
-        await archive.absorb("late", [(key, closed.closed_ms, job.late)])
+        direct.late.append((key, closed.closed_ms, job.late))
         outcome = "mended"
     return outcome
