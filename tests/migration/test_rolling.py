@@ -49,18 +49,24 @@ class Load:
         return self.closed()
 
 
-@pytest.fixture
-def old_cluster(tmp_path):
+@contextlib.contextmanager
+def cluster_of(release, tmp_path):
     """A node starts on the old release while its name is in `cluster.still_old`."""
     create = "import sys; from clippool.node.local import LocalCluster; LocalCluster(sys.argv[1], reducers=1)"
-    subprocess.run(python_of(OLD, "-c", create, tmp_path / "cluster"), check=True)
+    subprocess.run(python_of(release, "-c", create, tmp_path / "cluster"), check=True)
     cluster = LocalCluster(
-        tmp_path / "cluster", prefix=lambda name: prefix_of(OLD) if name in cluster.still_old else []
+        tmp_path / "cluster", prefix=lambda name: prefix_of(release) if name in cluster.still_old else []
     )
     cluster.still_old = set(cluster.names)
     with cluster:
         yield cluster
     shutil.rmtree(cluster.dir / "data")
+
+
+@pytest.fixture
+def old_cluster(tmp_path):
+    with cluster_of(OLD, tmp_path) as cluster:
+        yield cluster
 
 
 def restart(cluster, name, *, old, end):

@@ -268,6 +268,10 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
         raise ClippoolError(
             f"the cluster has other jobs by these ids, and kept its own: {some(summary.conflicting)}"
         )
+    if summary.too_new:
+        raise ClippoolError(
+            f"these jobs were left out, since they need every node to be upgraded: {some(summary.too_new)}"
+        )
     if summary.without_late:
         raise ClippoolError(
             f"too few replicas could give the late reports of these jobs: {some(summary.without_late)}"

@@ -45,6 +45,7 @@ class Summary(msgspec.Struct):
     without_reports: list[str] = []  # their reports had not expired, yet no good copy was found
     conflicting: list[str] = []  # in a restore: left alone, as the cluster has another job by that id
     without_late: list[str] = []  # in a backup: too few replicas could give their late reports
+    too_new: list[str] = []  # in a restore: left out, as some node runs a release that cannot read them
     damaged: int = 0  # jobs of which no good copy was found
 
 
@@ -224,6 +225,9 @@ async def restore(operator: Operator, path: Path) -> Summary:
         homes, partition_map = await _cluster(operator)
         groups: dict[tuple[str, ...], list[CheckedJob]] = {}
         for saved in page:
+            if not partition_map.all_know(saved.closed.spec):
+                summary.too_new.append(saved.closed.summary.id)
+                continue
             groups.setdefault(
                 partition_map.placement_of(key_of(saved.closed.summary.id)).reducers, []
             ).append(saved)

@@ -91,6 +91,11 @@ def next_step(
     has_all = set(target).issubset(placement.reducers)
     leaving = None
     if len(slots) > len(target) and (not can_vote(unwanted[0].reducer) or (has_all and reducer == target[0])):
+        is_able = [can_vote(slot.reducer) for slot in slots if slot is not unwanted[0]]
+        if can_vote(unwanted[0].reducer) and not all(
+            is_able
+        ):  # a good copy never leaves in place of a lost one
+            return None
         leaving = unwanted[0]  # a majority of the old slots may be a minority now, so all recover again
         changed = [replace(slot, renewed=version, settled=False) for slot in slots if slot is not leaving]
     elif reducer not in placement.reducers:

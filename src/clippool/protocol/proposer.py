@@ -113,7 +113,7 @@ class Proposer:
     # Events
 
     def submit(self, key: int, submitted: Proposal, now: float) -> None:
-        """Propose a new job: one that is neither open nor closed here."""
+        """Propose a new job, or a backup's result for a job that is open here."""
         job = self._state.job(key, now)
         turn = self._turn(job)
         turn.submitted = turn.submitted or submitted
@@ -234,7 +234,8 @@ class Proposer:
         self._due.add(job.key)
         self._out.changed[job.key] = job
         epoch, place = replica.epochs[job.partition], placement.reducers.index(replica.name)
-        if turn.submitted and not place and job.register.is_empty and turn.highest == NO_BALLOT:
+        is_first = not job.entry and not place and job.register.is_empty and turn.highest == NO_BALLOT
+        if turn.submitted and is_first:
             turn.highest = replica.tenure(placement), 0, 0
             turn.round = Round(replica, job, turn.highest, self.work, now)
             turn.round.propose(turn.submitted, now)

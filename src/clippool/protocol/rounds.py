@@ -173,7 +173,11 @@ class Round:
     def _choose(self, now: float) -> None:
         job = self.job
         latest = max(self._promises.values(), key=lambda one: one.accepted_in)
-        if earlier := latest.accepted or (None if job.entry else job.register.submitted):
+        submitted = job.register.submitted
+        is_restored = submitted and isinstance(
+            submitted.value, Closed
+        )  # from a backup, also over an open job
+        if earlier := latest.accepted or (submitted if is_restored or not job.entry else None):
             self.propose(earlier, now)
         elif not job.entry:
             self.end()

@@ -110,6 +110,9 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     def spec(self) -> Spec:
         return msgspec.json.decode(self.body, type=_WithSpec).spec
 
+    def is_result_of(self, entry: Entry) -> bool:
+        return (self.nonce, self.accepted_ms) == (entry.nonce, entry.accepted_ms)
+
     @property
     def counted(self) -> ShardSet:
         return result.counted if (result := self.job.result) else ShardSet()

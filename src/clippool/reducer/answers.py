@@ -48,7 +48,12 @@ class Answers:
         except Unreadable:
             reply(Nothing())
             return
-        if decided:
+        # After `accept-loss`, an old disk may have a job as open whose result is in a backup.
+        value = submit.proposal.value
+        is_its_result = (
+            isinstance(decided, Entry) and isinstance(value, Closed) and value.is_result_of(decided)
+        )
+        if decided and not is_its_result:
             reply(Decide(key, 0, decided))
         elif not self._replica.votes_on(key, submit.version):
             reply(Nothing())

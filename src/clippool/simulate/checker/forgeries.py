@@ -7,6 +7,7 @@ from typing import Any
 
 from clippool.simulate.checker import rules
 from clippool.simulate.checker.history import NO_ANSWER, Call, History, JobHistory, Json, runs_of, shards_of
+from clippool.simulate.checker.rules.figures import ABSURD_PRECISION
 
 LATER_S = 10**6
 CANDIDATES = 60
@@ -119,6 +120,23 @@ def _baseline_of(job: JobHistory) -> Any:
     return job.spec.get("stop", {}).get("baseline")
 
 
+def _claims(field: str, least: float) -> Callable[[JobHistory], Any]:
+    return lambda job: _final(job) and any((report[field] or 0) >= least for report in job.counted_reports)
+
+
+def _reopened(job: JobHistory) -> Any:
+    return job.redone and any(call.sent == {"generation": 1} for call in job.of("close"))
+
+
+def _without_the_last_close(calls: list[Call], _: JobHistory) -> list[Call]:
+    return [call for call in calls if call.sent != {"generation": 1}]
+
+
+def _saved_earlier(calls: list[Call], job: JobHistory) -> list[Call]:
+    rival = _answered(job, estimate=0.123)
+    return [*calls, replace(rival, t0=-2, t1=-1)]
+
+
 def _stop(**fields: Any) -> Forge:
     return _edit("put get cancel", lambda body, _: body["result"]["stop"].update(fields))
 
@@ -167,7 +185,11 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
         _incomplete,
         _also(lambda job: replace(job.closed, t1=job.first_start("put") + 0.9)),
     ),
-    ("expected_shards_are_awaited", lambda job: any(c.sent for c in job.of("close")), _drop(range(30, 45))),
+    (
+        "expected_shards_are_awaited",
+        lambda job: any("expect" in (c.sent or {}) for c in job.of("close")),
+        _drop(range(30, 45)),
+    ),
     (
         "explanations_agree",
         lambda job: job.of("explain"),
@@ -180,8 +202,8 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
         _partial,
         lambda calls, job: _result(interval_with_missing=[job.result["estimate"]] * 2)(calls, job),
     ),
-    ("clipped_is_flagged", _final, _unflag("n_clipped")),
-    ("clipped_is_flagged", _final, _unflag("precision_clipped")),
+    ("clipped_is_flagged", _claims("n", 10**6), _unflag("n_clipped")),
+    ("clipped_is_flagged", _claims("precision", ABSURD_PRECISION), _unflag("precision_clipped")),
     ("bound_holds", _final, _result(clip_bound=1e-6)),
     ("twins_stay_within_bound", lambda job: "twin_of" in (job.spec["labels"] or {}), _result(estimate=2)),
     ("redo_is_recorded", _redone, _result(redone=[])),
@@ -191,6 +213,22 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("void_stays_void", _redone, _also(lambda job: _answered(job, shard=_void_shard(job), generation=0))),
     ("heir_has_the_counted_reports", _heir, _drop(range(20))),
     ("heir_has_the_late_reports", _heir, _drop(range(40, 48))),
+    ("heir_has_the_lowest_late_attempt", _heir, _counted(attempt=9)),
+    ("undone_close_stays_undone", _reopened, _progress(map_ended=True)),
+    ("undone_close_stays_undone", _reopened, _without_the_last_close),
+    ("inferred_after_a_silence", _reopened, _result(closed_by="inferred")),
+    ("peek_holds_the_saved_reports", _reopened, _edit("peek", lambda body, _: body.update(coverage=0.5))),
+    (
+        "peek_holds_the_saved_reports",
+        _reopened,
+        _edit("peek", lambda body, _: body.update(provisional_estimate=0.123)),
+    ),
+    ("earliest_report_counts", lambda job: _final(job) and not job.redone, _saved_earlier),
+    (
+        "status_fits_coverage",
+        lambda job: _final(job) and job.spec.get("metrics"),
+        _edit("counted", lambda body, _: [report["metrics"].pop("cost", None) for report in body["reports"]]),
+    ),
     ("shards_add_up", _stopped, _result(skipped=[])),
     ("saved_is_counted", _stopped, _result(unused=[])),
     ("status_fits_coverage", _stopped, _stop(shards=299)),

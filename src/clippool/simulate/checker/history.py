@@ -166,6 +166,10 @@ class History:
         return [call for call in self.calls if call.op == op]
 
     @cached_property
+    def faults(self) -> list[Call]:
+        return self.noted("fault")
+
+    @cached_property
     def lacking(self) -> set[str]:
         """The features that the cluster's release did not have when a load began."""
         return {feature for note in self.noted("start") for feature in note.sent["lacking"]}

@@ -27,16 +27,24 @@ def _scored_share(job: JobHistory) -> float:
     return float((len(job.counted) - lost) / job.spec["shards"])
 
 
+def _least_share(job: JobHistory) -> float:
+    """Of any metric. The load's reports score a named metric for all of their rollouts, or leave it out."""
+    counts = [
+        sum(name in one["metrics"] for one in job.counted_reports) for name in job.spec.get("metrics") or ()
+    ]
+    return min([_scored_share(job), *(count / job.spec["shards"] for count in counts)])
+
+
 @for_closed_jobs
 def status_fits_coverage(job: JobHistory, _: History) -> Findings:
     status, result = job.status, job.result
     wanted = result["stop"]["shards"] / job.spec["shards"] if job.is_stopped else 1
-    spare = _scored_share(job) / wanted - job.spec["min_coverage"]
+    spare = _least_share(job) / wanted - job.spec["min_coverage"]
     slack = ROUNDING if job.is_stopped or any(one.get("unscored") for one in job.counted_reports) else 0
     if status == "final" and (spare < -slack or result["estimate"] is None):
-        yield f"final with {_scored_share(job)} of its rollouts, and estimate {result['estimate']}"
+        yield f"final with {_least_share(job)} of its rollouts, and estimate {result['estimate']}"
     if status == "incomplete" and spare >= slack:
-        yield f"incomplete with {_scored_share(job)} of its rollouts"
+        yield f"incomplete with {_least_share(job)} of its rollouts"
     if status != "final" and any(result.get(name) is not None for name in POOLED):
         yield f"{status} with a pooled figure"
     if any(call.json.get("result") or "estimate" in call.json["progress"] for call in job.running):
@@ -85,7 +93,9 @@ def expected_shards_are_awaited(job: JobHistory, _: History) -> Findings:
         return len(job.counted) >= expect if isinstance(expect, int) else job.counted >= {*shards_of(expect)}
 
     closes, waited_s = job.of("close"), job.closed.t1 - job.first_start("close")
-    unmet = closes and all(call.sent and not is_met(call.sent["expect"]) for call in closes)
+    unmet = closes and all(
+        "expect" in (call.sent or {}) and not is_met(call.sent["expect"]) for call in closes
+    )
     if job.result["closed_by"] == "map_ended" and unmet and waited_s < EXPECT_S:
         yield f"closed {waited_s:.3f} s after a close with {closes[0].sent}, and {job.result['counted']}"
 
