@@ -4,6 +4,7 @@ import asyncio
 import json
 import shutil
 import subprocess
+from types import SimpleNamespace
 
 import pytest
 
@@ -11,6 +12,7 @@ from clippool.ledger.etcd import EtcdStore
 from clippool.model.errors import Unavailable
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, command, eventually
+from tests.node.test_operations import replace
 
 
 def test_a_store_reads_again_after_the_ledgers_revision_has_fallen(cluster):
@@ -55,3 +57,32 @@ def test_a_removed_machine_leaves_its_name_to_its_successor(tmp_path):
                 booted.terminate()
         own.wait_healthy()
         assert own.reducer_pids("n3") == pids
+
+
+def test_a_member_that_is_behind_does_not_vouch_for_cached_keys():
+    class Member:
+        def __init__(self):
+            self.revision, self.values = 1, {b"tokens": b"old", b"nodes": b"same"}
+
+        async def call(self, request, _timeout_s):
+            pair = SimpleNamespace(key=request.key, value=self.values[request.key], mod_revision=1)
+            return SimpleNamespace(header=SimpleNamespace(revision=self.revision), kvs=[pair])
+
+    async def run():
+        store = EtcdStore([], None, trust_s=600)
+        store.members = [Member() for _ in range(3)]
+        await store.scan(b"tokens", b"tokens\0")
+        for member in store.members[1:]:
+            member.revision, member.values[b"tokens"] = 2, b"new"
+        await store.scan(b"nodes", b"nodes\0")
+        return await store.scan(b"tokens", b"tokens\0")
+
+    assert [one.value for one in asyncio.run(run())] == [b"new"]
+
+
+def test_the_first_of_two_lost_members_of_five_can_be_replaced(tmp_path):
+    with LocalCluster(tmp_path, nodes=5, reducers=1, ledger_members=5) as own:
+        own.kill("n4", "n5")
+        cli("cluster", "recover", own.dir, "--without", "n4,n5")
+        replace(own, "n4")
+        assert [node.name for node in own.config.nodes if node.ledger] == ["n1", "n2", "n3", "n5", "n6"]

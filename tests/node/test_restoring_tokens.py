@@ -60,3 +60,25 @@ def test_a_revoked_name_stays_out(steps):
 @pytest.mark.parametrize("steps", ["restore", "restore restore", "restore revoke add restore"])
 def test_any_other_has_a_token(steps):
     assert names_after(steps) == ["other", "safety"]
+
+
+def test_a_revocation_in_the_middle_of_a_restore_stands():
+    class Interrupted(Store):
+        is_armed = False
+
+        async def scan(self, start, end):
+            found = await super().scan(start, end)
+            if self.is_armed and start == b"revoked/":
+                self.is_armed = False
+                await tokens.revoke(self, "safety")
+            return found
+
+    async def run():
+        old, new = Store(), Interrupted()
+        for store, name in (old, "safety"), (old, "other"), (new, "safety"):
+            await tokens.add(store, name, ["read"])
+        new.is_armed = True
+        await backup_ledger.restore(new, await backup_ledger.read(old))
+        return sorted(await tokens.listed(new))
+
+    assert asyncio.run(run()) == ["other"]

@@ -90,7 +90,8 @@ class EtcdStore:
             return [next(map(_stored, part.response_range.kvs), None) for part in parts]
 
         request = rpc.TxnRequest(compare=guards, success=[fence, *writes, *reads], failure=reads)
-        answer, self._seen_revision = await self._agreed(request, found, 0, 2)
+        answer, revisions = await self._agreed(request, found, 0, 2)
+        self._seen_revision = min(revisions)
         return answer
 
     async def scan(
@@ -108,7 +109,7 @@ class EtcdStore:
             )
             needed = len(self.members) // 2 + 1 if self._trust_s else 2
             try:
-                page, revision = await self._agreed(
+                page, revisions = await self._agreed(
                     request, lambda page: list(map(_stored, page.kvs)), self._seen_revision, needed
                 )
             except _Behind:  # revisions fall if the ledger is recovered from an older log, which a read shows
@@ -116,7 +117,8 @@ class EtcdStore:
                 raise
             found += page
             if is_one_key:
-                if revision != self._scanned_revision:
+                # A member that is behind may agree on this key, and must not vouch for the cached ones.
+                if (revision := max(revisions)) != self._scanned_revision:
                     self._scanned, self._scanned_revision = {}, revision
                 self._scanned[start], self._trusted_until = page, now + self._trust_s
             if len(page) < wanted or len(found) == limit:
@@ -132,9 +134,8 @@ class EtcdStore:
 
     async def _agreed(
         self, request: Any, meaning: Callable[[Any], T], not_before: int, needed: int
-    ) -> tuple[T, int]:
-        """The answer that enough members agree on, and a revision that all of those had reached. A sole
-        member is trusted."""
+    ) -> tuple[T, list[int]]:
+        """The answer that enough members agree on, and their revisions. A sole member is trusted."""
         members, now = self.members, asyncio.get_running_loop().time
         turns, needed = itertools.cycle(members), min(needed, len(members))
         give_up_at, trouble = now() + self.give_up_after_s, "the ledger is not answering"
@@ -168,7 +169,7 @@ class EtcdStore:
                     alike = {one: revision for one, other, revision in answers if other == said}
                     if len(alike) >= needed:
                         self.members = sorted(self.members, key=lambda one: one not in alike)
-                        return said, min(alike.values())
+                        return said, list(alike.values())
                     if len(alike) < len({one for one, _, _ in answers}):
                         trouble = "the ledger's members give different answers"
                 if not done or not asking or has_failed:

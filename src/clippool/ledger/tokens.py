@@ -1,7 +1,7 @@
 """Named tokens in the ledger, as one value under zlib's checksum."""
 
 import zlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -36,12 +36,15 @@ async def read_tokens(store: Store) -> tuple[Tokens, int]:
     return _unpack(stored), stored.revision if stored else 0
 
 
-async def change_tokens(store: Store, change: Callable[[Tokens], Tokens]) -> Tokens:
-    """`change` may be applied more than once, and to its own result."""
+async def change_tokens(store: Store, change: Callable[[Tokens], Tokens | Awaitable[Tokens]]) -> Tokens:
+    """`change` may be applied more than once, and to its own result. What it gives is stored only if the
+    tokens have not changed since it began."""
     (stored,) = await store.read([TOKENS_KEY])
-    while (changed := change(current := _unpack(stored))) != current:
+    while True:
+        changed = change(current := _unpack(stored))
+        if (changed := changed if isinstance(changed, dict) else await changed) == current:
+            return current
         value = zlib.compress(msgspec.msgpack.encode(changed))
         (stored,) = await store.commit(
             Txn({TOKENS_KEY: stored.revision if stored else 0}, {TOKENS_KEY: value})
         )
-    return current

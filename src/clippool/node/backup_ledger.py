@@ -9,7 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from clippool.ledger.store import PAST_ALL, Store, Txn
-from clippool.ledger.tokens import REVOKED, TOKENS_KEY, change_tokens, revocation_key, unpack_tokens
+from clippool.ledger.tokens import REVOKED, TOKENS_KEY, Tokens, change_tokens, revocation_key, unpack_tokens
 from clippool.ledger.verdicts import CLEARED, VERDICTS, change_ruling, unpack
 from clippool.model.fleet import Ruling
 
@@ -41,13 +41,12 @@ async def _restore_tokens(ledger: Store, saved: dict[bytes, bytes]) -> None:
     for key in saved:
         if key.startswith(REVOKED):
             await ledger.commit(Txn({key: 0}, {key: saved[key]}))
-    await ledger.read([])
-    revoked = {one.key: one.value for one in await ledger.scan(REVOKED, REVOKED + PAST_ALL)}
-    shut_out = {name.decode() for key, name in revoked.items() if key not in saved}
-    restored = [pair for pair in unpack_tokens(saved.get(TOKENS_KEY)).items() if pair[0] not in shut_out]
-    await change_tokens(
-        ledger,
-        lambda tokens: {
-            name: one for name, one in (*restored, *tokens.items()) if revocation_key(one) not in revoked
-        },
-    )
+
+    async def with_restored(tokens: Tokens) -> Tokens:
+        """A revocation is recorded before it changes the tokens, so if this misses one it runs again."""
+        revoked = {one.key: one.value for one in await ledger.scan(REVOKED, REVOKED + PAST_ALL)}
+        shut_out = {name.decode() for key, name in revoked.items() if key not in saved}
+        restored = [pair for pair in unpack_tokens(saved.get(TOKENS_KEY)).items() if pair[0] not in shut_out]
+        return {name: one for name, one in (*restored, *tokens.items()) if revocation_key(one) not in revoked}
+
+    await change_tokens(ledger, with_restored)

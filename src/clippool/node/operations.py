@@ -336,4 +336,7 @@ def _waiting_for(view: ClusterView, leaving: str) -> str:
     others = [reducer for reducer in view.reducers if reducer.node != leaving]
     states = [f"{one.name} waits for {one.waiting_for}" for one in others if one.live and one.waiting_for]
     states += [f"{one.name} is down" for one in others if not one.live]
-    return f"; {max(states, key=lambda state: 'clippool cluster' in state)}" if states else ""
+    first = max(states, key=lambda state: "clippool cluster" in state, default="")
+    if first.endswith("is down"):
+        first += ": start it, or if it is gone for good, give it up with `clippool cluster recover --without`"
+    return first and f"; {first}"
