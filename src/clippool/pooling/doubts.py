@@ -186,7 +186,8 @@ def _if_far_reports_gather(interval: Interval) -> None:
     Hard tasks scatter. Far reports that share a worker much more often than by chance may all be lies.
     """
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
-    for least in (one * survey.typical[HERE] for one in (FENCE, FAR, NEAR)):
+    fence, in_suite = FENCE * survey.typical[HERE], fit.kept > fit.kept_alone
+    for least in fence, FAR * survey.typical[HERE], NEAR * survey.typical[HERE]:
         if survey.distances[-WITNESSES] <= least:
             continue
         level = max(least, survey.distances[-1 - int(LYING_SHARE * reports.count)])
@@ -195,7 +196,8 @@ def _if_far_reports_gather(interval: Interval) -> None:
             far &= interval.alone | (
                 survey.distance > FAR_MEDIANS * reports.groups.each(fit.judge.medians(HERE))
             )
-        own, sent = reports.worker_sum(far), reports.sent
+        # A suite's reports gather in any case, and have a reading of their own.
+        own, sent = reports.worker_sum(far & ~in_suite if least < fence else far), reports.sent
         pairs, share = total(own * (own - 1)), total(own) / reports.count
         if pairs > GATHERED * share * share * total(sent * (sent - 1)) + 2 * WITNESSES:
             interval.consider("workers_counted", far, 0.0)

@@ -12,7 +12,6 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from clippool.model.result import Result
 from clippool.pooling.chance import t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
@@ -111,14 +110,9 @@ class Pairs:
             own = np.where(reading.pairs > 0, own, mean)
             ends, rooms = _hull(ends, own), [*rooms, (own, self._room(reading, beliefs, own))]
             other = _farther(mean, other, np.where(reading.pairs >= MIN_PAIRS, reading.difference, mean))
-        for pooled in filter(None, map(self._judge_workers, self.sides, self.at)):
-            parts: list[Any] = [*pooled.by_group.values(), pooled]
-            held = np.array(
-                [(*(part.interval or (None, None)), part.estimate) for part in parts], np.float64
-            ).T
-            ends = _hull(ends, self._step * held[:2])
-            if pooled.suspect_workers:
-                other = _farther(mean, other, self._step * held[2])
+        for side, own in zip(self.sides, self.at, strict=True):
+            if (found := self._judge_workers(side, own)) is not None:
+                ends, other = _hull(ends, found[:2]), _farther(mean, other, found[2])
         with_sizes = whole = _hull(ends, self._if_size_follows_score())
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
@@ -144,8 +138,8 @@ class Pairs:
             kept, weights = first[0][i] & second[0][j], self._weights(first[1], second[1])
             yield self._read(kept, weights) if at else self._likelier, (first, second)
 
-    def _judge_workers(self, side: Side, own: Ints) -> Result | None:
-        """The settled differences pooled by one job's workers, if those differ.
+    def _judge_workers(self, side: Side, own: Ints) -> Floats | None:
+        """The ends and the estimate of the settled differences, pooled by one job's workers, if those differ.
 
         A worker that is off by less than tasks differ passes in its own job, and shows only in the pairs.
         """
@@ -154,11 +148,11 @@ class Pairs:
         kept = np.flatnonzero(settled)[own[settled].argsort()]
         if len(np.unique(workers := side.worker[own[kept]])) < 2:
             return None
+        # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
+        unit = math.copysign(self._step, total(self.differences[kept]) or self.differences[kept][0])
         pooled = pool_counted(
             np.arange(len(kept)),
-            np.stack(np.broadcast_arrays(self.differences[kept] / self._step, math.inf, 1.0), axis=-1)[
-                :, None
-            ],
+            np.stack(np.broadcast_arrays(self.differences[kept] / unit, math.inf, 1.0), axis=-1)[:, None],
             workers,
             str,
             total_shards=len(kept),
@@ -166,7 +160,12 @@ class Pairs:
             group_names=[str(group) for group in range(len(self._count))],
             weighting="shards",
         )
-        return pooled if any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts) else None
+        if not any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts):
+            return None
+        parts: list[Any] = [*pooled.by_group.values(), pooled]
+        ends = unit * np.array([part.interval or (None, None) for part in parts], np.float64).T
+        estimates = [part.estimate if pooled.suspect_workers else None for part in parts]
+        return np.array([*np.sort(ends, axis=0), unit * np.array(estimates, np.float64)])
 
     def _if_size_follows_score(self) -> Floats:
         """The interval's ends with a group's tasks weighing alike, where that is clearly another figure."""
