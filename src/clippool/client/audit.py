@@ -15,7 +15,7 @@ from clippool.model.result import Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.pooling import arguments_of, pool_counted
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
 from clippool.stopping import Rule, Scores, estimator_version_of, pool_to_goal
 
 # Another processor or numpy build may round the last digits differently.
@@ -79,6 +79,8 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
         ]
         stored = {name: getattr(job.result, name) for name in (*counts, *(_FIGURES if is_current else ()))}
         recomputed = {name: getattr(pooled, name) for name in counts}
+    if version != ESTIMATOR_VERSION and stored.get("unscored") == sum(one.unscored for one in reports):
+        del stored["unscored"], recomputed["unscored"]  # before 0.6, it was only what the reports said
     stored["reports"], recomputed["reports"] = len(job.result.counted), len(reports)
     if job.result.closed_by == "stopped" and not is_current:  # another estimator may stop elsewhere
         stored, recomputed = {"reports": stored["reports"]}, {"reports": len(reports)}
@@ -89,6 +91,7 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
         # Releases before 0.5 held only the first metric to `min_coverage`.
         parts: list[Any] = [pooled, *(pooled.metrics.values() if is_current else ())]
         is_covered = all((one.rollout_coverage or 0) >= job.spec.min_coverage for one in parts)
+        is_covered &= pooled.estimate is not None or not is_current
         is_covered |= pooled.closed_by == "stopped"
         stored["status"], recomputed["status"] = job.status, "final" if is_covered else "incomplete"
     if job.status == "final" and version in (3, 4):

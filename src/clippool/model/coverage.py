@@ -38,6 +38,17 @@ def unscored_by_metric(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) 
     return lacking
 
 
+def total_unscored(n: NDArray[Any], unscored: NDArray[Any], first: int = 0) -> int:
+    """The rollouts with no score for the first metric, also those that only another metric's n shows.
+
+    >>> total_unscored(np.array([[4, 2], [0, 3], [1, 2]]), np.array([1, 0, 0]))
+    5
+    """
+    n = np.minimum(n, 2.0**62)
+    lacking = np.maximum(unscored, n.max(axis=1, initial=0) - n[:, first])
+    return int(min(np.sort(lacking).sum(), 2.0**62))
+
+
 def are_short(n: NDArray[Any], unscored: NDArray[Any]) -> NDArray[np.bool_]:
     """Whether each report lacks some rollout's score for some metric."""
     short: NDArray[np.bool_] = unscored > 0

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from clippool.model.coverage import are_short, rollout_coverage, unscored_by_metric
+from clippool.model.coverage import are_short, rollout_coverage, total_unscored, unscored_by_metric
 from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Spec, Weighting
@@ -137,7 +137,7 @@ def pool_planned(
         missing=missing,
         short=ShardSet.of_sorted(shard[are_short(values[:, :, 2], unscored)]),
         suspect_workers=sorted(name_of(key) for key in workers.keys[named].tolist() if key)[:MAX_SUSPECTS],
-        unscored=int(min(total(unscored), 2.0**62)),
+        unscored=total_unscored(values[:, :, 2], unscored),
         metrics=dict(zip(plan.metrics, figures, strict=True)) if plan.metrics else {},
     )
 

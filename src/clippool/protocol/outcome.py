@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
-from clippool.model.coverage import are_short, metric_coverages, rollouts_run
+from clippool.model.coverage import are_short, metric_coverages, rollouts_run, total_unscored
 from clippool.model.job import Cause, Job, JobSummary, Result, Status
 from clippool.model.note import Note
 from clippool.model.result import MetricResult, Redone
@@ -91,7 +91,7 @@ def _without_figures(spec: Spec, reports: Reports) -> Result:
         coverage=len(rows) / spec.shards,
         rollout_coverage=coverages[headline_column(spec)],
         metrics={name: metrics[name] for name in spec.metrics or ()},
-        unscored=int(rows["unscored"].sum()),
+        unscored=total_unscored(n, rows["unscored"], headline_column(spec)),
         short=ShardSet.of_sorted(rows["shard"][are_short(n, rows["unscored"])]),
         counted=counted,
         missing=counted.complement(spec.shards),
@@ -114,8 +114,10 @@ def _rollouts_run(sealed: Sealed) -> int | None:
 def conclude(sealed: Sealed, closed_ms: int) -> Closed:
     entry, note, reports = sealed.entry, sealed.note, sealed.reports
     pooled = None if sealed.cause == "cancelled" else _final_result(entry.spec, reports, sealed.is_covered)
+    if pooled and pooled.estimate is None:  # every score for the first metric was cut
+        pooled = None
     status: Status = "final" if pooled else "cancelled" if sealed.cause == "cancelled" else "incomplete"
-    if status == "incomplete" and sealed.cause != "deadline":
+    if status == "incomplete" and sealed.cause != "deadline" and not sealed.is_covered:
         raise RuntimeError(f"job {entry.id} was sealed as {sealed.cause} without its coverage")
     result = pooled or _without_figures(entry.spec, reports)
     result = replace(
