@@ -203,3 +203,17 @@ def test_late_reports_that_no_replica_can_read_are_called_lost():
             await taken_over(world)
 
     run(scenario)
+
+
+def test_a_missed_late_report_is_copied_though_more_keep_coming(monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        with monkeypatch.context() as patch:
+            drop_frames(patch, "n0/0", unless=Heartbeat | Extension)
+            assert await send(world, "slow", 1) == ["closed"]
+        for attempt in range(18):
+            assert await send(world, "slow", 2, attempt=attempt) == ["closed"]
+            await asyncio.sleep(0.5)
+        assert 1 in await held_by(world, "n0")
+
+    run(scenario)

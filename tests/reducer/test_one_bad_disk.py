@@ -6,7 +6,7 @@ import pytest
 
 from clippool.model.spec import key_of
 from tests.reducer.staging import finish, report, run, submit
-from tests.reducer.test_rejoin import JOBS, needing_an_operator, with_closed_jobs
+from tests.reducer.test_rejoin import JOBS, lacking, needing_an_operator, with_closed_jobs
 from tests.seeded.fakes import Disk
 
 
@@ -69,3 +69,29 @@ def test_a_wiped_newcomer_cannot_say_that_it_never_voted():
         assert needing_an_operator(world)
 
     run(scenario, nodes=4)
+
+
+def test_a_low_disk_takes_no_new_job_unless_it_is_needed_and_catches_up_once_it_has_room(monkeypatch):
+    async def scenario(world):
+        low = world.processes["n0/0"].reducer
+        await submit(world, "open")
+        with monkeypatch.context() as patch:
+            patch.setattr(low.ports.log, "free_bytes", lambda: 1)
+            await asyncio.sleep(6)
+            for job_id in JOBS:
+                await submit(world, job_id, name="n0/0")
+                assert await report(world, job_id, 0) == []
+            for job_id in ["open", *JOBS[1:]]:
+                assert await report(world, job_id, 0) + await report(world, job_id, 1) == []
+                assert await world.call(lambda reducer, job_id=job_id: reducer.jobs.wait(job_id, 2), "n0/0")
+            await asyncio.sleep(3)
+            assert not low.state.jobs and lacking(world) == JOBS
+            assert world.waiting() == {"n0/0": "room on its disk"}
+            world.shut_down(world.machines["n2"])
+            await asyncio.sleep(1)
+            assert await report(world, JOBS[0], 1) == []
+            world.boot(world.machines["n2"])
+        await asyncio.sleep(10)
+        assert not world.waiting() and not lacking(world)
+
+    run(scenario)

@@ -55,7 +55,7 @@ class Answers:
         )
         if decided and not is_its_result:
             reply(Decide(key, 0, decided))
-        elif not self._replica.votes_on(key, submit.version):
+        elif not self._replica.votes_on(key, submit.version) or self._replica.stays_out_of(key):
             reply(Nothing())
         elif not job and (busy := self._refusal(submit)):
             reply(busy)

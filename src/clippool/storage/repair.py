@@ -34,6 +34,7 @@ MAX_FETCHED_KEYS: dict[Kind, int] = {"results": 1024, "counted": 1024, "late": 1
 # A page ends with the value that passes this; larger counted reports come in slices.
 MAX_FETCHED_BYTES = 2**20
 MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair
+MAX_DIFFERING_TIMES = 3  # then a job's late reports are copied, though more keep coming
 MAX_SORTED_KEYS = 2**20  # held at once, to be fetched in the donor's order
 LAST_KEY = 2**64 - 1
 # Roughly the processor time that a page takes at either end, for pacing.
@@ -140,7 +141,7 @@ def _unless_disk_fails() -> Iterator[None]:
 
 class _LateTurn(NamedTuple):
     start: int  # the partition at which the next comparison starts
-    differing: Keys  # each a job's key, XOR the holder's digest
+    differing: dict[int, tuple[int, int]]  # by key: the holder's digest, and how often it has differed
 
 
 class Repair:
@@ -368,17 +369,21 @@ class Repair:
         if not (partitions := await self._differing(donor, "late", partitions)):
             self._late_turns.pop(donor, None)
             return
-        index, last = self._archive.index("late"), self._late_turns.get(donor, _LateTurn(0, _numbers(b"")))
+        index, last = self._archive.index("late"), self._late_turns.get(donor, _LateTurn(0, {}))
         at = bisect_left(partitions, last.start)
         ring = partitions[at:] + partitions[:at]
         fitting = bisect_right(list(accumulate(map(index.count, ring))), MAX_ROUTINE_LATE_KEYS)
-        turn, differing = ring[: max(fitting, 2)], [last.differing[:0]]
+        turn, differing = ring[: max(fitting, 2)], dict[int, tuple[int, int]]()
         async for keys, digests in self._missing(donor, "late", turn):
-            differing.append(keys ^ digests)
-            lasting = set(last.differing.tolist()).intersection(differing[-1].tolist())
-            pairs = zip(keys.tolist(), differing[-1].tolist(), strict=True)
-            await self._copy(donor, "late", [key for key, mark in pairs if mark in lasting])
-        self._late_turns[donor] = _LateTurn(turn[len(turn) // 2], np.concatenate(differing))
+            lasting = []
+            for key, digest in zip(keys.tolist(), digests.tolist(), strict=True):
+                before, times = last.differing.get(key, (None, 0))
+                if digest == before or times + 1 >= MAX_DIFFERING_TIMES:
+                    lasting.append(key)
+                else:
+                    differing[key] = digest, times + 1
+            await self._copy(donor, "late", lasting)
+        self._late_turns[donor] = _LateTurn(turn[len(turn) // 2], differing)
 
     async def copy_reports(self, holders_of: Holders, expired_before_ms: int) -> int:
         """Fetch corrupt results and missing reports from a partition's other replicas.
