@@ -1,0 +1,14 @@
+# One wiped disk during a move needed an operator
+
+**Script:** `known-K29-wiped-disk-in-move`, `known-K29-wiped-disk-in-automatic-move`. **Found by** an independent test of the known issues, run by a
+model.
+
+**How it showed.** A newcomer restarted while it copied, another disk was wiped, and jobs waited for `accept-loss` with nothing lost.
+
+**Cause.** After a restart the leaver no longer stood for the slot, since the newcomer might have voted and then lost its disk.
+
+**Fix.** A disk records from which version of the map it has lost nothing. If that is before the move, and it shows no vote, the leaver stands in,
+though only as an unsure disk. The model checks this with an old copy of the newcomer's disk, and `WIPED_DISK_REMEMBERS` shows that the record is
+needed.
+
+**Test:** `tests/reducer/test_one_bad_disk.py`.
