@@ -6,7 +6,7 @@ import pytest
 
 from clippool.model.spec import key_of
 from tests.reducer.staging import finish, report, run, submit
-from tests.reducer.test_rejoin import JOBS, lacking, needing_an_operator, with_closed_jobs
+from tests.reducer.test_rejoin import JOBS, hang_disk, lacking, needing_an_operator, with_closed_jobs
 from tests.seeded.fakes import Disk
 
 
@@ -93,5 +93,18 @@ def test_a_low_disk_takes_no_new_job_unless_it_is_needed_and_catches_up_once_it_
             world.boot(world.machines["n2"])
         await asyncio.sleep(10)
         assert not world.waiting() and not lacking(world)
+
+    run(scenario)
+
+
+def test_jobs_do_not_pile_up_in_memory_behind_a_hung_disk(monkeypatch):
+    async def scenario(world):
+        hang_disk(world, "n0", monkeypatch)
+        await asyncio.sleep(6)
+        for job_id in JOBS:
+            assert await finish(world, job_id)
+        await asyncio.sleep(3)
+        hung = world.processes["n0/0"].reducer
+        assert not hung.state.jobs and not hung.state.unarchived
 
     run(scenario)

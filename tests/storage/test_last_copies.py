@@ -9,7 +9,7 @@ from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Accept, Decide
 from clippool.protocol.replay import replay
 from clippool.protocol.state import State
-from clippool.protocol.values import Entry
+from clippool.protocol.values import Entry, Search
 from clippool.storage import blocks
 from clippool.storage.log import FileLog
 from clippool.storage.log_end import LogEnd
@@ -119,5 +119,22 @@ def test_a_chain_of_late_reports_that_expiry_has_cut_is_not_damage():
         async for _ in archive.scrub():
             pass
         assert await archive.late(key_of(0)) is None and not archive.doubts_late
+
+    asyncio.run(run())
+
+
+def test_a_search_finds_every_job_of_a_segment_whose_table_was_rebuilt_after_damage():
+    async def run():
+        await fill(archive := MemoryArchive(segment_records=30), range(40))
+        folder = archive.disk.folders["results"]
+        folder.remove("00000000.table")
+        folder.write("00000000.data", 1000, bytes(2000), sync=True)
+        archive = MemoryArchive(archive.disk, segment_records=30)
+        async for _ in archive.scrub():
+            pass
+        await fill(archive, range(40))
+        for number in range(40):
+            found = await archive.search(Search(9, labels={"run": str(number)}))
+            assert [one.key for one in found.jobs] == [key_of(number)]
 
     asyncio.run(run())

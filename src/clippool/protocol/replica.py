@@ -62,7 +62,7 @@ class Replica:
         self.recovered: dict[int, int] = {}  # partition -> the tenure for which it has recovered
         self.behind: list[tuple[Placement, list[int]]] = []  # the partitions that it has yet to recover
         self.rulings = Rulings()
-        self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to save its disk
+        self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to spare its disk
         self._disk_works = True
 
     # Where it votes
@@ -74,7 +74,10 @@ class Replica:
     def stays_out_of(self, key: int) -> bool:
         """To the others, it is then a replica that has missed the job. One that is recovering takes all."""
         partition = partition_of(key)
-        return partition in self.spared and self.epochs[partition] != NEVER and key not in self.state.jobs
+        if partition not in self.spared or key in self.state.jobs:
+            return False
+        placement = self.map.placement(partition)
+        return self.name in placement.reducers and self.recovered.get(partition) == self.tenure(placement)
 
     @property
     def has_claimed(self) -> bool:

@@ -42,9 +42,15 @@ class Status:
         self._disk_is_low = self._log.free_bytes() < min_free_bytes
 
     def spare_low_disk(self) -> None:
-        """Call at each tick. A low disk takes new jobs only where they could not go on without it."""
+        """Call at each tick. New jobs would fill a low disk, and pile up in memory behind one that is stuck.
+
+        So it takes them only where the other replicas cannot.
+        """
+        is_troubled = (
+            self._disk_is_low or self._log.problem or self._archiver.problem or self._archiver.is_backed_up()
+        )
         peers, spared = self._peers, set[int]()
-        for placement, partitions in self._replica.held() if self._disk_is_low else ():
+        for placement, partitions in self._replica.held() if is_troubled else ():
             others = [name for name in placement.reducers if name != peers.name]
             roomy = [
                 n for n in others if peers.is_able(n, partitions[0]) and not peers.heartbeats[n].short_of

@@ -126,7 +126,9 @@ class Results:
             if number == self._building[0]:
                 return self._caught_up(number, self._building[1], table)
         if stored := verified(self.store.folder.read(file_name(number, "terms"))):
-            return msgspec.msgpack.decode(stored, type=Terms)
+            saved = msgspec.msgpack.decode(stored, type=Terms)
+            if saved.jobs == len(table):  # a table that was rebuilt after damage has fewer rows
+                return saved
         is_full = number < self.store.active
         terms = self._caught_up(number, TermsBuilder(), self.store.table(number))
         if is_full:
