@@ -37,7 +37,7 @@ from clippool.client.submits import check_is_open
 from clippool.client.tables import ReportList
 from clippool.client.waits import HeldRequest, Waits
 from clippool.client.wanted import FIRST_POLL_S, MAX_POLL_S, Batch
-from clippool.model import limits
+from clippool.model import labels_filter, limits
 from clippool.model.cluster import ClusterView
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import ClippoolError, Expired, Invalid, TooLarge, Unavailable
@@ -185,7 +185,7 @@ class AsyncClient(AsyncClosesOnExit):
         query = [
             *{"limit": limit, "cursor": cursor, "status": status, "search": search, "owner": owner}.items(),
             *((name, as_time(name, moment)) for name, moment in times.items() if moment is not None),
-            *(("label", f"{name}={value}") for name, value in (labels or {}).items()),
+            *(("label", labels_filter.text(name, value)) for name, value in (labels or {}).items()),
         ]
         given = urlencode([(name, value) for name, value in query if value not in (None, "")])
         return from_json(body_of(await self.call("GET", f"/v1/jobs?{given}")), JobPage)

@@ -25,6 +25,8 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     short: ShardSet = msgspec.field(default_factory=ShardSet)  # counted, with rollouts that gave no score
     generation: int = 0  # how many redos there have been
     waiting_for: str | None = None  # what the job needs besides reports, in a sentence
+    metric_coverage: dict[str, float] = {}  # each named metric's `rollout_coverage`
+    void: ShardSet = msgspec.field(default_factory=ShardSet)  # missing, since a redo voided their reports
 
 
 class Job(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

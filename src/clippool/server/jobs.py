@@ -7,7 +7,7 @@ from contextlib import AbstractAsyncContextManager, nullcontext
 from datetime import UTC, datetime
 from typing import get_args
 
-from clippool.model import limits
+from clippool.model import labels_filter, limits
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import Conflict, Forbidden, Invalid
 from clippool.model.job import Failure, Job, Status
@@ -63,15 +63,13 @@ def _search(request: Request) -> Search:
         raise Invalid("cursor must be the `next` of an earlier page")
     if query.get("status") not in (None, *get_args(Status)):
         raise Invalid(f"status must be one of {', '.join(get_args(Status))}")
-    labels = [label.partition("=") for label in request.labels]
-    if not all(sign for _, sign, _ in labels):
-        raise Invalid("label must be NAME=VALUE")
-    if len(set(labels)) > len({name for name, _, _ in labels}):
+    labels = list(map(labels_filter.parse, request.labels))
+    if len(set(labels)) > len(dict(labels)):
         raise Invalid("label names one label twice, and a job has only one value for it")
     return Search(
         limit=int(request.number("limit", DEFAULT_PAGE_JOBS, 1, limits.MAX_PAGE_JOBS)),
         before=(int(cursor[:12], 16), int(cursor[12:], 16)) if cursor else None,
-        labels={name: value for name, _, value in labels},
+        labels=dict(labels),
         status=query.get("status"),
         since_ms=_time_ms(request, "since"),
         until_ms=_time_ms(request, "until"),
@@ -95,6 +93,10 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
 
     async def submit(request: Request) -> Response:
         job_id, caller = request.params["id"], request.caller
+        if job_id in (".", ".."):
+            raise Invalid(
+                f"a job's id cannot be {job_id!r}, which browsers and most clients take out of a URL"
+            )
         asked = Submission.parse(request.body)
         created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request))
         if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
