@@ -11,6 +11,7 @@ from clippool.model.report import CountedReport
 from clippool.model.result import Failure
 
 Generation = Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)]
+WorkerName = Annotated[str, Meta(max_length=limits.MAX_WORKER_CHARS)]
 
 
 class Close(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -36,7 +37,7 @@ class Redo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_default
     """A repeat with the same `request` changes nothing."""
 
     shards: Ranges = []
-    workers: Annotated[list[str], Meta(max_length=10_000)] = []
+    workers: Annotated[list[WorkerName], Meta(max_length=10_000)] = []
     request: Annotated[str, Meta(max_length=256)] = ""
 
 

@@ -9,7 +9,7 @@ from clippool.model.errors import Unavailable
 from clippool.model.files import why_unwritable
 from clippool.protocol import values
 from clippool.protocol.job import JobReplica
-from clippool.protocol.messages import Ages, Checkpoint, Copy
+from clippool.protocol.messages import Ages, Checkpoint, Copy, encode
 from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.tables import WHOLE
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
@@ -20,7 +20,7 @@ from clippool.reducer.tasks import Tasks, resolve
 MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer reports that its disk is too slow
 SPARE_SEGMENTS = 8  # the log may keep this many, plus three times what its open jobs need
-SEGMENT_SHARDS = 2**18  # about how many reports one segment holds
+SEGMENT_BYTES, CELL_BYTES = 16 * 2**20, 64  # about what a segment holds, and what one score takes of it
 GATHER_S = SLOW_TICK_S
 STUCK_AFTER_S = 2 * SLOW_TICK_S  # of one write to the archive
 COPY_OVERHEAD_BYTES = 5_000  # a job's fixed cost, counted against a slice's size
@@ -34,6 +34,7 @@ class Archiver:
         self._log, self._archive, self._now = ports.log, ports.archive, ports.clock.now
         self._tasks, self._turn = tasks, asyncio.Lock()
         self._writing_since = self._due_at = math.inf
+        self._rewritten_bytes: dict[int, int] = {}  # by key: what a job's last rewrite took
         self.problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
         # Gets the jobs that were archived without their reports.
@@ -155,19 +156,34 @@ class Archiver:
                 job.segment = segment
             yield job.copy(self._state.names, self._now(), part=part, whole=is_last)
 
+    def _needed_bytes(self) -> int:
+        """What a rewrite of every open job would take.
+
+        It is never less than their last rewrites took, whatever was large in them. So rewrites alone cannot
+        make another one due.
+        """
+        state = self._state
+        self._rewritten_bytes = {
+            key: size for key, size in self._rewritten_bytes.items() if key in state.jobs
+        }
+        scores = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
+        return max(scores * CELL_BYTES, sum(self._rewritten_bytes.values()))
+
     async def reclaim(self) -> None:
         """Rewrite long-open jobs to the log's end, and drop the segments that no job needs."""
         state, log = self._state, self._log
         state.prune_names()
         if log.problem:
             return
-        held = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
-        keep_from = max(log.segment - SPARE_SEGMENTS - 3 * held // SEGMENT_SHARDS, self.first_sound_segment)
+        kept = SPARE_SEGMENTS + 3 * self._needed_bytes() // SEGMENT_BYTES
+        keep_from = max(log.segment - kept, self.first_sound_segment)
         size = 0
         for job in [job for job in state.jobs.values() if job.segment < keep_from]:
+            self._rewritten_bytes[job.key] = 0
             for copy in self._copies(job):
                 self._driver.replica.out.records.append(copy)
-                if (size := size + len(copy.reports.rows) + COPY_OVERHEAD_BYTES) > values.SLICE_BYTES:
+                self._rewritten_bytes[job.key] += (copy_bytes := len(encode(copy)))
+                if (size := size + copy_bytes + COPY_OVERHEAD_BYTES) > values.SLICE_BYTES:
                     size = 0
                     await self._driver.durable()
         self._driver.flush()

@@ -88,12 +88,14 @@ class Http:
         )
 
     async def _serve(self, request: web.BaseRequest) -> web.StreamResponse:
-        _connection_of(request).take(_head_bytes(request))
+        _connection_of(request).take(head_bytes := _head_bytes(request))
         credential = credential_in(request.headers.get("Authorization", ""))
         method = "GET" if request.method == "HEAD" else request.method
         body = partial(self._read, request) if request.body_exists else b""
         nonce = request.headers.get(NONCE_HEADER, "")
-        response = await self._router.serve(credential, method, request.raw_path, body, nonce=nonce)
+        response = await self._router.serve(
+            credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes
+        )
         headers = {"Content-Type": response.content_type, "X-Content-Type-Options": "nosniff"}
         if response.retry_after_s is not None:
             headers["Retry-After"] = str(math.ceil(response.retry_after_s))

@@ -16,6 +16,7 @@ from clippool.model.tokens import Caller
 from clippool.server.auth import NOBODY, Auth, Needed
 from clippool.server.bodies import SLICE_BYTES, Body
 from clippool.server.buffers import Buffers
+from clippool.server.calls import Calls
 
 logger = logging.getLogger(__name__)
 
@@ -99,6 +100,7 @@ class Router:
     def __init__(self, auth: Auth) -> None:
         self.routes: list[Route] = []
         self.auth, self.arriving, self.unread = auth, Buffers(), Buffers(SLICE_BYTES)
+        self.calls = Calls()
         self._patterns: list[re.Pattern[str]] = []
 
     def add(self, routes: Iterable[Route]) -> None:
@@ -127,10 +129,11 @@ class Router:
         body: bytes | Callable[[], Awaitable[bytes]],
         turn: Callable[[], AbstractAsyncContextManager[object]] = nullcontext,
         nonce: str = "",
+        head_bytes: int = 0,
     ) -> Response:
         """A body that has yet to arrive is read only once the caller has proved its role.
 
-        A bulky call waits for its connection's `turn`.
+        A bulky call waits for its connection's `turn`. `head_bytes` is what else the call holds meanwhile.
         """
         path, _, query = target.partition("?")
         try:
@@ -139,10 +142,11 @@ class Router:
             parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
             request = Request(params, parameters, content, caller, labels, nonce)
-            if not route.bulky:
-                return await route.handler(request)
-            async with turn():
-                return await route.handler(request)
+            with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes):
+                if not route.bulky:
+                    return await route.handler(request)
+                async with turn():
+                    return await route.handler(request)
         except ClippoolError as error:
             return problem(error)
         except Exception:

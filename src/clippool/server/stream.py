@@ -12,6 +12,7 @@ import msgspec
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Overloaded, Unavailable
 from clippool.model.report import Refusal
+from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.polling import READ_BYTES, Poller
@@ -151,10 +152,10 @@ class Stream(Framed):
             return
         try:
             if isinstance(request, Records):
-                team = self._router.auth.require(self._credential, "report").team_key
+                team = (caller := self._router.auth.require(self._credential, "report")).team_key
                 check_records(request)
                 if request.unscored_of:
-                    self._start_call(self._save_recounted, request, team)
+                    self._start_call(self._save_recounted, request, caller, len(frame))
                     return
                 done = partial(self._saved, request.id)
                 self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done, False, team)
@@ -176,9 +177,10 @@ class Stream(Framed):
         self._calls.add(task := asyncio.create_task(serve(*arguments)))
         task.add_done_callback(self._calls.discard)
 
-    async def _save_recounted(self, records: Records, team: int) -> None:
+    async def _save_recounted(self, records: Records, caller: Caller, size: int) -> None:
         try:
-            self.send_frame(encode(await save_recounted(self._reducer, records, team)))
+            with self._router.calls.holding(caller, size):
+                self.send_frame(encode(await save_recounted(self._reducer, records, caller.team_key)))
         except ClippoolError as error:
             self._answer(records.id, problem(error))
 
