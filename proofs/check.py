@@ -19,6 +19,7 @@ SMALL = {
     "submit, restart": f"{ENTRY} RESTARTS=1",
     "report, close, restart": f"{RESULT} REPORT RESTARTS=1",
     "report, redo": f"{REDO} REPORT",
+    "submit, withdraw": f"{ENTRY} WITHDRAW",
     "close, redo": f"{REDO} CLOSE NO_READ",
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
 }
@@ -28,6 +29,8 @@ LARGE = {
     "whole job, restart": "REPORT RESTARTS=1",
     "late claims": f"{ENTRY} ROUNDS=1 RESTARTS=2 LATE_CLAIMS",
     "move, two wiped disks": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 MANY_WIPES NO_PREPARES BARE_QUORUM",
+    "three proposers, withdraw": f"{ENTRY} ROUNDS=3 WITHDRAW",
+    "withdraw, restart": f"{ENTRY} WITHDRAW RESTARTS=1",
     "three proposers": f"{ENTRY} ROUNDS=3 RESTARTS=1",
     "submit, two restarts": f"{ENTRY} RESTARTS=2",
     "close, two restarts": f"{RESULT} REPORT ROUNDS=1 RESTARTS=2",
@@ -92,6 +95,7 @@ BUGS = {
     "REDO_BYPASSES_REGISTER": (REDO, "one_decision"),
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
+    "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
     "CLOSE_IN_ANY_GENERATION": (f"{REDO} CLOSE NO_READ", "redo_undoes_close"),
 }
 # Left out of the tests.

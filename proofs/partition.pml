@@ -96,6 +96,9 @@ typedef Round {
     bit fast;
     bit ended;           /* a promise told of a `close` */
     bit refused;         /* its submitter was told 429 */
+    bit withdrawn;
+    unsigned owner : 3;  /* with WITHDRAW, its proposer, and those that had nothing of the job when it reached them */
+    unsigned fenced : 6;
     byte ballot;
     byte best            /* the highest accepted ballot among its promises */
 }
@@ -103,7 +106,7 @@ typedef Round {
 Disk disk[NODES];
 Process process[NODES];
 Round round[ROUNDS];
-byte rounds;
+byte rounds, each;
 
 /* The map, by version. */
 byte latest;
@@ -201,6 +204,9 @@ inline learn(n, known) {
 inline start_round(n, first_phase, its_ballot) {
     round[rounds].phase = first_phase; round[rounds].ballot = its_ballot;
     round[rounds].step = disk[n].step; round[rounds].epoch = process[n].view;
+#ifdef WITHDRAW
+    round[rounds].owner = n;
+#endif
     rounds++
 }
 
@@ -530,7 +536,35 @@ inline join(from) {
 
 /* ---- Who does what ---- */
 
+#ifdef WITHDRAW
+#define LEADS(n, r) ((r) < rounds && round[(r) % ROUNDS].owner == n && !round[(r) % ROUNDS].withdrawn)
+#define KNOWS_NOTHING(n) (disk[n].step == 0 && disk[n].promised == 0 && !LEADS(n, 0) && !LEADS(n, 1) && !LEADS(n, 2))
+/* A proposer has voted before it asks the others. */
+#define MAY_FENCE(r, n) (REACHES(r, n) && round[r].step == 0 && KNOWS_NOTHING(n) && !HAS(round[r].fenced, n) \
+    && disk[round[r].owner].promised >= round[r].ballot)
+#else
+#define MAY_FENCE(r, n) false
+#endif
+#ifdef BUG_WITHDRAW_ON_ONE_FENCE
+#define IS_FENCED(r, n) (round[r].fenced != 0)
+#else
+#define IS_FENCED(r, n) ((round[r].fenced | BIT(n)) == members[round[r].epoch])
+#endif
+#define HAS_WON(n, r) ((r) < rounds && round[(r) % ROUNDS].owner == n && round[(r) % ROUNDS].phase == DECIDED)
+#define MAY_WITHDRAW(r, n) (round[r].owner == n && IS_FENCED(r, n) && REACHES(r, n) && disk[n].step == 0 \
+    && disk[n].promised == round[r].ballot && !round[r].withdrawn \
+    && !HAS_WON(n, 0) && !HAS_WON(n, 1) && !HAS_WON(n, 2))
+
+/* It forgets its votes, and gives up its rounds. Their requests can still arrive. */
+inline withdraw(n) {
+    disk[n].promised = 0; disk[n].accepted = 0; disk[n].value = 0;
+    for (each : 0 .. ROUNDS - 1) { round[each].withdrawn = round[each].withdrawn || each < rounds && round[each].owner == n }
+    each = 0
+}
+
 #define ROUND_REACHES(r) \
+    :: d_step { MAY_FENCE(r, n) -> round[r].fenced = round[r].fenced | BIT(n) } \
+    :: d_step { MAY_WITHDRAW(r, n) -> withdraw(n) } \
     :: d_step { MAY_PROMISE(r, n) && AWAITS(r, n, PREPARING) -> promise(r, n); hear_promise(r, n) } \
     :: d_step { MAY_PROMISE(r, n) && IS_NEW(r, n, disk[n].promised) -> promise(r, n) } \
     :: d_step { MAY_ACCEPT(r, n) && (AWAITS(r, n, PROPOSING) || IS_NEW(r, n, disk[n].accepted)) -> accept_value(r, n) }
@@ -633,8 +667,8 @@ end:
 proctype proposer(byte r) {
 end:
     do
-    :: atomic { round[r].phase == PREPARING && QUORUM(round[r].votes, round[r].epoch) -> propose(r) }
-    :: d_step { round[r].phase == PROPOSING && IS_CHOSEN(r) -> decide(r) }
+    :: atomic { round[r].phase == PREPARING && QUORUM(round[r].votes, round[r].epoch) && !round[r].withdrawn -> propose(r) }
+    :: d_step { round[r].phase == PROPOSING && IS_CHOSEN(r) && !round[r].withdrawn -> decide(r) }
 #ifdef BUG_REFUSE_AFTER_PROPOSING
     :: d_step { round[r].phase == PROPOSING && round[r].kind == ENTRY && !round[r].refused -> round[r].refused = 1 }
 #endif

@@ -1,13 +1,15 @@
 """What was refused has no effect, and what was lost is not remembered."""
 
 import asyncio
+import errno
 import json
+import mmap
 
 import pytest
 
 from clippool.model.codec import to_json
 from clippool.model.errors import NotFound, Overloaded
-from clippool.model.spec import key_of
+from clippool.model.spec import Metric, key_of
 from clippool.model.tokens import Caller
 from clippool.protocol.messages import Append, ReadJob
 from clippool.protocol.partitions import PartitionMap
@@ -91,5 +93,42 @@ def test_a_batch_of_several_kinds_is_refused_whole_or_not_at_all(monkeypatch):
         await submit(world, "job")
         answer = await world.call(lambda reducer: reports.routes(reducer, "")[0].handler(request), "n1/0")
         assert not isinstance(answer, Overloaded) and json.loads(answer.body)["saved"] == 1
+
+    run(scenario)
+
+
+def test_a_job_whose_table_cannot_be_mapped_is_refused_and_others_go_on(monkeypatch):
+    real = mmap.mmap
+
+    class Limited(real):
+        def __new__(cls, file, size, **options):
+            if size > 2**29:
+                raise OSError(errno.ENOMEM, "Cannot allocate memory")
+            return real.__new__(cls, file, size, **options)
+
+        def resize(self, size):
+            raise OSError(errno.ENOMEM, "Cannot allocate memory")
+
+    monkeypatch.setattr(mmap, "mmap", Limited)
+
+    async def scenario(world):
+        metrics = {f"m{number}": Metric() for number in range(16)}
+        for job, shards in ("small", 2), ("large", 100_000), ("next", 2):
+            found = await (await Team(world, job).submit(shards=shards, metrics=metrics)).read()
+            assert isinstance(found, NotFound) if job == "large" else found.status == "running"
+
+    run(scenario)
+
+
+def test_the_time_left_goes_by_the_reports_that_came_and_not_those_taken_over():
+    async def scenario(world):
+        old = await Team(world, "old").submit()
+        await old.report(range(8))
+        await old.call("cancel")
+        team = await Team(world).submit(from_job="old")
+        await asyncio.sleep(10)
+        await team.report([8])
+        peek = await world.call(lambda reducer: reducer.reading.peek("job"), team.via)
+        assert peek.time_left_s == pytest.approx(10, abs=1)
 
     run(scenario)

@@ -96,7 +96,10 @@ class Admission:
         state = self._state
         leeway = 1 - state.work_by_owner[owner] / state.open_work if state.open_work else 0
         detail = detail or self._why_full(spec, leeway)
-        if detail := detail or (self._why_too_fast(spec, leeway) if is_paced else None):
+        detail = detail or (self._why_too_fast(spec, leeway) if is_paced else None)
+        if detail := detail or (
+            None if state.has_room_for(spec) else "a reducer has no memory to map for it"
+        ):
             self.jobs_refused += 1
             return Busy(detail, RETRY_AFTER_S)
         self.jobs_admitted += 1

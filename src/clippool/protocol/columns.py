@@ -25,8 +25,10 @@ class Column:
     def grow(self, cells: int) -> None:
         dtype = self.array.dtype
         del self.array  # a mapping cannot be resized while an array refers to it
-        self._pages.resize(cells * dtype.itemsize)
-        self.array = np.frombuffer(self._pages, dtype)
+        try:
+            self._pages.resize(cells * dtype.itemsize)
+        finally:
+            self.array = np.frombuffer(self._pages, dtype)
 
     def use_small_pages(self, start: int, end: int) -> None:
         """Give a large table small pages. Otherwise its first frame would make the kernel zero all of its

@@ -13,13 +13,14 @@ from dataclasses import dataclass
 from clippool.protocol import costs
 from clippool.protocol.health import PeerHealth
 from clippool.protocol.job import JobReplica
-from clippool.protocol.messages import Accepted, Promise, Reject, Working
+from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Phase, Round, Work
 from clippool.protocol.tables import NEVER
 from clippool.protocol.timing import RETRY_S, TAKEOVER_S, TRANSFER_S_PER_BYTE, TRANSFER_S_PER_SHARD, backoff_s
+from clippool.protocol.values import Entry
 
 # A sealed job turns reports away, and clients then retry them. So a due job is sealed only when it can be
 # pooled soon. Heavy jobs are pooled in another process, and do not queue here.
@@ -28,6 +29,7 @@ WORKING_EVERY_S = TAKEOVER_S / 3
 MAX_DOUBLINGS = 3  # of any wait
 # Heavy pooling can stall a proposer's heartbeats, so wait this share of the pooling's time for a silent one.
 STALL_SHARE = 0.5
+INSIST_AFTER_S = 10.0  # on a new job that some replicas fence off, while the others are silent
 
 
 @dataclass
@@ -45,6 +47,9 @@ class Turn:
     pooled: tuple[Sealed, Pooled] | None = None  # so that a round that fails costs no second pooling
     working: str = ""  # the replica that last sent `Working`, and when
     working_at: float = -math.inf
+    asked_ms: int = 0  # when the latest submit was made
+    refused_ms: int = 0  # the latest refusal that another replica told of, and when the first one did
+    fenced_at: float = math.inf
 
 
 class _Sealing:
@@ -77,6 +82,7 @@ class Proposer:
         self._due: set[int] = set()  # the jobs that are due, or sealed
         self._ended: set[int] = set()  # those whose map phase has ended, and that still wait for reports
         self._sealing = _Sealing()
+        self._withdrawn: dict[int, Ballot] = {}  # by key: a ballot must never be used for two values
         # Jobs that wait for room to be sealed, and since when.
         self._queue: OrderedDict[int, float] = OrderedDict()
 
@@ -117,6 +123,8 @@ class Proposer:
         job = self._state.job(key, now)
         turn = self._turn(job)
         turn.submitted = turn.submitted or submitted
+        if isinstance(submitted.value, Entry):
+            turn.asked_ms = max(turn.asked_ms, submitted.value.accepted_ms)
         self._out.changed[key] = job
 
     def wake(self, now: float) -> None:
@@ -143,7 +151,7 @@ class Proposer:
             if job := self._state.jobs.get(key):
                 self._out.changed[key] = job
 
-    def _round_of(self, answer: Promise | Accepted | Reject) -> Round | None:
+    def _round_of(self, answer: Promise | Accepted | Reject | Fenced) -> Round | None:
         turn = self._turns.get(answer.key)
         own = turn.round if turn else None
         return (
@@ -165,6 +173,26 @@ class Proposer:
             turn = self._turns[reject.key]
             turn.highest = max(turn.highest, reject.promised)
             own.on_reject(sender, reject)
+
+    def on_fenced(self, sender: str, fenced: Fenced, now: float) -> bool:
+        """Whether this replica has now withdrawn its proposal. See `refused_ids`."""
+        if not (own := self._round_of(fenced)):
+            return False
+        job, turn = own.job, self._turns[fenced.key]
+        turn.refused_ms, turn.fenced_at = max(turn.refused_ms, fenced.refused_ms), min(turn.fenced_at, now)
+        own.rejected.add(sender)
+        own.fenced_by.add(sender)
+        self._out.changed[job.key] = job
+        if (
+            not own.fenced_by.issuperset(self._replica.siblings(job.key))
+            or job.register.promised != own.ballot
+        ):
+            return False
+        self._withdrawn[job.key] = own.ballot
+        self._out.records.append(Withdraw(job.key))
+        self._state.drop(job)
+        self.forget(job.key)
+        return True
 
     def on_working(self, sender: str, working: Working, now: float) -> None:
         job = self._state.jobs.get(working.key)
@@ -223,7 +251,7 @@ class Proposer:
     def _turn(self, job: JobReplica) -> Turn:
         turn = self._turns.get(job.key)
         if not turn:
-            turn = self._turns[job.key] = Turn(job.step)
+            turn = self._turns[job.key] = Turn(job.step, highest=self._withdrawn.get(job.key, NO_BALLOT))
         elif turn.step != job.step:
             not_before = max(turn.not_before, turn.round.next_not_before if turn.round else -math.inf)
             turn = self._turns[job.key] = Turn(job.step, turn.wake_at, not_before)
@@ -244,7 +272,8 @@ class Proposer:
         turn.highest = epoch, highest[1] + 1 if highest[0] == epoch else 1, place
         turn.round = own = Round(replica, job, turn.highest, self.work, now)
         own.pooled, turn.working = turn.pooled, ""
-        own.prepare(turn.submitted, now)
+        is_asked_again = turn.asked_ms >= turn.refused_ms > 0
+        own.prepare(turn.submitted, now, insists=is_asked_again or now > turn.fenced_at + INSIST_AFTER_S)
         if _is_light(job):
             own.pool_ahead()
             self._sealing.add(job.key, costs.pooling_s(job.spec, job.table.count))

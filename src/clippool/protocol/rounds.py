@@ -47,6 +47,7 @@ class Round:
         self.told_at = now  # when the other replicas last heard from this round
         self.answered: set[str] = set()
         self.rejected: set[str] = set()
+        self.fenced_by: set[str] = set()
         self.pooled: tuple[Sealed, Pooled] | None = None  # perhaps by an earlier round
         self.next_not_before = now  # for the job's next round
         self._replica, self._out, self._names, self._work = replica, replica.out, replica.state.names, work
@@ -111,7 +112,7 @@ class Round:
 
     # Sealing
 
-    def prepare(self, submitted: Proposal | None, now: float) -> None:
+    def prepare(self, submitted: Proposal | None, now: float, *, insists: bool = False) -> None:
         job, replica = self.job, self._replica
         if job.entry and (due := job.due(now))[0] <= now:
             self._reason = due[1]
@@ -122,6 +123,7 @@ class Round:
         prepare = Prepare(
             replica.map.version, job.key, job.step, self.ballot, self._checksum, submitted, self._have
         )
+        prepare.insists = insists
         prepare.rulings = replica.rulings.digest if job.entry and job.spec.task else b""
         self._ask_all(prepare, replica.on_prepare(prepare, now), now)
 

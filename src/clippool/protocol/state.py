@@ -173,10 +173,21 @@ class State:
             if may_get_more and len(value.body) < MAX_OUTLINED_BYTES:
                 self.outlines.get(job.key)  # by its first late report, it would take a read of the archive
 
+    def _tables_for(self, spec: Spec) -> Tables:
+        metrics = len(spec.metrics or ()) or 1
+        return self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
+
+    def has_room_for(self, spec: Spec) -> bool:
+        """Map the memory for a job's table before the job is accepted, while it can still be refused."""
+        try:
+            self._tables_for(spec).make_room(spec.shards)
+        except OSError:
+            return False
+        return True
+
     def _open(self, job: JobReplica, entry: Entry, now: float) -> None:
-        spec, metrics = entry.spec, len(entry.spec.metrics or ()) or 1
-        tables = self.tables.get(metrics) or self.tables.setdefault(metrics, Tables(metrics))
-        table = tables.open(
+        spec = entry.spec
+        table = self._tables_for(spec).open(
             job.key, spec.shards, *_rules(spec, entry.stored.format), now, team_key(entry.owner)
         )
         self._keep_taken_over(table, entry, job.register, now)

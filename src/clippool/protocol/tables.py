@@ -30,6 +30,7 @@ _NO_SNAPSHOT, _NOT_PACKED = (-1, Reports(), b""), (-1, b"", np.zeros(0, np.uint6
 MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
 BUSY_SWEEPS = 5
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
+FIRST_WIDE_CELLS = 2**16  # for each number of metrics over one, since address space may have a limit
 
 
 def gate_dtype(metrics: int) -> np.dtype[np.void]:
@@ -71,13 +72,14 @@ class Tables:
     def __init__(self, metrics: int) -> None:
         self.metrics, self.dtype = metrics, row_dtype(metrics)
         self.cell_dtype = cell_dtype(metrics)
-        self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), FIRST_CELLS, huge_pages=True)
-        self._seen = Column(np.dtype(bool), FIRST_CELLS, huge_pages=True)
+        cells = FIRST_CELLS if metrics == 1 else FIRST_WIDE_CELLS
+        self._cells = Column(np.dtype((np.void, self.cell_dtype.itemsize)), cells, huge_pages=True)
+        self._seen = Column(np.dtype(bool), cells, huge_pages=True)
         self._duplicates: list[bytes] = []  # cells whose shard already had a report
         self._duplicate_bases: list[int] = []  # of each one's table
         self._with_duplicates: set[int] = set()  # the handles of those tables
-        self._floors = Column(np.dtype("<u4"), FIRST_CELLS)  # the least generation that is not void
-        self._free = [(0, FIRST_CELLS)]
+        self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
+        self._free = [(0, cells)]
         self._edit = 0
         self.keys: list[int] = []  # ascending, as the first of `_gates` are
         self._keys = np.zeros(FIRST_JOBS, np.uint64)
@@ -100,9 +102,10 @@ class Tables:
         now: float,
         owner: int = 0,
     ) -> "Table":
+        base = self._allocate(shards)
         if not self._spare_handles:
             self._add_handle()
-        handle, base = self._spare_handles.pop(), self._allocate(shards)
+        handle = self._spare_handles.pop()
         self._cells.use_small_pages(base, base + shards)
         self._cells.touch(base, base + shards)
         at, jobs = bisect.bisect(self.keys, key), len(self.keys)
@@ -142,6 +145,11 @@ class Tables:
             self.wake_at_count = np.concatenate([self.wake_at_count, np.full(handle, NEVER)])
         self._spare_handles.append(handle)
 
+    def make_room(self, shards: int) -> None:
+        """Raises `OSError` if the system has no memory to map for such a table."""
+        start = self._allocate(shards)
+        self._release(start, start + shards)
+
     def _allocate(self, shards: int) -> int:
         while True:
             for at, (start, end) in enumerate(self._free):
@@ -149,7 +157,7 @@ class Tables:
                     self._free[at : at + 1] = [(start + shards, end)] if end - start > shards else []
                     return start
             cells = len(self._seen.array)
-            for column in self._cells, self._seen, self._floors:
+            for column in self._cells, self._floors, self._seen:  # if one fails, `_seen` keeps the old size
                 column.grow(2 * cells)
             self._release(cells, 2 * cells)
 

@@ -4,11 +4,24 @@ import asyncio
 import heapq
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from clippool.model.codec import to_json
 from clippool.protocol import values
 from clippool.protocol.admission import Admission
 from clippool.protocol.late import by_job, ranked
-from clippool.protocol.messages import Busy, Decide, Fetch, Fetched, Find, Found, Nothing, Submit, Watch
+from clippool.protocol.messages import (
+    Busy,
+    Decide,
+    Fenced,
+    Fetch,
+    Fetched,
+    Find,
+    Found,
+    Nothing,
+    Submit,
+    Watch,
+)
 from clippool.protocol.outcome import running, summary_of
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.search import matches_closed, matches_open
@@ -31,6 +44,7 @@ class Answers:
         self._reads: dict[int, asyncio.Future[Reports | None]] = {}
         self._read_timers: dict[int, asyncio.TimerHandle] = {}
         driver.on_decided.append(self._on_decided)
+        driver.on_withdrawn = self._on_withdrawn
 
     def listen(self) -> None:
         self._peers.handle(Submit, self._on_submit)
@@ -57,7 +71,11 @@ class Answers:
             reply(Decide(key, 0, decided))
         elif not self._replica.votes_on(key, submit.version) or self._replica.stays_out_of(key):
             reply(Nothing())
+        elif fenced := self._driver.refused_ids.answer_to(submit):
+            reply(fenced)
         elif not job and (busy := self._refusal(submit)):
+            if isinstance(submit.proposal.value, Entry):
+                self._driver.refused_ids.fence(key, submit.proposal.value.accepted_ms)
             reply(busy)
         else:
             self._submitters[0].setdefault(key, []).append(reply)
@@ -76,6 +94,11 @@ class Answers:
         is_short = len(placement.reducers) - len(shortages) < placement.quorum
         short_of = shortages[0] if is_short else None
         return self._admission.refusal(value.spec, value.owner, short_of, is_paced=not submit.is_in_doubt)
+
+    def _on_withdrawn(self, fenced: Fenced) -> None:
+        for submitters in self._submitters:
+            for reply in submitters.pop(fenced.key, ()):
+                reply(fenced)
 
     def _on_watch(self, sender: str, watch: Watch, _reply: Reply) -> None:
         for key in watch.keys:
@@ -161,8 +184,12 @@ class Answers:
             # check.
             accepted = job.register.accepted.value if job.register.accepted else None
             if epochs[partition_of(key)] <= find.version:
-                if isinstance(accepted, Closed) and matches_closed(search, key, accepted) and job.entry:
-                    entries[key] = job.entry
+                if isinstance(accepted, Closed) and matches_closed(search, key, accepted):
+                    if job.entry:
+                        entries[key] = job.entry
+                    else:  # from a backup
+                        summary = replace(accepted.summary, status="running")
+                        listed.append(Listed(accepted.accepted_ms, key, to_json(summary)))
                 elif isinstance(entry := job.entry or accepted, Entry) and matches_open(search, key, entry):
                     entries[key] = entry
         for key in heapq.nlargest(search.limit, entries, key=lambda key: (entries[key].accepted_ms, key)):

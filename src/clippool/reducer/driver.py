@@ -21,6 +21,7 @@ from clippool.protocol.messages import (
     Append,
     Copy,
     Decide,
+    Fenced,
     Fingerprints,
     Message,
     Nothing,
@@ -36,6 +37,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.proposer import Proposer
+from clippool.protocol.refused_ids import RefusedIds
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Round
 from clippool.protocol.values import Closed, Decision
@@ -63,6 +65,8 @@ class Driver:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
         self.pooler = Pooler(self._on_pooled, ports, tasks)
         self._snapshots, self._fences = Snapshots(replica.state, tasks), Fences()
+        self.refused_ids = RefusedIds(replica)
+        self.on_withdrawn: Callable[[Fenced], None] = lambda fenced: None
         self.on_decided: list[Callable[[int, Decision], None]] = []
         self.on_counted: Callable[[Append, Ack, Reply], None]  # finishes an answer that needs the archive
         self._on_result = on_result
@@ -86,7 +90,9 @@ class Driver:
             return lambda _, message, reply, now: self._answers.append((reply, method(message, now)))
 
         def vote(method: Callable[[Any, float], Message]) -> Callable[[str, Any, Reply, float], None]:
-            return lambda sender, message, _, now: out.votes.append((sender, method(message, now)))
+            return lambda sender, message, _, now: out.votes.append(
+                (sender, self.refused_ids.answer_to(message) or method(message, now))
+            )
 
         def hear(method: Callable[[str, Any, float], None]) -> Callable[[str, Any, Reply, float], None]:
             return lambda sender, message, _, now: method(sender, message, now)
@@ -97,6 +103,7 @@ class Driver:
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
             Reject: hear(proposer.on_reject),
+            Fenced: hear(self._on_fenced),
             Working: hear(proposer.on_working),
             Fingerprints: hear(gaps.on_fingerprints),
             Pull: hear(gaps.on_pull),
@@ -113,10 +120,18 @@ class Driver:
     def _on_read_job(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, read: ReadJob, reply: Reply
     ) -> None:
-        if read.key in self.replica.state.jobs:
-            self._step(step, sender, read, reply)
-        else:  # an unknown or closed job needs no sync, and each refused submit reads one
+        if not (job := self.replica.state.jobs.get(read.key)):
+            # An unknown or closed job needs no sync, and each refused submit reads one.
+            self.refused_ids.fence(read.key, read.refused_ms)
             reply(self.replica.on_read_job(read, self._now()))
+        elif read.refused_ms and not job.entry:  # a submit is under way, so the id is not unused
+            reply(Nothing())
+        else:
+            self._step(step, sender, read, reply)
+
+    def _on_fenced(self, sender: str, fenced: Fenced, now: float) -> None:
+        if self.proposer.on_fenced(sender, fenced, now):
+            self.on_withdrawn(fenced)
 
     def _step(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply

@@ -28,6 +28,7 @@ from clippool.protocol.messages import (
     Busy,
     Decide,
     Detail,
+    Fenced,
     Fetch,
     Fetched,
     JobState,
@@ -128,9 +129,11 @@ class Jobs:
         if cached := self._entries.pop(key, None):
             self._entry_bytes -= _cached_bytes(cached[1])
 
-    async def _look_up(self, key: int) -> Entry | Closed | None:
+    async def _look_up(self, key: int, refused_ms: int = 0) -> Entry | Closed | None:
         answer = await self._quorum.ask(
-            key, lambda version: ReadJob(version, key, "entry"), lambda one: not one.step
+            key,
+            lambda version: ReadJob(version, key, "entry", refused_ms=refused_ms),
+            lambda one: not one.step,
         )
         found = answer if isinstance(answer, Closed) else answer[0].entry
         self._remember(key, found)
@@ -160,7 +163,8 @@ class Jobs:
                 await self._refusals.gather()
                 found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))
             except (Overloaded, Expired, Invalid) as error:  # a repeat of an existing job must not be refused
-                if isinstance(error, _SurelyNew) or not (found := await self._look_up(key)):
+                refused_ms = self._clock.wall_ns() // 10**6 if isinstance(error, Overloaded) else 0
+                if isinstance(error, _SurelyNew) or not (found := await self._look_up(key, refused_ms)):
                     raise
             self._remember(key, found)
         if found.nonce != nonce:
@@ -237,8 +241,16 @@ class Jobs:
             in_turn=True,
             size_s=len(proposal.reports.rows) * TRANSFER_S_PER_BYTE,
         )
-        witnesses = Witnesses(self._peers, key, call) if self._refusals.are_likely else None
+        made_ms = proposal.value.accepted_ms if isinstance(proposal.value, Entry) else 0
+        witnesses = Witnesses(self._peers, key, call, made_ms) if self._refusals.are_likely else None
         answers = [first := await call.answer()]
+        if isinstance(first, Fenced):
+            # Only a refusal that seems to lie in the future surely came before this call, by another clock.
+            if not made_ms or first.refused_ms <= max(made_ms, self._clock.wall_ns() // 10**6):
+                raise Unavailable("a submit of this id was refused meanwhile", 0)
+            renewed = replace(proposal, value=replace(proposal.value, accepted_ms=first.refused_ms))
+            is_in_doubt |= call.may_have_acted or bool(call.poll.awaited)
+            return await self._decide_first(key, renewed, is_in_doubt)
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
             self._refusals.note()
             async for answer in call.poll:
@@ -251,7 +263,7 @@ class Jobs:
             raise Unavailable(first.detail, first.retry_after_s)
         if call.may_have_acted or None in answers:  # it cannot be refused now, so have it taken
             return await self._decide_first(key, proposal, is_in_doubt=True)
-        is_new = await (witnesses or Witnesses(self._peers, key, call)).lack_the_job()
+        is_new = await (witnesses or Witnesses(self._peers, key, call, made_ms)).lack_the_job()
         raise (_SurelyNew if is_new else Overloaded)(first.detail, first.retry_after_s)
 
     # Notes

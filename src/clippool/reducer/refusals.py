@@ -44,12 +44,16 @@ class Refusals:
 
 class Witnesses:
     """Asks enough other replicas to make a quorum with the one that got the submit, since a repeat of an
-    existing job must not be refused. They need not wait for that one's answer."""
+    existing job must not be refused. They need not wait for that one's answer. Each fences the id."""
 
-    def __init__(self, peers: Peers, key: int, submit: Call) -> None:
+    def __init__(self, peers: Peers, key: int, submit: Call, made_ms: int) -> None:
         self._submit, self._tries, self._needed = submit, submit.tries, submit.placement.quorum - 1
-        self._names = sorted(submit.unasked, key=lambda name: name != peers.name)[: self._needed]
-        self._poll = peers.poll(self._names, ReadJob(submit.version, key, "entry"))
+        # All but one replica must have a fence, for that one to withdraw what it has proposed.
+        count = len(submit.placement.reducers) - 2 if self._needed > 1 else self._needed
+        self._names = sorted(submit.unasked, key=lambda name: (not peers.is_live(name), name != peers.name))[
+            :count
+        ]
+        self._poll = peers.poll(self._names, ReadJob(submit.version, key, "entry", refused_ms=made_ms))
 
     async def lack_the_job(self) -> bool:
         """Call once the submit is refused. False if that is not known."""

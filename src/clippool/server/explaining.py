@@ -51,7 +51,8 @@ def _by_group(pooled: Result | MetricResult) -> dict[str, Provisional]:
     return {name: Provisional(**_figures(group)) for name, group in pooled.by_group.items()}
 
 
-def peek(job_id: str, spec: Spec, pooled: Result, age_s: float) -> Peek:
+def peek(job_id: str, spec: Spec, pooled: Result, age_s: float, taken_over: int = 0) -> Peek:
+    arrived = len(pooled.counted) - taken_over
     return Peek(
         id=job_id,
         suspect_workers=pooled.suspect_workers,
@@ -60,7 +61,7 @@ def peek(job_id: str, spec: Spec, pooled: Result, age_s: float) -> Peek:
             name: ProvisionalMetric(by_group=_by_group(metric), **_figures(metric))
             for name, metric in pooled.metrics.items()
         },
-        time_left_s=age_s * (1 / pooled.coverage - 1) if pooled.coverage else None,
+        time_left_s=age_s * len(pooled.missing) / arrived if arrived > 0 else None if pooled.missing else 0,
         deadline_in_s=max(spec.deadline_s - age_s, 0),
         **_figures(pooled),
     )

@@ -60,13 +60,15 @@ class JobReader:
         return closed
 
     async def peek(self, job_id: str) -> Peek:
-        spec = (await self._jobs.find(job_id)).spec
+        spec = (found := await self._jobs.find(job_id)).spec
         answer = await self._jobs.look(key_of(job_id), "reports")
-        if isinstance(answer, Closed):
+        if isinstance(answer, Closed) or isinstance(found, Closed):
             raise Conflict(f"job {job_id} is closed: read its result")
         reports, age_s = reports_in(answer), max(one.age_s for one in answer)
         return await self._offload(
-            costs.pooling_work(spec, len(reports.array), _peek, job_id, spec, reports, age_s)
+            costs.pooling_work(
+                spec, len(reports.array), _peek, job_id, spec, reports, age_s, found.taken_over
+            )
         )
 
     async def wanted(self, job_id: str, start: int, generation: int, limit: int) -> Wanted:
@@ -97,8 +99,8 @@ class JobReader:
         )
 
 
-def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float) -> Peek:
-    return explaining.peek(job_id, spec, pool_reports(spec, reports), age_s)
+def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float, taken_over: int = 0) -> Peek:
+    return explaining.peek(job_id, spec, pool_reports(spec, reports), age_s, taken_over)
 
 
 def _wanted(spec: Spec, states: list[JobState], start: int, generation: int, limit: int) -> Wanted:

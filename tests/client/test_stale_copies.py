@@ -1,0 +1,27 @@
+"""A request of the SDK's that reaches a node again after a redo."""
+
+import clippool
+from clippool.client.channel import Channel
+from tests.plain_http import Api
+
+
+def test_late_copies_of_a_close_and_a_failure_do_not_outlive_a_redo(cluster, name, monkeypatch):
+    calls, send = [], Channel.send
+    monkeypatch.setattr(
+        Channel,
+        "send",
+        lambda self, request, *rest: calls.append(request.message) or send(self, request, *rest),
+    )
+    with clippool.Client(cluster.urls, token=cluster.token) as client, client.reporter("w") as reporter:
+        job = client.submit(name, shards=2, deadline_s=600, close="hold")
+        for generation in 1, 2:
+            calls.clear()
+            reporter.fail(name, 0, "time-out")
+            reporter.flush()
+            job.close()
+            stale, progress = [call for call in calls if call.method == "POST"], job.status().progress
+            assert progress.map_ended and progress.failures
+            assert job.redo(shards=[0]) == generation
+            assert {Api(cluster)("POST", call.target, call.body).status for call in stale} == {202}
+            progress = job.status().progress
+            assert not progress.map_ended and not progress.failures
