@@ -6,6 +6,7 @@ Found by an independent test of the clients, run by a model (`clients-signal-han
 
 **Fix.** A report arrives by one append to a queue, and the sender waits for no caller's lock. It may still wait for the program's own, such
 as a log's, so a blocking call also gives up once that thread has stood still for its time-out and 2 s.
+With the other changes to the reporter, a `report` in a tight loop went from about 3 to 7 µs, and from 6 to 12 µs with a spool, in one run on a busy machine.
 
 **Test.** `test_a_handler_may_report_and_close_at_any_line_of_a_report` and `test_a_flush_times_out_though_the_clients_thread_is_held_up` in
 `tests/client/test_every_report_ends.py`.

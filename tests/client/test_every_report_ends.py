@@ -337,3 +337,22 @@ async def test_every_unsent_report_is_listed(nodes):
     with pytest.raises(Undelivered) as caught:
         await client.close(0)
     assert sorted(one.shard for one in caught.value.unsent) == list(range(100_001))
+
+
+DAEMON = """
+import socket
+reporter = client.reporter()
+if not os.fork():
+    mine, other = socket.socketpair()
+    os.dup2(mine.fileno(), reporter._line[0].fileno())
+    reporter.report("j", 0, 0.5, 10, 20)
+    reporter.flush()
+    mine.send(b"mine")
+    os._exit(other.recv(4) != b"mine")
+print(os.wait()[1])
+"""
+
+
+@on_fakes(1)
+async def test_a_child_that_reuses_an_inherited_descriptor_gets_nothing_written_to_it(nodes):
+    assert ((await run_python(START + DAEMON, nodes[0].url)).stdout, nodes[0].shards) == ("0\n", [0])

@@ -109,3 +109,13 @@ def test_a_shard_functions_frame_is_refused_and_its_masked_scores_are_unscored(m
         slot._run("frame", None)
     slot._run("masked", None)
     assert slot._scores == [1, None]
+
+
+@pytest.mark.parametrize(("reused", "key"), [({}, "pass"), (np.zeros(()), ())])
+def test_each_score_is_read_as_it_is_yielded(reused, key):
+    def rollouts():
+        for score in 1, 1, 1, 0:
+            reused[key] = score
+            yield reused
+
+    assert summarize_rollouts(rollouts()).values[0] == 0.75

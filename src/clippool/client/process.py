@@ -16,7 +16,7 @@ from clippool.client.address import Access
 from clippool.client.aio import AsyncClient
 from clippool.client.background import Stuck, background, keep_untouched
 from clippool.client.records import Source
-from clippool.client.relay import Children, Owner, ToParent
+from clippool.client.relay import Children, Owner, ToParent, is_intact
 from clippool.client.sender import Sender
 from clippool.client.termination import flush_when_terminated
 from clippool.model.codec import from_json
@@ -86,6 +86,8 @@ class ReporterInProcess:
             if self._started is None:
                 self._is_late = is_exiting()
                 flush_at_exit()
+                if self._line and not is_intact(self._line[0]):
+                    self._line = None
                 if not self._line:
                     flush_when_terminated(_flush_all)
                 self._loop = background().loop

@@ -49,6 +49,16 @@ class _News(msgspec.Struct, array_like=True, gc=False):
 _decode = msgspec.msgpack.Decoder(_News).decode
 
 
+def is_intact(line: socket.socket) -> bool:
+    """False if the child has closed what it inherited, as a daemon does: the number may be another's."""
+    try:
+        return (
+            line.getsockopt(socket.SOL_SOCKET, socket.SO_TYPE) == socket.SOCK_DGRAM and not line.getpeername()
+        )
+    except OSError:
+        return False
+
+
 class ToParent:
     """A child's end, for one reporter."""
 

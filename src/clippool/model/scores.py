@@ -30,12 +30,12 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     """
     check_not_a_frame(scores)
     try:
-        rollouts = list(scores)
+        rollouts = [_as_it_stands(score) for score in scores]
     except TypeError:
         raise Invalid(f"scores must be a list with one item for each rollout, not {scores!r}") from None
     if not rollouts or isinstance(scores, Mapping | str | bytes | bytearray):
         raise Invalid("scores is empty, or not a list: a shard with no score is missing, not zero")
-    scored: list[Any] = [score for score in rollouts if is_score(score)]
+    scored: list[Any] = [score for score in rollouts if score is not None]
     if not scored:
         return None
     if not isinstance(scored[0], Mapping):
@@ -47,6 +47,22 @@ def summarize_rollouts(scores: Iterable[Score], headline: str | None = None) -> 
     names = tuple(sorted(columns))
     values = [value for name in names for value in _summarize_metric(name, columns[name])]
     return Summary(names, tuple(values), len(rollouts) - len(columns.get(headline, [])), headline)
+
+
+def _as_it_stands(score: Any) -> Any:
+    """A copy, since a generator may go on to change the dict or array that it has yielded."""
+    if isinstance(score, Mapping):
+        return {name: _value(value) for name, value in score.items()}
+    return _value(score)
+
+
+def _value(score: Any) -> Any:
+    if not is_score(score):
+        return None
+    try:
+        return float(score)
+    except (TypeError, ValueError, OverflowError):
+        return score  # which `summarize` refuses
 
 
 def check_not_a_frame(scores: object) -> None:
@@ -74,7 +90,7 @@ def _by_metric(rollouts: list[Any]) -> dict[str, list[float]]:
             if not isinstance(name, str):
                 raise Invalid(f"a metric's name must be text, not {name!r}")
             column = columns.setdefault(name, [])
-            if is_score(value):
+            if value is not None:
                 column.append(value)
     return columns
 
