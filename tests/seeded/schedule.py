@@ -10,6 +10,7 @@ from clippool.model.errors import ClippoolError
 from clippool.protocol import values
 from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap
+from clippool.protocol.setbacks import Setbacks
 from clippool.protocol.values import Closed
 from clippool.stopping import order
 from tests.seeded.costs import Costs
@@ -31,6 +32,11 @@ TINY_SLICE_BYTES = 100  # so that small jobs go the way of large ones
 TINY_LOOK = 4  # and can stop early
 
 
+def _raise_setback(_setbacks, step, error, _now):
+    """A reducer would carry on, which would hide the bug."""
+    raise Violation(f"a job's {step} raised {error!r}") from error
+
+
 def run_schedule(seed, on_trace=None, goals=False):
     """Raises `Violation` if a promise is broken. Returns counts of what happened."""
     world = World(seed, on_trace)
@@ -42,6 +48,7 @@ def run_schedule(seed, on_trace=None, goals=False):
             warnings.catch_warnings(action="ignore", category=RuntimeWarning),  # tasks that never began
             patch.object(values, "SLICE_BYTES", values.SLICE_BYTES if seed % 3 else TINY_SLICE_BYTES),
             patch.object(order, "FIRST_LOOK", TINY_LOOK),
+            patch.object(Setbacks, "add", _raise_setback),
             world.costs.charged(world),
         ):
             world.scheduler.run(world.loop.create_task(Schedule(world, goals).run()), MAX_STEPS)
