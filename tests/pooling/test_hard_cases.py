@@ -187,6 +187,14 @@ def a_tenth_of_the_workers_lying_on_some_shards(rng):
 
 
 @case
+def workers_that_send_plausible_zeros(rng):
+    shards, fleet, broken = [(2000, 600, 30), (2000, 200, 2), (200, 30, 1), (500, 50, 1)][rng.integers(4)]
+    rates = rng.beta(0.5, rng.uniform(0.5, 1.5), shards)
+    run = Run.of_passes(rng, rates, 20, rng.integers(fleet, size=shards))
+    return run.sending(run.worker < broken, x=0.0, precision=np.inf).pool().interval_these_tasks, rates.mean()
+
+
+@case
 def a_lie_in_a_metric_that_tests_no_worker(rng):
     worker, cost = rng.integers(rng.choice([4, 12, 40]), size=400), rng.normal(2, 0.3, 400)
     x = {"score": rng.standard_normal(400), "cost": np.where(worker == 0, rng.choice([10, 1000]), cost)}

@@ -19,6 +19,7 @@ VAST_ERROR = 100.0  # times a report's distance: no wild rollout explains that
 FAR = 3.0  # typical distances
 GATHERED = 3.0  # times the pairs of far reports that chance gives to one worker
 BY_CHANCE, MAX_RUN = 0.05, 32  # honest jobs with a worker in doubt, and the most reports that tell
+STUCK_ROOTS = 1.4  # the root of a count varies by a half
 LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
 
 
@@ -35,6 +36,7 @@ def interval_of(fit: Fit) -> Interval:
     _if_sole_sources_are_broken(interval)
     if fit.judge.survey.is_tested:
         _if_workers_differ(interval)
+        _if_workers_are_stuck(interval)
         (_if_far_reports_gather if fit.judge.survey.workers_vote else _if_far_set_lies)(interval)
     else:
         _if_untested_workers_are_broken(interval)
@@ -199,10 +201,38 @@ def _if_far_reports_gather(interval: Interval) -> None:
         # A suite's reports gather in any case, and have a reading of their own.
         own, sent = reports.worker_sum(far & ~in_suite if least < fence else far), reports.sent
         pairs, share = total(own * (own - 1)), total(own) / reports.count
-        if pairs > GATHERED * share * share * total(sent * (sent - 1)) + 2 * WITNESSES:
+        usual = share * share * total(sent * (sent - 1))
+        if (
+            pairs
+            > min(GATHERED * usual, 1.5 * usual + 2 * CLEAR_DEVIATIONS * math.sqrt(usual)) + 2 * WITNESSES
+        ):
             interval.consider("workers_counted", far, 0.0)
         if level > least:
             break
+
+
+def _if_workers_are_stuck(interval: Interval) -> None:
+    """A broken worker often sends the least score, or the most, every time. Honest shards may have it too.
+
+    Those that sent nothing else are in doubt if there are more of them, or with more reports, than by chance.
+    """
+    fit, reports, groups = interval.fit, interval.fit.judge.reports, interval.groups
+    ascending = fit.judge.survey.ascending
+    for end, following in (ascending[:2], ascending[:-3:-1]) if len(ascending) > 1 else ():
+        if end != following:
+            continue
+        is_end = reports.x == end
+        if not count(is_stuck := reports.several & (reports.worker_sum(is_end) == reports.sent)):
+            continue
+        chance = 1.0 * reports.several
+        np.multiply.at(chance, reports.worker, groups.each(groups.sum(1.0 * is_end) / groups.counts))
+        # For each, how many workers that are at most as likely to be stuck would be so by chance.
+        ranked, own = ordered(chance), ordered(chance[is_stuck])
+        expected = ranked.cumsum()[ranked.searchsorted(own, "right") - 1]
+        are_many = np.sqrt(np.arange(1, len(own) + 1)) - np.sqrt(expected) > STUCK_ROOTS
+        if count(are_many) or expected[0] < BY_CHANCE / 10:
+            is_stuck &= chance <= own[are_many.nonzero()[0].max(initial=0)]
+            interval.consider("workers_counted", reports.each(is_stuck) & (fit.kept > 0), 0.0)
 
 
 def _if_untested_workers_are_broken(interval: Interval) -> None:

@@ -75,6 +75,8 @@ class Pairs:
         ends = a.extremes + b.extremes
         self._step = max(ends[1] - ends[0], ends[3] - ends[2]) or max(map(abs, ends)) or 1.0
         rounded = np.unique(np.rint(self.differences / self._step / 1e-9), return_inverse=True)[1]
+        usual = np.median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
+        self._disagreement = np.abs(self.differences - usual) * self._sizes
         self._ties = rounded, np.unique(rounded * len(self._count) + self.group, return_inverse=True)[1]
         self._likelier = self._read(self.trusted, self.weights)
         self.shares = self._likelier.shares
@@ -202,7 +204,8 @@ class Pairs:
         job_tails = 2 * max(of_job.max(initial=0) - 9 * total(of_job) / max(total(pairs), 1), 0.0)
         # Mostly equal differences hide their own noise.
         in_job, in_group = (np.bincount(one, kept)[one] for one in self._ties)
-        hidden = np.square(TIE_ROLLOUTS * self._step * self._sum(parts / self._sizes) / np.maximum(pairs, 1))
+        step = max(self._step, float((self._disagreement * kept).max(initial=0)))
+        hidden = np.square(TIE_ROLLOUTS * step * self._sum(parts / self._sizes) / np.maximum(pairs, 1))
         is_tied = (2 * self._max(in_group) > pairs) & ~is_single
         job_hidden = (square * hidden * (is_tied | (2 * in_job.max(initial=0) > total(pairs)))).max()
         variance = np.append(variance + hidden * is_tied, total(of_job) + job_hidden)

@@ -1,0 +1,92 @@
+"""Wrong figures that remain. Most of these reports could also come from a world where the figure is right."""
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from clippool import pool
+from clippool.client.audit import verify
+from clippool.model.stop import Goal
+from tests.pooling.worlds import Run, compare, holds
+
+IDS = np.arange(2000)
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def rng():
+    return np.random.default_rng(0)
+
+
+@known("anonymous lies with no gap look like a skewed score")
+def test_a_tenth_of_anonymous_reports_lying_by_four_deviations(rng):
+    assert holds(pool(rng.standard_normal(2000) + 4 * (rng.random(2000) < 0.1), 1.0, 20).interval, 0)
+
+
+@known("a group's few workers that agree look like a hard suite")
+def test_three_liars_that_run_one_group(rng):
+    is_theirs = IDS < 60
+    worker = np.where(is_theirs, IDS % 3, 3 + IDS % 100)
+    result = pool(rng.standard_normal(2000) + 20 * is_theirs, 1.0, 20, workers=worker, groups=IDS // 60)
+    assert holds(result.interval, 0)
+
+
+@known("slow machines look like broken workers")
+def test_a_first_metric_that_depends_on_the_machine(rng):
+    seconds = rng.normal(10, 1, 2000) + 10 * (IDS % 100 < 10)
+    assert holds(pool(seconds, 1.0, 20, workers=IDS % 100, assignment="random").interval, seconds.mean())
+
+
+@known("with no range, nothing limits a missing score")
+def test_the_costliest_shards_missing_with_no_range(rng):
+    costs = np.sort(rng.lognormal(0, 2, 2000))
+    assert holds(pool(costs[:1960], 1.0, 20, total_shards=2000).interval, costs.mean())
+
+
+@known("a few plausible lies look like chance")
+def test_plausible_zeros_from_workers_that_ran_one_shard_each(rng):
+    rates = rng.beta(0.5, 0.5, 2000)
+    run = Run.of_passes(rng, rates, 20, IDS).sending(IDS < 60, x=0.0, precision=np.inf)
+    assert holds(run.pool().interval_these_tasks, rates.mean())
+
+
+@known("a vast honest score looks like a lie")
+def test_an_honest_score_a_million_times_the_rest(rng):
+    x = np.where(IDS == 0, 1e6, rng.normal(1, 0.1, 2000))
+    assert holds(pool(x, 100.0, 20, workers=IDS % 600).interval, x.mean())
+
+
+@known("one task with many rollouts looks like a whole suite")
+def test_groups_of_one_task_with_many_rollouts():
+    def covers(rng):
+        return holds(Run.of_passes(rng, rng.beta(2, 2, 20), 500, -1).pool(group=IDS[:20]).interval, 0.5)
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(20)) >= 16
+
+
+@known("a queue of two workers looks like two broken ones")
+def test_an_undeclared_suite_that_two_workers_ran(rng):
+    is_hard = IDS < 100
+    worker = np.where(is_hard, rng.integers(2, size=2000), rng.integers(2, 40, size=2000))
+    assert not Run.of_passes(rng, np.where(is_hard, 0.1, 0.7), 20, worker).pool().suspect_workers
+
+
+@known("with no names, nothing shows that the tasks differ")
+def test_jobs_of_one_size_that_ran_other_tasks(rng):
+    assert not compare(*(Run.of_passes(rng, rng.random(100), 20, -1) for _ in "ab")).paired
+
+
+@known("one report can make the job run on, into shards that may have any score")
+def test_a_stopped_jobs_bound_is_closer_than_the_range(rng):
+    result = Run.of_passes(rng, 0.5, 20, IDS % 600).pool(stop=Goal(0.05), rollouts_per_shard=20)
+    assert result.clip_bound < 0.25
+
+
+@known("only the release that made a result has its formulas")
+def test_verify_checks_the_interval_of_an_earlier_estimator(rng):
+    job, reports = Run.of_passes(rng, 0.5, 20, IDS[:50]).closed()
+    forged = structs.replace(job.result, estimator_version=3, interval=(0.0, 0.1))
+    assert not verify(structs.replace(job, result=forged), reports).matches
