@@ -6,10 +6,12 @@ from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model.coverage import metric_coverages
 from clippool.model.errors import Conflict, Expired, NotFound
 from clippool.model.job import Job, Progress
+from clippool.model.result import Redone
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.model.views import Explanation, Peek, Wanted
@@ -103,6 +105,13 @@ def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float, taken_over: i
     return explaining.peek(job_id, spec, pool_reports(spec, reports), age_s, taken_over)
 
 
+def _are_redone(spec: Spec, redos: list[Redone]) -> NDArray[np.bool_]:
+    are_redone = np.zeros(spec.shards, bool)
+    for first, last in (pair for redo in redos for pair in redo.shards.ranges):
+        are_redone[first : last + 1] = True
+    return are_redone
+
+
 def _wanted(spec: Spec, states: list[JobState], start: int, generation: int, limit: int) -> Wanted:
     """Before `start` the caller has had every shard, so only those of a later redo are listed again."""
     rule, redos = Rule(spec), redone(states[0].redos)
@@ -112,9 +121,7 @@ def _wanted(spec: Spec, states: list[JobState], start: int, generation: int, lim
     if spec.stop:
         is_met, deal_to = rule.advise(Scores.of_rows(spec, reports_in(states).array), failed)
     lacking = np.flatnonzero(~seen[rule.order])  # as places in the order
-    is_void = np.zeros(spec.shards, bool)
-    for first, last in (pair for redo in redos[generation:] for pair in redo.shards.ranges):
-        is_void[first : last + 1] = True
+    is_void = _are_redone(spec, redos[generation:])
     again = lacking[(lacking < start) & is_void[rule.order[lacking]]]
     new = lacking[(lacking >= start) & (lacking < deal_to)][:limit]
     shards = [] if is_met else rule.order[np.concatenate([again, new])].tolist()
@@ -128,12 +135,15 @@ def _wanted(spec: Spec, states: list[JobState], start: int, generation: int, lim
 
 def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, [])) -> Job:
     """The running job, from the `states` of a quorum of its replicas, or from none if it is new."""
-    spec, counted, short = entry.spec, ShardSet(), ShardSet()
+    spec, counted, short, void = entry.spec, ShardSet(), ShardSet(), ShardSet()
+    redos = redone(states[0].redos) if states else []
     note, first = add_up([one.note for one in states]), headline_column(spec)
     lost = [0.0] * (len(spec.metric_names) or 1)  # by metric: the share of the job that `short` lacks
     if states:
         seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
         counted, rows = ShardSet.of_sorted(seen.nonzero()[0]), reports_in(states).array
+        if redos:
+            void = ShardSet.of_sorted((_are_redone(spec, redos) & ~seen).nonzero()[0])
         if len(rows):
             short = ShardSet.of_sorted(rows["shard"])
             scored = metric_coverages(rows["values"][:, :, 2], rows["unscored"], spec.shards, first)
@@ -150,7 +160,9 @@ def with_progress(entry: Entry, states: list[JobState], fleet: Fleet = (None, []
         workers=fleet[0],
         rollout_coverage=shares[first],
         short=short,
-        generation=len(redone(states[0].redos)) if states else 0,
+        generation=len(redos),
+        metric_coverage=dict(zip(spec.metric_names, shares, strict=False)),
+        void=void,
         waiting_for=max((one.setback for one in states), default="")
         or explaining.waiting_for(spec, count, shares, note.map_ended, fleet[0]),
     )

@@ -6,18 +6,23 @@ const MAX_CACHED_JOBS = 100;
 
 const closedJobs = new Map();
 
-// A peek pools a whole job, so peeks get at most this share of the time that a page is open.
+// A peek pools a whole job, so peeks get at most this share of the time that a page is open, unless that would
+// leave them old. A slow one may only have met a paused node.
 const PEEK_SHARE = 0.02;
+const MAX_REST_MS = 20_000;
+export const OLD_LOOK_MS = 10_000;
 
-// Gives a function that starts `work`, unless it is running or has had its share of the time.
+// Gives a function that starts `work`, unless it is running or has had its share of the time. `work` says
+// whether it succeeded, and if not is started again at the next call.
 export function rationed(work) {
   let dueAt = 0;
   return async (...given) => {
     const started = performance.now();
     if (started < dueAt) return;
     dueAt = Infinity;
-    await work(...given);
-    dueAt = started + (performance.now() - started) / PEEK_SHARE;
+    const isDone = await work(...given);
+    const ended = performance.now();
+    dueAt = isDone ? ended + Math.min((ended - started) / PEEK_SHARE, MAX_REST_MS) : 0;
   };
 }
 
@@ -71,4 +76,9 @@ export async function getJob(id) {
   return job;
 }
 
-export const getPeek = (id) => get(`jobs/${encodeURIComponent(id)}/peek`).catch(() => null);
+// A look at a running job: its latest `peek` and when that came, and the `problem` if the last try failed.
+export const look = (id, last = {}) =>
+  get(`jobs/${encodeURIComponent(id)}/peek`).then(
+    (peek) => ({ peek, at: Date.now() }),
+    ({ message }) => ({ ...last, problem: message }),
+  );

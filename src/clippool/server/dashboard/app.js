@@ -20,6 +20,8 @@ const byId = (id) => document.getElementById(id);
 const filters = byId("filters");
 let leave = () => {};
 let redraw = () => {};
+// The cluster as last seen, and why this node has not answered since. They hold across pages.
+let [cluster, lostWith] = [null, null];
 
 // The lists that the reader has left, by their entries in the tab's history, so that Back finds each as it was.
 const places = new Map();
@@ -69,17 +71,18 @@ function open() {
   if (!hasToken() || !/^(#\/?(\?.*)?)?$/.test(location.hash)) filters.hidden = true;
   if (!hasToken()) {
     places.clear();
+    cluster = lostWith = null;
     return byId("token").focus();
   }
 
   const key = entryKey();
-  const fresh = { page: pageOf(location.hash), cluster: null, shown: new Map(), top: 0 };
-  const { page, cluster, shown, top } = places.get(key) ?? fresh;
+  const fresh = { page: pageOf(location.hash), shown: new Map(), top: 0 };
+  const { page, shown, top } = places.get(key) ?? fresh;
   let left = false;
-  const view = { cluster, isLost: false, shown, hasLeft: () => left };
+  const view = { cluster, isLost: lostWith !== null, shown, hasLeft: () => left };
   redraw = view.redraw = () => left || patch(main, present(page.draw(view)));
   leave = () => {
-    if (!left && page.isList) places.set(key, { page, cluster: view.cluster, shown, top: scrollY });
+    if (!left && page.isList) places.set(key, { page, shown, top: scrollY });
     if (places.size > MAX_PLACES) places.delete(places.keys().next().value);
     left = true;
   };
@@ -87,7 +90,11 @@ function open() {
   scrollTo(0, top);
 
   // Each has a loop of its own, so that a call that hangs does not freeze the nodes' health.
-  const errors = new Map();
+  const errors = new Map(lostWith ? [[loadCluster, lostWith]] : []);
+  if (lostWith) {
+    explain(lostWith, view);
+    patch(byId("health"), [healthBadge(view)]);
+  }
   async function keepFresh(load) {
     while (!left) {
       try {
@@ -104,11 +111,11 @@ function open() {
   }
   async function loadCluster() {
     try {
-      Object.assign(view, { cluster: await get("cluster", CLUSTER_TIMEOUT_MS), isLost: false });
+      [cluster, lostWith] = [await get("cluster", CLUSTER_TIMEOUT_MS), null];
     } catch (error) {
-      view.isLost = true;
-      throw error;
+      throw (lostWith = error);
     } finally {
+      Object.assign(view, { cluster, isLost: lostWith !== null });
       if (!left) patch(byId("health"), [healthBadge(view)]);
       if (page.showsNodes) view.redraw();
     }

@@ -28,11 +28,12 @@ export const button = (label, onclick, attributes = {}) =>
   html("button", { type: "button", onclick, ...attributes }, label);
 export const withCode = (sentence) => sentence.split("`").map((part, at) => (at % 2 ? html("code", {}, part) : part));
 export const jobLink = (id) => html("a", { href: `#/jobs/${id}` }, id);
+const labelFilter = (name, value) => (name.includes("=") ? JSON.stringify({ [name]: value }) : `${name}=${value}`);
 export const labelBadges = (labels) =>
   Object.entries(labels ?? {}).map(([name, value]) =>
     html(
       "a",
-      { class: "badge label", href: `#/?${new URLSearchParams({ label: `${name}=${value}` })}` },
+      { class: "badge label", href: `#/?${new URLSearchParams({ label: labelFilter(name, value) })}` },
       `${name}=${value}`,
     ),
   );
@@ -58,19 +59,27 @@ export function table(headings, rows) {
 }
 
 // Long lists start short. `view` remembers how much of each the reader has asked for. Where an item
-// stands for several things, as a range does for its shards, `size` counts those.
-export function inParts(view, name, items, first, draw, size = (some) => some.length) {
+// stands for several things, as a range does for its shards, `size` counts those. A browser takes seconds to
+// lay out many thousands of rows, so past `most` the earliest leave the page.
+export function inParts(view, name, items, first, draw, { size = (some) => some.length, most = Infinity } = {}) {
   const shown = view.shown.get(name) ?? first;
   const left = items.length - shown;
-  const step = Math.min(left, Math.max(3 * shown, 1000));
-  const more = () => {
-    view.shown.set(name, shown + step);
+  const [start, step] = [Math.max(shown - most, 0), Math.min(left, Math.max(3 * shown, 1000), most)];
+  const moveBy = (change) => () => {
+    view.shown.set(name, shown + change);
     view.redraw();
   };
   const [next, rest] = [items.slice(shown, shown + step), items.slice(shown)].map((some) => whole(size(some)));
   const label = step === left ? `Show the other ${rest}` : `Show ${next} more of ${rest}`;
-  return [draw(items.slice(0, shown)), left > 0 && button(label, more, { "data-key": name })];
+  const back = Math.min(start, most);
+  return [
+    back && button(`Show the ${whole(back)} before these`, moveBy(-back), { "data-key": `${name} before` }),
+    draw(items.slice(start, shown)),
+    left > 0 && button(label, moveBy(step), { "data-key": name }),
+  ];
 }
+
+export const MAX_ROWS = 1000;
 
 export const whole = (number) => number.toLocaleString("en-US");
 export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
@@ -92,7 +101,9 @@ export function short(value, digits = 4) {
 // Down to the place of the standard error's second digit.
 export function figure(value, stderr) {
   const places = 1 - Math.floor(Math.log10(stderr));
-  return places >= -6 && places <= 9 && Math.abs(value) < 1e12 ? value.toFixed(Math.max(places, 0)) : short(value, 6);
+  if (!Number.isFinite(places)) return short(value, 6);
+  if (places >= -6 && places <= 9 && Math.abs(value) < 1e12) return value.toFixed(Math.max(places, 0));
+  return short(value, Math.min(Math.max(places + Math.floor(Math.log10(Math.abs(value) || stderr)) + 1, 2), 17));
 }
 
 export const sizeOf = (ranges) => ranges.reduce((sum, [first, last]) => sum + last - first + 1, 0);
@@ -107,10 +118,17 @@ export function* idsIn(ranges) {
   for (const [first, last] of ranges) for (let shard = first; shard <= last; shard++) yield shard;
 }
 
-// With no standard error at hand, a quarter of the interval sets the places.
-export const scaleOf = (interval) => interval && (interval[1] - interval[0]) / 4;
+// With no standard error at hand, the interval sets the places. Doubts widen it, often on one side only, so
+// the end that is nearer to the estimate counts.
+export function scaleOf(interval, estimate = null) {
+  if (!interval) return interval;
+  const gaps = estimate === null ? [] : interval.map((end) => Math.abs(end - estimate) / 2);
+  return Math.min((interval[1] - interval[0]) / 4, ...gaps.filter((gap) => gap > 0));
+}
 export const span = (interval, stderr = scaleOf(interval)) =>
   interval ? interval.map((end) => figure(end, stderr ?? scaleOf(interval))).join(" to ") : "";
+
+export const ago = (at) => `${duration((Date.now() - at) / 1000)} ago`;
 
 export function duration(seconds) {
   const [unit, size] = [

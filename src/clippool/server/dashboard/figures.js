@@ -33,13 +33,17 @@ function tile(name, value, detail) {
   return html("section", { class: "card tile", "aria-label": name, "data-key": name }, parts);
 }
 
+export const leastCoverage = ({ coverage, rollout_coverage, metric_coverage = {} }) =>
+  Math.min(rollout_coverage ?? coverage, ...Object.values(metric_coverage));
+
 // The figure is the one that `min_coverage` tests: the share of rollouts with a score, for the worst metric.
-function coverageTile({ spec, result, progress, metricNames }, peek) {
+function coverageTile({ spec, result, progress, metricNames }) {
   const { coverage, counted, rollout_coverage } = result ?? progress;
-  const shares = [[metricNames[0], rollout_coverage ?? coverage]];
-  if (result || peek?.coverage === coverage) {
-    shares.push(...Object.entries((result ?? peek).metrics ?? {}).map(([name, one]) => [name, one.rollout_coverage]));
-  }
+  const shares = [
+    [metricNames[0], rollout_coverage ?? coverage],
+    ...Object.entries(result?.metrics ?? {}).map(([name, one]) => [name, one.rollout_coverage]),
+    ...Object.entries(progress?.metric_coverage ?? {}),
+  ];
   const [metric, least] = shares.reduce((worst, one) => (one[1] < worst[1] ? one : worst));
   const shards = `${whole(sizeOf(counted))} of ${count(spec.shards, "shard")}`;
   const why = ` reported, but some rollouts have no score${metricNames.length > 1 ? ` for ${metric}` : ""}`;
@@ -49,9 +53,11 @@ function coverageTile({ spec, result, progress, metricNames }, peek) {
 export function tiles(job, peek) {
   const { status, spec, result } = job;
   if (status !== "final") {
-    const why = status === "cancelled" ? "The job was cancelled" : `Needs ${percent(spec.min_coverage)} coverage`;
+    const needs = `${percent(spec.min_coverage)} coverage`;
+    const hasEnough = job.progress && leastCoverage(job.progress) >= spec.min_coverage;
+    const why = status === "cancelled" ? "The job was cancelled" : hasEnough ? `It has the ${needs} it needs` : `Needs ${needs}`;
     const left = peek?.time_left_s && tile("Time left", duration(peek.time_left_s), "If the pace so far holds");
-    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job, peek), left];
+    return [tile("Estimate", result ? "None" : "Not yet", why), coverageTile(job), left];
   }
   const { estimate, stderr, interval, plain_mean, clip_bound, other_reading, interval_these_tasks: narrower } = result;
   const [first] = job.metricNames;
@@ -89,15 +95,15 @@ export function doubtCard({ doubts = [], stderr, other_reading, estimate, flags,
 }
 
 const shown = ({ estimate, stderr, interval }) =>
-  estimate === null ? "none" : figure(estimate, stderr ?? scaleOf(interval));
+  estimate === null ? "none" : figure(estimate, stderr ?? scaleOf(interval, estimate));
 
 function figureCells(name, one) {
-  return [name, shown(one), span(one.interval, one.stderr), percent(one.rollout_coverage)];
+  return [name, shown(one), span(one.interval, one.stderr ?? scaleOf(one.interval, one.estimate)), percent(one.rollout_coverage)];
 }
 
 export function metricsCard({ metrics = {} }, names, title = "Metrics") {
   const hasDoubt = Object.values(metrics).some((one) => typeof one.other_reading === "number");
-  const listed = names.filter((name) => metrics[name]).map((name) => [name, metrics[name]]);
+  const listed = names.filter((name) => Object.hasOwn(metrics, name)).map((name) => [name, metrics[name]]);
   const rows = listed.map(([name, one]) => [
     ...figureCells(name, one),
     ...(hasDoubt ? [one.other_reading === null ? "" : figure(one.other_reading, one.stderr)] : []),
@@ -121,7 +127,7 @@ const asFigures = (one) => ({ ...one, estimate: one.provisional_estimate, interv
 export function provisionalCards(view, peek, metricNames) {
   if (!peek || peek.provisional_estimate === null) return null;
   const soFar = asFigures(peek);
-  const within = soFar.interval ? `, within ${span(soFar.interval)}` : "";
+  const within = soFar.interval ? `, within ${span(soFar.interval, scaleOf(soFar.interval, soFar.estimate))}` : "";
   return [
     card(
       "Provisional",

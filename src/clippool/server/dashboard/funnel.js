@@ -84,7 +84,7 @@ function frame(x, y, center, right) {
   const rows = ticks(y, 6).filter((value) => value >= 0);
   return [
     svg("svg", { ...box, viewBox: Object.values(box).join(" ") }, cone),
-    xAxis(x, TOP, BOTTOM, Math.round(right / 70)),
+    xAxis(x, TOP, BOTTOM, Math.round(right / 70), right + 12),
     rows.map((value) => [
       line(LEFT, y(value), right, y(value), "grid"),
       text(LEFT - 8, y(value) + 4, short(value), "end"),

@@ -1,8 +1,8 @@
 // One job's page.
 
-import { get, getJob, getPeek, rationed } from "./api.js";
-import { badge, button, card, count, html, idsIn, inParts, labelBadges, notice, quiet } from "./dom.js";
-import { shardLabel, short, sizeOf, table, time, withCode } from "./dom.js";
+import { OLD_LOOK_MS, get, getJob, look, rationed } from "./api.js";
+import { MAX_ROWS, ago, badge, button, card, count, html, idsIn, inParts, labelBadges, notice, quiet } from "./dom.js";
+import { shardLabel, short, sizeOf, table, time, warning, withCode } from "./dom.js";
 import { doubtCard, groupsCard, metricsCard, provisionalCards, tiles } from "./figures.js";
 import { funnelPlot } from "./funnel.js";
 import { intervalPlot } from "./plots.js";
@@ -43,6 +43,12 @@ function heading({ id, status, spec, accepted_at, owner, result, progress }) {
 const waitingCard = ({ progress }) =>
   progress?.waiting_for && notice("Waiting", html("p", {}, withCode(progress.waiting_for)));
 
+function lookNote({ peek, at, problem }) {
+  const age = peek ? `Provisional figures and suspects are from ${ago(at)}.` : "Suspects are not known yet.";
+  if (problem) return warning(`The last look at its reports failed: ${problem}. ${age} Trying again.`);
+  return peek && Date.now() - at > OLD_LOOK_MS && warning(age);
+}
+
 function workersCard(view, { result, progress }, peek) {
   const lists = result
     ? [
@@ -73,7 +79,8 @@ function workersCard(view, { result, progress }, peek) {
     });
   const live =
     typeof progress?.workers === "number" && quiet(`Live for this task: ${count(progress.workers, "worker")}.`);
-  return card(result ? "Suspect workers" : "Slow and suspect workers", parts.length ? parts : quiet("None."), live);
+  const none = quiet(result || peek ? "None." : "Not known yet.");
+  return card(result ? "Suspect workers" : "Slow and suspect workers", parts.length ? parts : none, live);
 }
 
 function flagsByShard(flags) {
@@ -99,17 +106,18 @@ function flaggedCard(view, spec, reports, flags, center) {
   return card(
     "Flagged reports",
     flagged.length
-      ? [quiet("The farthest from the estimate come first."), inParts(view, "flagged", flagged, FIRST_REPORTS, draw)]
+      ? [quiet("The farthest from the estimate come first."), inParts(view, "flagged", flagged, FIRST_REPORTS, draw, { most: MAX_ROWS })]
       : quiet("None."),
   );
 }
 
 const ofMetric = (reports, metric) =>
-  reports.flatMap((report) => (report.metrics[metric] ? [{ ...report, ...report.metrics[metric] }] : []));
+  reports.flatMap((report) => (Object.hasOwn(report.metrics, metric) ? [{ ...report, ...report.metrics[metric] }] : []));
 
 export function jobPage(id) {
   const { shardCards, refreshAnswer } = shardsPart(id);
-  let job, peek, metric, reports, reportsNote;
+  let job, metric, reports, reportsNote;
+  let seen = {};
 
   // The rest of the page does not wait for a large job's reports.
   async function loadReports(view) {
@@ -127,8 +135,9 @@ export function jobPage(id) {
   }
 
   const loadPeek = rationed(async (view) => {
-    peek = await getPeek(id);
+    seen = await look(id, seen);
     if (job.progress) view.redraw();
+    return !seen.problem;
   });
 
   async function load(view) {
@@ -159,7 +168,7 @@ export function jobPage(id) {
   function finalParts(view) {
     const figures = metric === undefined ? job.result : job.result.metrics[metric];
     const own = reports && (metric === undefined ? reports : ofMetric(reports, metric));
-    const flags = flagsByShard(figures.flags);
+    const flags = flagsByShard({ ...figures.flags, conflicting: job.result.flags.conflicting ?? [] });
     const hasFigures = figures.estimate !== null;
     const funnel = !hasFigures
       ? quiet("No report scored this metric.")
@@ -186,16 +195,17 @@ export function jobPage(id) {
 
   function draw(view) {
     if (!job) return [];
-    const seen = job.progress && peek;
+    const peek = job.progress && seen.peek;
     const top = [
       heading(job),
       waitingCard(job),
+      job.progress && lookNote(seen),
       stopCard(job),
-      html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, seen)),
+      html("div", { class: "tiles", "data-key": "tiles" }, tiles(job, peek)),
     ];
     if (job.status === "final") return [top, finalParts(view)];
-    const figures = job.result ? metricsCard(job.result, job.metricNames) : provisionalCards(view, seen, job.metricNames);
-    return [top, figures, shardCards(view, job), job.progress && workersCard(view, job, seen)];
+    const figures = job.result ? metricsCard(job.result, job.metricNames) : provisionalCards(view, peek, job.metricNames);
+    return [top, figures, shardCards(view, job), job.progress && workersCard(view, job, peek)];
   }
   return { load, draw };
 }

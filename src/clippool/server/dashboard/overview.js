@@ -1,8 +1,9 @@
 // The first page: jobs and the search among them, nodes, and the workers that need a look.
 
-import { get, getJob, getPeek, rationed } from "./api.js";
-import { badge, card, count, figure, html, inParts, jobLink, labelBadges, percent, quiet } from "./dom.js";
+import { OLD_LOOK_MS, get, getJob, look, rationed } from "./api.js";
+import { ago, badge, card, count, figure, html, inParts, jobLink, labelBadges, percent, quiet } from "./dom.js";
 import { scaleOf, span, table, time, warning, whole, withCode } from "./dom.js";
+import { leastCoverage } from "./figures.js";
 import { nodesCard } from "./nodes.js";
 import { historyPlot } from "./plots.js";
 import { FLEET_IS_PARTIAL, getWorkers, isTroubled, standingBadge } from "./workers.js";
@@ -21,8 +22,8 @@ function getJobs(query, changes) {
   return get(`jobs?${new URLSearchParams(Object.entries(asked).filter(([, value]) => value))}`);
 }
 
-// `suspects` has the names that a peek gave, for each running job.
-function workersCard(view, jobs, suspects, fleet) {
+// `looks` has the latest look at each running job.
+function workersCard(view, jobs, looks, fleet) {
   const found = new Map();
   function add(kind, id, names) {
     for (const name of names ?? []) {
@@ -32,7 +33,10 @@ function workersCard(view, jobs, suspects, fleet) {
     }
   }
   const closed = new Set(jobs.filter(({ result }) => result).map(({ id }) => id));
-  for (const [id, names] of suspects) if (!closed.has(id)) add("suspect so far", id, names);
+  const seen = [...looks].filter(([id, { peek }]) => peek && !closed.has(id));
+  const failed = [...looks].filter(([id, { problem }]) => problem && !closed.has(id)).length;
+  const oldest = Math.min(...seen.map(([, { at }]) => at));
+  for (const [id, { peek }] of seen) add("suspect so far", id, peek.suspect_workers);
   for (const { id, result, progress } of jobs) {
     add("suspect", id, result?.suspect_workers);
     add("slow", id, progress?.slow_workers);
@@ -51,26 +55,30 @@ function workersCard(view, jobs, suspects, fleet) {
   return card(
     "Slow and suspect workers",
     fleet.partial && warning(FLEET_IS_PARTIAL),
+    failed && warning(`The last look at ${count(failed, "running job")} failed. Trying again.`),
     rows.length && inParts(view, "workers", rows, FIRST_WORKERS, (some) => table(["Worker", "Finding", "Jobs"], some)),
     quiet(
-      `${rows.length || "None"} found in the fleet, the first ${count(jobs.length, "job")} below, ` +
-        `and a look at ${count(suspects.size, "running job")}.`,
+      `${rows.length || "None"} found in the fleet, ${count(jobs.length, "job")} below, ` +
+        `and a look at ${count(seen.length, "running job")}.`,
+      Date.now() - oldest > OLD_LOOK_MS && ` The oldest look was ${ago(oldest)}.`,
     ),
   );
 }
 
 function jobRow(job, progress) {
   const waitingFor = progress?.waiting_for;
-  const coverage = Math.min(job.coverage, job.rollout_coverage ?? progress?.rollout_coverage ?? 1);
+  const coverage = progress ? leastCoverage(progress) : Math.min(job.coverage, job.rollout_coverage ?? 1);
+  const isBound = job.status === "running" && !progress && coverage; // the list counts shards, and not scores
+  const scale = scaleOf(job.interval, job.estimate);
   const meter = html("progress", { value: coverage, class: job.status, "aria-hidden": true });
   const metric = job.metric && html("span", { class: "quiet" }, ` ${job.metric}`);
   const cells = [
     [jobLink(job.id), labelBadges(job.labels), waitingFor && quiet(withCode(waitingFor))],
     [badge(job.status), job.stopped_at && quiet(`stopped at ${count(job.stopped_at, "shard")}`)],
-    job.coverage === null ? "unknown" : [meter, percent(coverage)],
+    job.coverage === null ? "unknown" : [meter, isBound && "up to ", percent(coverage)],
     whole(job.shards),
-    job.estimate === null ? "" : [figure(job.estimate, scaleOf(job.interval)), metric],
-    span(job.interval),
+    job.estimate === null ? "" : [figure(job.estimate, scale), metric],
+    span(job.interval, scale),
     time(job.accepted_at),
   ];
   return { key: job.id, cells };
@@ -110,20 +118,29 @@ export function overviewPage(query) {
   const isFiltered = FILTERS.some((name) => query.get(name));
   let [page, history, jobs] = [null, null, []];
   let fleet = { workers: [], partial: false };
-  const suspects = new Map();
+  const looks = new Map();
+
+  const loadRunning = rationed(async (view) => {
+    const running = await get(`jobs?status=running&limit=${RUNNING_JOBS_PEEKED}`).catch(() => null);
+    if (!running) return false;
+    const ids = running.jobs.filter(({ coverage }) => coverage).map(({ id }) => id);
+    for (const id of looks.keys()) if (!running.partial && !ids.includes(id)) looks.delete(id);
+    for (const id of ids) if (!looks.has(id)) looks.set(id, {});
+    view.redraw();
+    loadLooks(view);
+    return true;
+  });
 
   // Only a peek knows the suspects of a running job. They are made one at a time, and nothing waits for them.
-  const loadSuspects = rationed(async (view) => {
-    const running = await get(`jobs?status=running&limit=${RUNNING_JOBS_PEEKED}`).catch(() => null);
-    if (!running) return;
-    const ids = running.jobs.filter(({ coverage }) => coverage).map(({ id }) => id);
-    for (const id of suspects.keys()) if (!running.partial && !ids.includes(id)) suspects.delete(id);
-    for (const id of ids) {
-      if (view.hasLeft()) return;
-      const peek = await getPeek(id);
-      if (peek) suspects.set(id, peek.suspect_workers);
+  const loadLooks = rationed(async (view) => {
+    const oldestFirst = [...looks].sort(([, a], [, b]) => (a.at ?? 0) - (b.at ?? 0));
+    for (const [id, last] of oldestFirst) {
+      if (view.hasLeft()) return false;
+      const latest = looks.has(id) && (await look(id, last));
+      if (looks.has(id) && latest) looks.set(id, latest);
     }
     view.redraw();
+    return [...looks.values()].some(({ problem }) => !problem);
   });
 
   async function loadFleet(view) {
@@ -137,8 +154,10 @@ export function overviewPage(query) {
       query.get("label") && getJobs(query, { limit: JOBS_IN_HISTORY, status: "final" }),
     ]);
     view.redraw();
-    if (!isFiltered) loadSuspects(view);
-    const asked = page.jobs.slice(0, JOBS_ASKED_FOR_WORKERS).map((job) => getJob(job.id));
+    if (!isFiltered) loadRunning(view);
+    const asked = page.jobs
+      .filter(({ status }, at) => at < JOBS_ASKED_FOR_WORKERS || status === "running")
+      .map((job) => getJob(job.id));
     jobs = (await Promise.allSettled(asked)).flatMap((answer) => answer.value ?? []);
   }
 
@@ -150,7 +169,7 @@ export function overviewPage(query) {
   const draw = (view) => [
     !isFiltered &&
       view.cluster &&
-      html("div", { class: "columns" }, nodesCard(view), (page || fleet.partial) && workersCard(view, jobs, suspects, fleet)),
+      html("div", { class: "columns" }, nodesCard(view), (page || fleet.partial) && workersCard(view, jobs, looks, fleet)),
     history?.jobs.length && historyCard(query.get("label"), history),
     page && jobsCard(page, jobs, query, isFiltered),
   ];

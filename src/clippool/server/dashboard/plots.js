@@ -2,6 +2,7 @@
 
 import { date, figure, html, short, svg, time, whole } from "./dom.js";
 
+const CHARACTER_PX = 8; // at most, of a label
 const STRIP_CELLS = 100;
 const LEAST_MARK = 0.08; // of the strip's height
 
@@ -23,10 +24,14 @@ export function ticks({ low, high }, most) {
 export const line = (x1, y1, x2, y2, kind) => svg("line", { x1, y1, x2, y2, class: kind });
 export const text = (x, y, content, kind = "") => svg("text", { x, y, class: kind }, content);
 
-export function xAxis(x, top, bottom, most) {
+const tickLabel = (value) => short(value, 12);
+const labelWidth = (value) => tickLabel(value).length * CHARACTER_PX;
+
+// A label near the edge moves in, so as not to be cut.
+export function xAxis(x, top, bottom, most, width) {
   return ticks(x, most).map((value) => [
     line(x(value), top, x(value), bottom, "grid"),
-    text(x(value), bottom + 16, short(value, 12)),
+    text(Math.min(x(value), width - labelWidth(value) / 2), bottom + 16, tickLabel(value)),
   ]);
 }
 
@@ -57,7 +62,7 @@ export function intervalPlot({ estimate, stderr, interval, interval_with_missing
     role: "img",
     "aria-label": "The interval and the plain mean",
   };
-  return svg("svg", attributes, xAxis(x, 0, bottom, 4), marks);
+  return svg("svg", attributes, xAxis(x, 0, bottom, 4, width), marks);
 }
 
 const endsOf = ({ estimate, interval }) => interval ?? (estimate === null ? [] : [estimate]);
@@ -89,11 +94,12 @@ function stepBetweenMarks(event) {
 // Final jobs of one metric, oldest first. Each mark is a link to its job. Tab stops at the latest, and the
 // arrow keys reach the others.
 export function historyPlot(jobs, isJoined) {
-  const [width, left, bottom] = [plotWidth(1200), 52, 200];
-  const times = jobs.map((job) => Date.parse(job.accepted_at));
-  const x = jobs.length > 1 ? scale(times[0], times.at(-1), left, width - 8, 0.03) : () => (left + width) / 2;
+  const [width, bottom] = [plotWidth(1200), 200];
   const ends = jobs.flatMap(endsOf);
   const y = scale(Math.min(...ends), Math.max(...ends), bottom, 8);
+  const left = Math.max(52, ...ticks(y, 5).map((value) => labelWidth(value) + 8));
+  const times = jobs.map((job) => Date.parse(job.accepted_at));
+  const x = jobs.length > 1 ? scale(times[0], times.at(-1), left, width - 8, 0.03) : () => (left + width) / 2;
   const marks = jobs.map(({ id, estimate, interval }, at) => {
     const [px, label] = [x(times[at]), `${id}: ${short(estimate)}`];
     const bar = interval && line(px, y(interval[0]), px, y(interval[1]), "bar thin");
@@ -115,7 +121,7 @@ export function historyPlot(jobs, isJoined) {
     { ...attributes, viewBox: `0 0 ${width} ${bottom + 24}`, onkeydown: stepBetweenMarks },
     ticks(y, 5).map((value) => [
       line(left, y(value), width, y(value), "grid"),
-      text(left - 8, y(value) + 4, short(value, 12), "end"),
+      text(left - 8, y(value) + 4, tickLabel(value), "end"),
     ]),
     isJoined && svg("polyline", { points, class: "trend" }),
     marks,

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { badge, card, count, html, idsIn, inParts, listRanges, quiet, shardLabel, sizeOf } from "./dom.js";
-import { table, whole } from "./dom.js";
+import { MAX_ROWS, table, whole } from "./dom.js";
 import { coverageStrip } from "./plots.js";
 
 const FIRST_RANGES = 60;
@@ -24,36 +24,39 @@ function listing(view, spec, name, set, kind = "") {
       some.length < items.length && (isNamed ? "…" : ", …"),
     );
   if (!set.length) return null;
-  return isNamed ? inParts(view, name, items, FIRST_NAMES, draw) : inParts(view, name, set, FIRST_RANGES, draw, sizeOf);
+  return isNamed ? inParts(view, name, items, FIRST_NAMES, draw) : inParts(view, name, set, FIRST_RANGES, draw, { size: sizeOf });
 }
 
 function failuresCard(view, spec, failures) {
   const row = ({ shard, attempt, worker, error }) => [shardLabel(spec, shard), `${attempt}`, worker, verbatim(error)];
   const draw = (some) => table(["Shard", "Attempt", "Worker", "Failure"], some.map(row));
-  return failures.length && card("Failures", inParts(view, "failures", failures, FIRST_FAILURES, draw));
+  return failures.length && card("Failures", inParts(view, "failures", failures, FIRST_FAILURES, draw, { most: MAX_ROWS }));
 }
 
 // While the job runs, the page asks again at each refresh about the shard that the reader last named.
 export function shardsPart(id) {
-  let [asked, answer] = [null, ""];
+  let [asked, answer] = [[], ""];
 
   async function refreshAnswer() {
-    if (asked === null) return;
-    const shard = asked;
-    const text = await get(`jobs/${id}/shards/${shard}`).then(
-      ({ text }) => text,
-      ({ message }) => message,
-    );
-    if (shard === asked) answer = text;
+    const shards = asked;
+    const explain = (shard) =>
+      get(`jobs/${id}/shards/${shard}`).then(
+        ({ text }) => text,
+        ({ message }) => message,
+      );
+    const texts = await Promise.all(shards.map(explain));
+    if (shards === asked && texts.length) answer = texts.join("\n");
   }
 
-  function askForm(view, { shard_names }) {
+  function askForm(view, { shard_names, shards }) {
     async function onsubmit(event) {
       event.preventDefault();
       const typed = event.target.querySelector("input").value.trim();
       const named = shard_names?.indexOf(typed) ?? -1;
-      asked = /^\d+$/.test(typed) ? typed : named < 0 ? null : named;
-      answer = asked === null ? `No shard has the id or name ${typed}.` : "";
+      // A number may be one shard's name and another's id.
+      const isId = /^\d+$/.test(typed) && (named < 0 || (Number(typed) < shards && Number(typed) !== named));
+      asked = [...(named < 0 ? [] : [named]), ...(isId ? [typed] : [])];
+      answer = asked.length ? "" : `No shard has the id or name ${typed}.`;
       await refreshAnswer();
       view.redraw();
     }
@@ -77,6 +80,8 @@ export function shardsPart(id) {
       listing(view, spec, "missing", missing, result ? "missing" : "") ||
         quiet(past.length ? "Every shard before the stop has reported." : "Every shard has reported."),
       listing(view, spec, "short of scores", short, "short"),
+      listing(view, spec, "void since a redo", progress?.void ?? []),
+      progress?.generation && quiet(`Generation ${progress.generation}: reports of redone shards must carry it.`),
       unscored && quiet(`No score came from ${count(unscored, "rollout")}.`),
       (result?.redone ?? []).map(({ generation, shards }) =>
         listing(view, spec, `redone in generation ${generation}`, shards),
