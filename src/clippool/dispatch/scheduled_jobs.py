@@ -55,6 +55,7 @@ class ScheduledJobs:
         self.verdicts = Verdicts(reducer)
         self._task_of: dict[int, tuple[str, str]] = {}  # of the open jobs here: key -> (task, id)
         self._audiences: dict[str, _Audience] = defaultdict(_Audience)
+        self._heard: list[str] = []
         self._candidates: list[str] = []
         self._schedulers: dict[str, str | None] = {}
         self._term = b""
@@ -76,7 +77,7 @@ class ScheduledJobs:
     # Who schedules
 
     def live_reducers(self) -> Sequence[str]:
-        return self._candidates
+        return self._heard
 
     def scheduler_of(self, task: str) -> str | None:
         if task not in self._schedulers:
@@ -96,7 +97,8 @@ class ScheduledJobs:
         is_cut_off = not any(
             len({*one.reducers}.intersection(heard)) >= one.quorum for one in partition_map.placements
         )
-        if (candidates := [] if is_cut_off else heard) != self._candidates:
+        self._heard = [] if is_cut_off else heard
+        if (candidates := [] if is_cut_off else self._reached_by_most(heard)) != self._candidates:
             self._candidates, self._schedulers = candidates, {}
             self._term = self._reducer.ports.random.randbytes(8)
             self._audiences.clear()
@@ -105,6 +107,16 @@ class ScheduledJobs:
         for name, audience in self._audiences.items():
             if audience.unheard or self.now() - audience.confirmed_at > CONFIRM_EVERY_S:
                 self._reducer.tasks.once(("announce", name), self._announce, name)
+
+    def _reached_by_most(self, heard: list[str]) -> list[str]:
+        """Those that may schedule. Every reducer must pick the same, whichever of them it hears itself.
+
+        So neither end of a broken link schedules, and a scheduler that others still hear is not replaced.
+        """
+        peers = self._peers
+        kept = [name for name in self._candidates if name in peers.links.doubtful]
+        least = min((peers.heartbeats[name].broken_links for name in heard), default=0)
+        return sorted({*kept, *(name for name in heard if peers.heartbeats[name].broken_links == least)})
 
     def _on_decided(self, key: int, value: Decision) -> None:
         if isinstance(value, Entry) and value.spec.task:

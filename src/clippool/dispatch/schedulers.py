@@ -118,12 +118,12 @@ class Schedulers:
                 raise Invalid("record: it must be given exactly when state is 'finished'")
         return self._task(tell.worker.task).scheduler.tell(tell, self._port.now())
 
-    async def take(self, worker: WorkerInfo) -> Assignment | None:
+    async def take(self, worker: WorkerInfo, number: int) -> Assignment | None:
         if self._waiters >= MAX_WAITERS:
             raise Overloaded("too many workers are waiting for shards")
         scheduler = self._task(worker.task).scheduler
         answer: asyncio.Future[Assignment | None] = self._loop.create_future()
-        if given := scheduler.park(answer, worker, self._port.now()):
+        if given := scheduler.park(answer, worker, self._port.now(), number):
             return given
         self._waiters += 1
         try:

@@ -47,6 +47,7 @@ class _Tells(_Message):
 
 class _Take(_Message):
     worker: WorkerInfo
+    number: int = 0
 
 
 class _ParityPeers(_Message):
@@ -154,7 +155,7 @@ class Scheduling:
 
     async def _serve(self, message: _Message) -> bytes:
         if isinstance(message, _Take):
-            return encode(await self._schedulers.take(message.worker))
+            return encode(await self._schedulers.take(message.worker, message.number))
         if isinstance(message, _ParityPeers):
             return encode(self._schedulers.parity_peers(message.worker))
         if isinstance(message, _Fleet):
@@ -191,7 +192,8 @@ class Scheduling:
         raise Unavailable("this reducer cannot reach the others")
 
     async def take(self, body: bytes, team: str | None = None) -> bytes:
-        take, timeout_s = _Take(replace(from_json(body, Take).worker, team=team)), MAX_POLL_S + ASK_TIMEOUT_S
+        asked = from_json(body, Take)
+        take, timeout_s = _Take(replace(asked.worker, team=team), asked.number), MAX_POLL_S + ASK_TIMEOUT_S
         return await self._to_scheduler(take.worker.task, lambda to: self._ask(to, take, timeout_s))
 
     async def parity_peers(self, body: bytes, team: str | None = None) -> bytes:

@@ -344,6 +344,8 @@ class Heartbeat(Message, tag=26):
     archived: int | None = None  # how many results in this run. None before release 0.5.1
     is_busy: bool = False  # so copies from it should be paced
     cpus: bytes = b""  # for each core of its machine, 1 if it may run there
+    unheard: list[str] | None = None  # the reducers that it is not in touch with. None before release 0.6.0
+    broken_links: int = 0  # how many of those others have long been in touch with
 
 
 class GetMap(Message, tag=27):

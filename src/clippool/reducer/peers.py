@@ -19,6 +19,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.messages import Extension, Heartbeat, Message, Nothing, decode_envelope, encode
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S
+from clippool.reducer.links import Links
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
@@ -51,6 +52,7 @@ class Peers:
         self.everyone: list[str] = []
         self.siblings: set[str] = set()
         self.version = 0
+        self.links = Links()
         self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat()}
         self.on_newer_map: Callable[[str], None] = lambda sender: None
         self._on_change = on_change  # gets a reducer that came, went, or votes in other partitions
@@ -226,11 +228,14 @@ class Peers:
         This process was stalled for `lag_s` and could hear nobody, so that time does not count against
         them.
         """
-        now = self._now()
+        now, turns = self._now(), math.ceil(len(self.everyone) / MAX_BEATS_PER_SLOW_TICK)
+        unheard = [name for name in self.everyone if name not in self._live]
+        witnesses = [self.heartbeats[name] for name in self.siblings & self._live] if unheard else []
+        self.links.review(unheard, witnesses, (3 * turns + 1) * SLOW_TICK_S, now)
+        heartbeat = replace(heartbeat, unheard=unheard, broken_links=len(self.links.broken))
         self._on_heartbeat(self.name, heartbeat, _ignore)
         for reducer in self.everyone if to_everyone else self.siblings:
             self._note_arriving(reducer, now)
-        turns = math.ceil(len(self.everyone) / MAX_BEATS_PER_SLOW_TICK)
         for reducer in sorted(self._heard - {self.name} if to_everyone else self._heard & self.siblings):
             if lag_s > FAILURE_TIMEOUT_S / 2:
                 self._heard_at[reducer] = min(self._heard_at[reducer] + lag_s, now)
@@ -266,7 +271,13 @@ class Peers:
 
     def _next_to_tell(self, heartbeat: Heartbeat, turns: int) -> list[str]:
         """Who gets this heartbeat. In a large cluster, non-siblings take turns, which bounds the traffic."""
-        news = heartbeat.run_id, heartbeat.abstains, heartbeat.waiting_for, heartbeat.short_of
+        news = (
+            heartbeat.run_id,
+            heartbeat.abstains,
+            heartbeat.waiting_for,
+            heartbeat.short_of,
+            heartbeat.broken_links,
+        )
         if news != self._told_everyone:
             self._told_everyone, turns = news, 1
         self._slow_beats += 1

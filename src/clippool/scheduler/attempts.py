@@ -29,6 +29,7 @@ class Attempt:
     hangs_before: int = 0
     run_id: str | None = None  # of the worker's process, when it was dealt
     is_past_share: bool = False
+    is_last_try: bool = False  # when it began
     is_drawn: bool = False  # its shard came from the deck, so its score is a fair sample of its worker's
     has_begun: bool = False  # its worker has spoken of it, so the assignment arrived
     is_noted: bool = False  # the team has been told that it may be hung
@@ -71,7 +72,9 @@ class OpenShard:
     retry_at: float = 0
     is_refused: bool = False  # by the replicas
     hangs: int = 0
-    losses: int = 0
+    losses: int = 0  # that count against it
+    lost_on: list[str] = field(default_factory=list)  # the worker of every loss
+    first_lost_at: float = math.inf
     lost_at: float = -math.inf  # when the last attempt that counted as a loss fell silent
     backups: int = 0
     leeway: float = 1  # grows when a healthy worker's backup gains nothing

@@ -47,6 +47,11 @@ class Deck:
                 self.remove(shard)
                 return shard
 
+    @property
+    def has_more(self) -> bool:
+        """Whether it holds any shard, in this look or past it."""
+        return any(self._sizes)
+
     def remove(self, shard: int) -> None:
         self._sizes[self._look_of[shard]] -= self._holds[shard]
         self._holds[shard] = False

@@ -8,6 +8,7 @@ from clippool.coding.placement import spread
 from clippool.model.fleet import Verdict
 from clippool.model.tokens import may_report
 from clippool.scheduler.failures import STREAK, Streak
+from clippool.scheduler.repeats import Repeats
 from clippool.wire.work import Mailbox, WorkerInfo
 
 LEASE_S = 5.0
@@ -26,7 +27,9 @@ class Worker:
     heard_at: float = -math.inf
     shards: int = 0
     failures: int = 0
+    running: int = 0
     streak: Streak = field(default_factory=Streak)
+    repeats: Repeats = field(default_factory=Repeats)
     failed_job: str = ""
     rest_until: float = 0
     log_time: float | None = None  # of its recent shards, over the typical worker's
@@ -92,7 +95,9 @@ class Census(NamedTuple):
     slots: int
     failing: int
     working: frozenset[str]  # neither silent, nor failing for long
+    seasoned: int  # that have ever finished a shard
     proven: int
+    busy_proven: int
     hasty: int
     zones: int
 
@@ -149,7 +154,9 @@ class Fleet:
                 slots=sum(info.slots for _, info in able),
                 failing=sum(worker.streak.is_wide for worker, _ in able),
                 working=frozenset(worker.name for worker, _ in able if not worker.is_written_off(now)),
+                seasoned=sum(worker.shards > 0 for worker, _ in able),
                 proven=sum(worker.is_proven for worker, _ in able),
+                busy_proven=sum(worker.is_proven and worker.running > 0 for worker, _ in able),
                 hasty=sum(worker.is_hasty for worker, _ in able),
                 zones=len({info.zone for _, info in able}),
             )

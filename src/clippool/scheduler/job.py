@@ -19,14 +19,13 @@ from clippool.scheduler.blocks import MIN_WORKERS, Blocks
 from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
 from clippool.scheduler.outbox import JobOutbox, ShardReport
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
-from clippool.scheduler.retries import MIN_HANG_S, Retries
+from clippool.scheduler.retries import MIN_BEAT_S, MIN_HANG_S, SUSPECT_LOSSES, Retries
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY, Shares
 from clippool.scheduler.shared import MAX_SCAN, PATIENCE, Shared
 from clippool.scheduler.usage import Usage
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
 
-MIN_BEAT_S = 0.05
 MAX_TICK_S = 0.25
 
 
@@ -127,8 +126,10 @@ class TaskJob:
         Only those test it. So it cannot live on copies, nor spend its time on races that it keeps losing.
         """
         wanting: Iterable[OpenShard] = islice(self.shards.wanting.values(), MAX_SCAN)
+        member = self.paces.members.get(worker.name) or Member()
+        if may_draw and member.failures_in_a_row and self._retries.needs_new_shards(now):
+            wanting = (shard for shard in wanting if not shard.strikes)
         if (copies := self.policy.copies) > 1 and may_draw and fleet.workers >= MIN_WORKERS:
-            member = self.paces.members.get(worker.name) or Member()
             is_outrun = 2 * (member.won + 1) * fleet.slots < len(self.shards.done) * info.slots
             if is_outrun or worker.copies_in_a_row >= copies * (copies - 1):
                 wanting = (shard for shard in wanting if not shard.live)
@@ -141,6 +142,8 @@ class TaskJob:
 
     def _suits(self, shard: OpenShard, worker: Worker, info: WorkerInfo, fleet: Census, now: float) -> bool:
         if shard.strikes and not self._retries.allows(shard, worker, fleet, now):
+            return False
+        if shard.lost_on and not self._retries.allows_after_loss(shard, worker, now):
             return False
         if not shard.live:
             return True
@@ -155,6 +158,9 @@ class TaskJob:
 
     def _start(self, shard: OpenShard, attempt: Attempt, now: float) -> None:
         attempt.hangs_before = shard.hangs
+        attempt.is_last_try = shard.failures >= self.spec.max_attempts - 1
+        if len(shard.lost_on) >= SUSPECT_LOSSES:
+            attempt.member.suspect_shard = shard.index
         self.shards.start(shard, attempt, now)
         if not attempt.member.shard_s:
             self.paces.note_change()
@@ -172,6 +178,8 @@ class TaskJob:
             ):
                 return None
             shard.losses = max(shard.losses - 1, 0)
+            if worker.name in shard.lost_on:
+                shard.lost_on.remove(worker.name)
         member, started_at = self.paces.member(worker.name), now - news.elapsed_s
         attempt = Attempt(news.attempt, worker, member, zone, started_at, now, now, MAX_BEAT_S, generation)
         attempt.steps = news.steps
@@ -239,10 +247,17 @@ class TaskJob:
     def accept(self, worker: Worker, attempt: Attempt | None, report: ShardReport, now: float) -> None:
         member, fleet = self.paces.member(worker.name), self._census(now)
         member.won += 1
+        estimate = report.values[3 * next(iter(self.judged.values()))]
+        member.first_estimate = estimate if member.first_estimate is None else member.first_estimate
+        member.has_varied |= estimate != member.first_estimate
         worker.shards += 1
-        if not (attempt and attempt.is_past_share) or self._shares.is_vouched_for(worker, member, fleet, now):
+        is_past_share = bool(attempt and attempt.is_past_share)
+        is_vouched_for = not is_past_share or self._shares.is_vouched_for(worker, member, fleet, now)
+        if is_vouched_for:
             self._shares.progress_at = now
-        elif not member.is_listed:
+        if not member.is_listed and (
+            not is_vouched_for or (is_past_share and self._shares.is_disputed(member))
+        ):
             member.is_listed = True
             self.outbox.note.unvouched_workers.append(worker.name)
         if worker.info and worker.info.code:
@@ -335,7 +350,7 @@ class TaskJob:
         if attempt.has_begun or has_restarted or now - worker.heard_at > SILENT_S:
             self._note(attempt, f"the worker was not heard from for {LEASE_S:.0f} s")
             if attempt.started_at >= shard.lost_at:
-                shard.losses, shard.lost_at = shard.losses + 1, attempt.heard_at + MIN_BEAT_S
+                self._retries.note_loss(shard, attempt, self._census(now), now)
         self.outbox.must_read = True  # it may have reported with its ticket, past the scheduler
         self.shards.end(attempt, now)
         self.paces.note_change()
@@ -350,6 +365,10 @@ class TaskJob:
             if (advice := self._adviser.review(shards.done, shards.spent, now)) != before:
                 shards.deck.deal_to = advice.deal_to
                 self._shares.judge_all(self._census(now))
+        if self._retries.wants_probe and shards.deck:
+            self._retries.wants_probe = False
+            if shards.deck.has_more and not shards.undealt:  # the look has no new shard left
+                shards.review(shards.opened(shards.deck.draw(1, self._shared.random)).index, now)
         self.outbox.may_close = bool(spec.stop) or len(shards.done) >= spec.min_shards
         is_settled = shards.is_settled and shards.deal_to == spec.shards
         has_ended = is_settled and bool(shards.spent) and spec.close != "hold"

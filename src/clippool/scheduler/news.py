@@ -7,8 +7,9 @@ from clippool.model.spec import Spec
 from clippool.scheduler import tickets
 from clippool.scheduler.attempts import Attempt
 from clippool.scheduler.fleet import Worker
-from clippool.scheduler.job import MIN_BEAT_S, TaskJob
+from clippool.scheduler.job import TaskJob
 from clippool.scheduler.outbox import ShardReport
+from clippool.scheduler.retries import MIN_BEAT_S
 from clippool.wire.work import MAX_BEAT_S, News, Record
 
 RESEND_S = 0.25  # a record that is not yet saved

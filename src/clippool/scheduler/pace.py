@@ -22,6 +22,9 @@ class Member:
     shard_s: float | None = None
     failures_in_a_row: int = 0
     rest_until: float = 0
+    suspect_shard: int = -1  # the latest that it was dealt of those that may take a worker down
+    first_estimate: float | None = None
+    has_varied: bool = False  # its estimates are not all the same, as they are if no rollout really runs
     is_listed: bool = False  # in `unvouched_workers`
 
 
@@ -34,6 +37,7 @@ class Paces:
         self.shard_s = 0.0  # the lower median, or 0 while most have no score
         self.step_s = 0.0
         self.slower_shard_s = math.inf  # the upper median
+        self.slow_shard_s = math.inf  # a fifth of the workers take this long or more
         self.slowest_shard_s = 0.0  # of the workers that have a score
         self.longest_pause_s = 0.0  # between two scores, in a shard that then finished in ordinary time
         self.finishes = 0
@@ -43,6 +47,11 @@ class Paces:
 
     def member(self, worker: str) -> Member:
         return self.members.get(worker) or self.members.setdefault(worker, Member())
+
+    @property
+    def is_sound_pair(self) -> bool:
+        """There are two workers at most, and one gives scores that look real."""
+        return self.voters <= 2 and any(each.has_varied for each in self.members.values())
 
     def note_change(self) -> None:
         self._changes += 1
@@ -76,5 +85,7 @@ class Paces:
         lower, upper = (self.voters - 1) // 2, self.voters // 2
         self.shard_s = times[lower] if 0 <= lower < len(times) else 0
         self.slower_shard_s = times[upper] if upper < len(times) else math.inf
+        slow = self.voters - max(math.ceil(self.voters / 5), 1)
+        self.slow_shard_s = times[slow] if 0 <= slow < len(times) else math.inf
         self.slowest_shard_s = times[-1] if times else 0
         self.step_s = self.shard_s / self.steps_per_shard

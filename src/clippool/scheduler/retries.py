@@ -6,12 +6,14 @@ from clippool.model.spec import Spec
 from clippool.scheduler import failures
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.failures import Streak, Strike
-from clippool.scheduler.fleet import Census, Eligibility, Worker
+from clippool.scheduler.fleet import LEASE_S, Census, Eligibility, Worker
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.shards import Shards
-from clippool.scheduler.shared import PATIENCE, Shared
+from clippool.scheduler.shared import PAIR_S, PATIENCE, Shared
 
+MIN_BEAT_S = 0.05
 MIN_HANG_S = 10.0
+SUSPECT_LOSSES = 2  # one is most often a pause of the worker
 HANG_SHARDS = 20
 OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
 LAST_OUTAGE_S = 10.0  # how long a job that could close without them waits for its last shards
@@ -24,13 +26,20 @@ class Retries:
         self._patience_s = PATIENCE * spec.deadline_s
         self._streak = Streak()
         self._recovered_at = -math.inf  # from an outage
+        self.wants_probe = False  # a new shard, which would show whether there is an outage
+        self._probe_at = -math.inf
 
     def allows(self, shard: OpenShard, worker: Worker, fleet: Census, now: float) -> bool:
         """A worker that may be broken must not use up a shard's tries."""
-        is_out_of_patience = now - shard.retry_at > self._patience_s
+        waited_s = now - max(shard.retry_at, shard.failed_at)
+        is_out_of_patience = waited_s > self._patience_s
         is_last_try = shard.failures and shard.failures + len(shard.live) >= self._spec.max_attempts - 1
-        if (is_last_try or shard.hangs) and fleet.proven and not worker.is_proven:
-            return is_out_of_patience
+        if (is_last_try or shard.hangs) and not worker.is_proven and not is_out_of_patience:
+            if fleet.seasoned and not worker.shards:
+                return False
+            # A proven worker that is free and has not taken it by now may never do so.
+            if fleet.proven and (fleet.busy_proven or waited_s < MIN_HANG_S):
+                return False
         own = [strike for strike in shard.strikes if strike.worker == worker.name]
         if not own or len({strike.worker for strike in shard.strikes}) >= fleet.workers:
             return True
@@ -38,6 +47,31 @@ class Retries:
             return False
         has_succeeded = self._paces.member(worker.name).finished > 0
         return has_succeeded or is_out_of_patience or not any(strike.counts for strike in own)
+
+    def needs_new_shards(self, now: float) -> bool:
+        """Nothing succeeds, and only a shard that has not failed yet can tell bad shards from an outage."""
+        return self._streak.length > 0 and now - self._streak.since > failures.FIRST_RETRY_S
+
+    def allows_after_loss(self, shard: OpenShard, worker: Worker, now: float) -> bool:
+        """A worker leaves a shard that it keeps losing to any other that is free.
+
+        It also runs only one such shard at a time, so that a shard that kills it takes no other along.
+        """
+        if len(shard.lost_on) < SUSPECT_LOSSES:
+            return True
+        other = self._shards.open.get(self._paces.member(worker.name).suspect_shard)
+        if other and any(attempt.worker is worker for attempt in other.live):
+            return False
+        return worker.name not in shard.lost_on or now >= shard.lost_at + LEASE_S + OTHERS_FIRST_S
+
+    def note_loss(self, shard: OpenShard, attempt: Attempt, fleet: Census, now: float) -> None:
+        """One machine that keeps dying cannot use up a shard, while there are others that could try it."""
+        if len(shard.lost_on) == 0:
+            shard.first_lost_at = now
+        is_untried = attempt.worker.name in shard.lost_on and not fleet.working <= set(shard.lost_on)
+        shard.losses += not is_untried or now - shard.first_lost_at > self._patience_s
+        shard.lost_on.append(attempt.worker.name)
+        shard.lost_at = attempt.heard_at + MIN_BEAT_S
 
     def hang_s(self, shard: OpenShard, attempt: Attempt) -> float:
         """The shard may just be long. So the limit doubles with each try, and the last one is patient."""
@@ -48,11 +82,14 @@ class Retries:
             each for each in (attempt.member.shard_s, paces.slower_shard_s) if each and each < math.inf
         ]:
             limit_s = HANG_SHARDS * max(known_s)
+        elif paces.is_sound_pair:
+            limit_s = max(HANG_SHARDS * paces.slowest_shard_s, PAIR_S)
         else:  # most have no score yet
             limit_s = max(HANG_SHARDS * paces.slowest_shard_s, self._patience_s)
         limit_s = max(limit_s, MIN_HANG_S) * 2**attempt.hangs_before
         is_last_try = shard.failures >= self._spec.max_attempts - 1
-        return max(limit_s, self._patience_s) if is_last_try else float(limit_s)
+        is_patient = is_last_try and (attempt.is_last_try or attempt.worker.shards)
+        return max(limit_s, self._patience_s) if is_patient else float(limit_s)
 
     def rest(self, member: Member, now: float) -> None:
         """A worker's slots fail together, and should not double its rest once each."""
@@ -87,8 +124,11 @@ class Retries:
             self.rest(attempt.member, now)
         if is_outage:
             self._shared.excused += self._streak.excuse()
-            shard.retry_at = max(shard.retry_at, now + failures.probe_s(now - self._streak.since, deadline_s))
-        elif worker.streak.is_wide and fleet.failing < fleet.workers:
+            probe_at = now + failures.probe_s(now - self._streak.since, deadline_s)
+            shard.retry_at = max(shard.retry_at, probe_at)
+            if now >= self._probe_at:
+                self.wants_probe, self._probe_at = True, probe_at
+        elif worker.streak.is_wide and fleet.failing < fleet.workers and not self._is_futile(fleet, now):
             self._shared.excused += worker.streak.excuse()
         elif counts:
             shard.failed_at = now
@@ -113,5 +153,13 @@ class Retries:
         is_shared = streak.is_wide and streak.first_tries >= len(shards.attempts)
         if not streak.length or not (is_shared or fleet.failing == fleet.workers):
             return False
-        is_needed = shards.undealt > 0 or len(shards.done) < self._spec.min_shards
-        return is_needed or now - streak.since < LAST_OUTAGE_S
+        return not self._can_do_without(now)
+
+    def _can_do_without(self, now: float) -> bool:
+        """Nothing has succeeded for a while, and the job can close without the shards that are left."""
+        is_needed = self._shards.undealt > 0 or len(self._shards.done) < self._spec.min_shards
+        return not is_needed and now - self._streak.since >= LAST_OUTAGE_S
+
+    def _is_futile(self, fleet: Census, now: float) -> bool:
+        """Bad shards make every worker that tries them look broken, and no better one may ever come."""
+        return self._can_do_without(now) and not fleet.busy_proven

@@ -83,6 +83,7 @@ class Shards:
 
     def _count(self, attempt: Attempt, change: int) -> None:
         attempt.member.running += change
+        attempt.worker.running += change
         self._running[self._owner] += change
 
     def is_out_of_tries(self, shard: OpenShard) -> bool:
@@ -147,4 +148,5 @@ class Shards:
         self.undo(spent)
 
     def close(self) -> None:
-        self._running[self._owner] -= len(self.attempts)
+        for attempt in self.attempts:
+            self._count(attempt, -1)

@@ -14,11 +14,12 @@ from clippool.model.spec import Spec, key_of
 from clippool.scheduler.fleet import Census, Worker
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.shards import Shards
-from clippool.scheduler.shared import PATIENCE, Shared
+from clippool.scheduler.shared import PAIR_S, PATIENCE, Shared
 
 HASTY = 8  # times faster than the workers that could vouch for it
 INSTANT_S = 0.1  # a quicker shard is unlikely to have run its rollouts
 IDLE_FLEET_S = 10.0
+FIRST_SCORES_S = 1.0  # how long instant workers wait for the others to show that they are as quick
 
 
 class Shares:
@@ -30,12 +31,13 @@ class Shares:
         self._idle_at = -math.inf  # when no worker of the task was last found running anything
         self._shard_times: list[float] = []  # of the workers that still work, ascending
         self._sorted_for = 0, 0
+        self._began_at = -math.inf
         self._dealt_at = -math.inf  # to a worker within its share
 
     def is_past(self, worker: Worker, slots: int, member: Member, fleet: Census, now: float) -> bool:
         """Shares are rounded up, but not a hasty worker's: it would get a large part of every small job."""
         if not self._most_slots:
-            self.progress_at = now
+            self.progress_at = self._began_at = now
         self._most_slots = max(self._most_slots, fleet.slots, slots)
         self._most_workers = max(self._most_workers, fleet.workers)
         share = self._shards.deal_to * slots / self._most_slots
@@ -51,6 +53,10 @@ class Shares:
         """A look is too small to expose a quick liar, so it is left to others while they take shards."""
         if self._shards.deal_to < self._spec.shards and now - self._dealt_at < 2 * self._paces.shard_s:
             return False
+        self._paces.refresh(now)
+        is_early = now - self._began_at < FIRST_SCORES_S
+        if is_early and self._paces.slow_shard_s == math.inf and self.is_disputed(member):
+            return False
         return self.is_vouched_for(worker, member, fleet, now) or (
             now - self.progress_at >= self._wait_s(member, fleet, now)
         )
@@ -59,6 +65,11 @@ class Shares:
         """In this job, or in an earlier one at about the same speed."""
         self._paces.refresh(now)
         return self._has_majority(member, fleet) or self._keeps_vouched_speed(worker, member)
+
+    def is_disputed(self, member: Member) -> bool:
+        """Instant workers may be the majority, and broken. If a fifth are far slower, the result says so."""
+        own_s = member.shard_s or math.inf
+        return own_s < INSTANT_S and self._paces.slow_shard_s > max(HASTY * own_s, 3 * INSTANT_S)
 
     def _wait_s(self, member: Member, fleet: Census, now: float) -> float:
         """How long the job may go without progress while this worker waits for the others."""
@@ -70,6 +81,8 @@ class Shares:
         may_be_instant = member.shard_s < INSTANT_S if member.shard_s else member.running > 0
         if self._idle_at > self.progress_at and not may_be_instant:
             return IDLE_FLEET_S
+        if member.has_varied and fleet.workers <= 2:
+            return min(PAIR_S, PATIENCE * self._spec.deadline_s)
         return PATIENCE * self._spec.deadline_s
 
     def judge(self, worker: Worker, member: Member, fleet: Census) -> None:

@@ -9,6 +9,7 @@ from clippool.scheduler.fleet import Fleet
 from clippool.scheduler.hedging import Lateness
 
 PATIENCE = 0.25  # of a job's deadline: how long it waits for better evidence, or a better worker
+PAIR_S = 60.0  # how long a worker whose scores look real waits for a first score from the only other
 MAX_SCAN = 64  # jobs or shards that one deal looks at
 
 

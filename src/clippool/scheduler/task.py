@@ -59,7 +59,7 @@ class TaskScheduler:
         self._held: dict[str, tuple[TaskJob, int]] = {}  # with the number of deals when the hold began
         self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
         self._references: dict[str, list[BlockEntry]] = {}  # by job: a scored block, for trials
-        self._parked: dict[Hashable, tuple[WorkerInfo, float]] = {}
+        self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
         self._flush_at, self._deals = now, 0
 
@@ -170,24 +170,39 @@ class TaskScheduler:
         if tell.leaving:
             self.fleet.leave(worker)
             self._parked = {
-                key: (who, until * (who.name != info.name)) for key, (who, until) in self._parked.items()
+                key: (who, number, until * (who.name != info.name))
+                for key, (who, number, until) in self._parked.items()
             }
         orders = [order for news in tell.news if (order := self._hear(worker, info, news, now))]
         for fragment in tell.fragments:
             self._assemble(fragment, now)
         self._follow_up(now)
-        for _ in range(0 if tell.leaving else tell.wants or 0):
-            if not (given := self._deal(worker, info, now)):
-                break
-            orders.append(Order(given.job, given.shard, given.attempt, given.beat_s, given))
-        return orders
+        dealt = self._answer(info, tell.number, 0 if tell.leaving else tell.wants or 0, now, is_last=True)
+        return orders + [Order(one.job, one.shard, one.attempt, one.beat_s, one) for one in dealt or ()]
 
-    def park(self, key: Hashable, info: WorkerInfo, now: float) -> Assignment | None:
+    def _answer(
+        self, info: WorkerInfo, number: int, wants: int, now: float, *, is_last: bool
+    ) -> list[Assignment] | None:
+        """Shards for a request, or None if it should wait for some."""
+        worker = self.fleet.named(info.name)
+        if (dealt := worker.repeats.answer_to(info, number)) is not None:
+            return dealt
+        dealt = []
+        while len(dealt) < wants and (given := self._deal(worker, info, now)):
+            dealt.append(given)
+        if not (dealt or is_last):
+            return None
+        worker.repeats.note(info, number, dealt)
+        return dealt
+
+    def park(self, key: Hashable, info: WorkerInfo, now: float, number: int = 0) -> Assignment | None:
         """A `Take`. If there is no shard for it now, `match` answers it later."""
         self._notice_stall(now)
-        if not (given := self._deal(self._greet(info, now), info, now)):
-            self._parked[key] = info, now + MAX_POLL_S
-        return given
+        self._greet(info, now)
+        if dealt := self._answer(info, number, 1, now, is_last=False):
+            return dealt[0]
+        self._parked[key] = info, number, now + MAX_POLL_S
+        return None
 
     def unpark(self, key: Hashable) -> None:
         self._parked.pop(key, None)
@@ -196,13 +211,11 @@ class TaskScheduler:
         """Answers to parked takes, the longest waiting first."""
         if now < self._match_at:
             return
-        for key, (info, until) in list(self._parked.items()):
-            given = (
-                self._deal(self.fleet.named(info.name), info, now) if self._order and now < until else None
-            )
-            if given or now >= until:
+        for key, (info, number, until) in list(self._parked.items()):
+            wants = int(bool(self._order) and now < until)
+            if (dealt := self._answer(info, number, wants, now, is_last=now >= until)) is not None:
                 del self._parked[key]
-                yield key, given
+                yield key, dealt[0] if dealt else None
         self._match_at = now + MATCH_S
 
     def _deal(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
@@ -210,7 +223,7 @@ class TaskScheduler:
             return None
         if worker.verdict:
             return self._deal_trial(worker, info, now)
-        for job, may_finish in self._order.candidates(info.task_version, info.team):
+        for job, may_finish in self._offers(info):
             if dealt := job.deal(worker, info, now, keep_last=not may_finish and self._keeps_last(job, now)):
                 break
         else:
@@ -220,6 +233,16 @@ class TaskScheduler:
         self.standings.probation.note_deal()
         self._changed(job, now)
         return self._assignment(job, dealt[0], dealt[1].number, worker.name, dealt[1].beat_s)
+
+    def _offers(self, info: WorkerInfo) -> Iterator[tuple[TaskJob, bool]]:
+        """Each job, and whether it may be dealt its last shard. None is kept back from an idle worker."""
+        kept = []
+        for job, may_finish in self._order.candidates(info.task_version, info.team):
+            yield job, may_finish
+            if not may_finish and job.shards.undealt == 1:
+                kept.append(job)
+        if not self.fleet.named(info.name).is_hasty:
+            yield from ((job, True) for job in kept)
 
     def _deal_trial(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
         probation = self.standings.probation

@@ -16,6 +16,7 @@ MAX_RETRY_S = 86_400
 Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_WORKER_CHARS)]
 TaskName = Annotated[str, Meta(min_length=1, max_length=256)]
 Count = Annotated[int, Meta(ge=0, le=limits.MAX_ATTEMPT)]
+Serial = Annotated[int, Meta(ge=0, le=2**53)]
 Seconds = Annotated[float, Meta(ge=0, le=limits.MAX_DEADLINE_S)]
 
 
@@ -45,9 +46,10 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class Take(Struct, gc=False):
-    """Wait for a shard for one free slot."""
+    """Wait for a shard for one free slot. `number` is as in a `Tell`."""
 
     worker: WorkerInfo
+    number: Serial = 0
 
 
 class Assignment(Struct, omit_defaults=True, gc=False):
@@ -120,6 +122,9 @@ class Tell(Struct, omit_defaults=True, gc=False):
 
     With `wants`, it asks for that many shards and is answered at once. Without, it is answered once every
     finished record in it is saved or refused.
+
+    A worker that has a `run_id` may count its requests for work from 1. A repeat of a `number` is then dealt
+    the same shards.
     """
 
     worker: WorkerInfo
@@ -127,6 +132,7 @@ class Tell(Struct, omit_defaults=True, gc=False):
     fragments: Annotated[list[Fragment], Meta(max_length=MAX_ITEMS)] = []
     leaving: bool = False
     wants: Annotated[int, Meta(ge=0, le=MAX_SLOTS)] | None = None
+    number: Serial = 0
 
 
 class Order(Struct, omit_defaults=True, gc=False):

@@ -2,17 +2,20 @@
 schedulers."""
 
 import asyncio
+import contextlib
 import logging
 import os
 from collections.abc import Coroutine, Mapping, Sequence
 
 import msgspec
 
-from clippool.model.errors import Unavailable
+from clippool.model.errors import Invalid, Unavailable
 from clippool.wire.work import MAX_POLL_S, Assignment, Fragment, Take, WorkerInfo
 from clippool.worker.parity_peers import ParityPeers
 from clippool.worker.slots import Outcome, Slot
 from clippool.worker.uplink import CALL_TIMEOUT_S, RESEND_S, ApiClient, Attempt, Uplink
+
+FIRST_RELOAD_S, MAX_RELOAD_S = 1.0, 30.0
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +53,7 @@ class Worker:
         self._waiting: set[Uplink] = set()  # those with a `Take` in flight
         self._running: set[asyncio.Task[object]] = set()
         self._background: set[asyncio.Task[None]] = set()
-        self._changed = asyncio.Event()
+        self._changed, self._drained = asyncio.Event(), asyncio.Event()
         self._error: BaseException | None = None
         self._busy_slots = 0
         self._draining = self._abandoning = False
@@ -61,7 +64,7 @@ class Worker:
         try:
             for slot in self._slots:
                 self._busy_slots += 1
-                self._spawn(self._prepare(slot))
+                self._spawn(self._prepare(slot, is_first=True))
             while not self._draining or self._busy_slots or self._promised or any(self._uplinks):
                 await self._changed.wait()
                 self._changed.clear()
@@ -81,6 +84,7 @@ class Worker:
     def drain(self) -> None:
         """Take no more shards, and end once the running ones are finished and saved."""
         self._draining = True
+        self._drained.set()
         self._changed.set()
         for uplink in self._uplinks:
             uplink.is_leaving = True
@@ -93,10 +97,23 @@ class Worker:
         for running in self._running:
             running.cancel()
 
-    async def _prepare(self, slot: Slot) -> None:
-        self._adopt_code(await slot.prepare())
+    async def _prepare(self, slot: Slot, *, is_first: bool = False) -> None:
+        """A task that loaded once and fails to load again costs only that slot, until it loads."""
+        wait_s = FIRST_RELOAD_S
+        while is_first or not self._draining:
+            try:
+                self._adopt_code(await slot.prepare())
+            except Invalid as error:
+                if is_first:
+                    raise
+                log.warning("%s; trying again in %.0f s", error, wait_s)
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._drained.wait(), wait_s)
+                wait_s = min(2 * wait_s, MAX_RELOAD_S)
+            else:
+                self._free.append(slot)
+                break
         self._busy_slots -= 1
-        self._free.append(slot)
         self._ask()
 
     def _adopt_code(self, code_of: Mapping[str, str]) -> None:
@@ -132,7 +149,8 @@ class Worker:
         given = None
         while not given and self._free and not self._draining:
             try:
-                body = await uplink.call("/v1/work/take", Take(uplink.info), MAX_POLL_S + CALL_TIMEOUT_S)
+                take = Take(uplink.info, next(uplink.numbers))
+                body = await uplink.call("/v1/work/take", take, MAX_POLL_S + CALL_TIMEOUT_S)
                 given = _assignment(body)
             except Unavailable:
                 await asyncio.sleep(RESEND_S)
@@ -165,7 +183,8 @@ class Worker:
                 raise
             if self._abandoning:
                 released = attempt.news("released")
-                await slot.prepare()  # it has stopped before another worker may start the shard
+                with contextlib.suppress(Invalid):
+                    await slot.prepare()  # it has stopped before another worker may start the shard
                 uplink.report(released)
         else:
             if outcome.record:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import Callable, Coroutine
@@ -85,6 +86,7 @@ class Uplink:
     ) -> None:
         self.info = info
         self.is_leaving = False
+        self.numbers = itertools.count(1)  # of its requests for work
         self._client, self._peers, self._spawn = client, peers, spawn
         self._attempts: dict[Attempt, None] = {}
         self._finals: dict[_Final, None] = {}
@@ -174,7 +176,8 @@ class Uplink:
         for final in finals:
             final.due_at = math.inf
         news = [final.news for final in finals] + [attempt.news("running") for attempt in attempts]
-        tell, self._fragments = Tell(self.info, news, self._fragments, self.is_leaving, wants), []
+        number = next(self.numbers) if wants else 0
+        tell, self._fragments = Tell(self.info, news, self._fragments, self.is_leaving, wants, number), []
         self._tells += 1
         try:
             orders = _orders(await self.call("/v1/work/tell", tell, timeout_s))
