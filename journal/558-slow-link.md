@@ -10,3 +10,7 @@
 and takes 6 s.
 
 **Test:** `tests/reducer/test_slow_link.py`.
+
+**The outage of [420](420-an-independent-check-under-overload.md)** was repeated on one machine: four reducers a node, one node empty behind a capped link, three clients closing
+jobs, and both donors restarted. Writes came back within 4 s on 0.5.1 too, so the 147 s were not reproduced. At 100 Mbit/s both releases filled the node. At
+30 Mbit/s, 0.5.1 had not after 94 s, and this one had after 33 s. One run each.

@@ -11,4 +11,7 @@ model.
 though only as an unsure disk. The model checks this with an old copy of the newcomer's disk, and `WIPED_DISK_REMEMBERS` shows that the record is
 needed.
 
-**Test:** `tests/reducer/test_one_bad_disk.py`.
+The seeded simulation, with its excuse for moves taken out, then found the same with a fourth slot being added. Such a slot has no history, so its
+newcomer counts as an unsure disk at once.
+
+**Test:** `tests/reducer/test_one_bad_disk.py`, `tests/protocol/test_newcomers.py`.

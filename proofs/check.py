@@ -52,6 +52,7 @@ LARGE = {
     "three slots to five": f"{ENTRY} ROUNDS=1 SPARES=2 RESIZES=2",
     "five slots to three": f"{ENTRY} ROUNDS=1 SLOTS=5 RESIZES=2",
     "a fourth slot, restart": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=1",
+    "a fourth slot, two restarts": f"{ENTRY} ROUNDS=1 SPARES=1 RESIZES=1 RESTARTS=2 NO_PREPARES BARE_QUORUM",
     "four slots to three, restart": f"{ENTRY} ROUNDS=1 SLOTS=4 RESIZES=1 RESTARTS=1",
 }
 

@@ -447,14 +447,15 @@ inline pull(n, d) {
 #endif
 #define SLOTS_THAT(n, set, own) (COUNT(set & SLOTS_OF(n)) + ((own) || LEAVER_IN(n, set)))
 #define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == SURE)
-/* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as UNSURE. */
+/* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as UNSURE.
+ * An added slot has no history to stand for. */
 #ifdef BUG_WIPED_DISK_REMEMBERS
 #define NEVER_VOTED(n) (leaver[n] != NOBODY)
 #else
 #define NEVER_VOTED(n) disk[n].remembers
 #endif
 #define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, \
-    STANDING(n) != BLANK || NEVER_VOTED(n) && HAS(process[n].intact, leaver[n]))
+    STANDING(n) != BLANK || NEVER_VOTED(n) && (leaver[n] == NOBODY || HAS(process[n].intact, leaver[n])))
 #ifdef BUG_LEAVER_NOT_AWAITED
 #define LEAVER_ANSWERED(n) true
 #else
@@ -522,7 +523,7 @@ inline join(from) {
     unsettled = unsettled | BIT(spare);
     leaver[spare] = from;
     adopt(spare, latest);
-    process[spare].saw_move = 1; disk[spare].remembers = (from != NOBODY);
+    process[spare].saw_move = 1; disk[spare].remembers = 1;
     spare++
 }
 
@@ -623,7 +624,7 @@ end:
 #else
     :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, BLANK); restart(n) }
     :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, UNSURE); restart(n) }
-    :: d_step { MAY_GO_BAD(n) && leaver[n] != NOBODY -> /* a copy from before its first vote */
+    :: d_step { MAY_GO_BAD(n) && n >= SLOTS && HAS(unsettled, n) -> /* a copy from before its first vote */
         bad_disk = n; erase(n, BLANK); disk[n].remembers = 1; restart(n) }
 #endif
     :: d_step { process[n].unclaimed -> claim(n) }
@@ -676,7 +677,7 @@ end:
 }
 
 #define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting)
-#define HAS_STAND_IN(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != BLANK)
+#define HAS_STAND_IN(n) (disk[n].remembers && (leaver[n] == NOBODY || disk[leaver[n] % NODES].standing != BLANK))
 #define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == BLANK && !HAS_STAND_IN((n) % NODES))
 #define HOW_MANY(are) (are(0) + are(1) + are(2) + are(3) + are(4) + are(5))
 

@@ -96,7 +96,8 @@ def test_a_shard_counts_once_by_lowest_attempt_and_then_earliest(api):
         (3, report(job, 3)["estimate"], "c"),
     ]
     assert counted[3]["precision"] is None
-    api.save(job, range(4))  # a resend counts as saved, even now
+    assert api.post([report(job, 1, estimate=0.2), report(job, 2)], "a") == {"saved": 2, "refused": []}
+    assert api.post(later, "b") == {"saved": 4, "refused": [], "conflicting": [1]}  # even now
 
 
 def test_a_running_job_shows_progress_and_no_estimate(api):

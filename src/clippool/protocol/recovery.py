@@ -66,12 +66,9 @@ def judge(
     if slot.leaver in copied and slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
         own = max(own, copied[slot.leaver])
     # After a restart, a disk that would show such a vote says so. But like any disk, it may be an old copy.
-    elif (
-        slot.leaver in copied
-        and remembers_from is not None
-        and slot.since > max(remembers_from, slot.renewed)
-    ):
-        own = max(own, min(copied[slot.leaver], Disk.UNSURE))
+    elif not slot.settled and remembers_from is not None and slot.since > max(remembers_from, slot.renewed):
+        history = copied.get(slot.leaver, Disk.BLANK) if slot.leaver else Disk.UNSURE  # none, if added
+        own = max(own, min(history, Disk.UNSURE))
     disks = [own, *(copied[name] for name in placement.reducers if name in copied)]
     whole = sum(disk > Disk.BLANK for disk in disks)
     if disks.count(Disk.SURE) >= placement.quorum or whole > placement.quorum:

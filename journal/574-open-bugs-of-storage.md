@@ -1,0 +1,19 @@
+# Open: what disks and recovery still cannot do
+
+These are open. Each has a test in `tests/known_issues/test_storage.py`.
+
+**A node that restarts while another is down waits.** No fix keeps the promises. Take nodes A, B and C, with C down. In one history, A restarts on its
+own disk. In another, B was cut off while a report was saved on A and C; then C went down, and A came back on a copy of its disk from before that report.
+A and B hold the same bytes in both. If they go on in the first, they go on in the second, and close the job without a saved report, with only one
+bad disk. The ledger's members are in the same position. Only a witness that A's disk cannot take back with it tells the two apart. A running supervisor is
+one, which is why a reducer's own restart does not wait.
+
+**Late reports that vanish from every replica at once.** A job's chain of records shows a hole, and a sealed segment's table names its jobs. But if
+the files are deleted, or the growing segment loses a job's newest records, nothing says whose they were. Each node logs the damage, and a `from_job` takes
+what is left. Refusing every earlier job's `from_job` was weighed and dropped. This takes three bad disks within the seconds that mending needs.
+
+**A slot that changes hands twice before anyone has copied it.** If the other two replicas then restart, the partition asks for `accept-loss`, though
+nothing is lost. The map keeps only the last holder, and the first one's disk with an old copy could be a majority. A fix needs the map to keep earlier
+holders, which is a change of format, and was not tried.
+
+**etcd 3.5 to 3.7** are accepted, but only 3.4 could be installed where the tests ran.
