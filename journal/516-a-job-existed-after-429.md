@@ -10,6 +10,8 @@ Script: `known-K7-job-exists-after-429`. Found by an independent check under ove
 off withdraws it. Deciding each refusal in the register was rejected: it would cost two syncs for each refused job, under overload. Answering 503 whenever a
 replica is away would break the promise of a 429.
 
+With three proposers, the model showed that a proposer must not withdraw a value that it proposed after a prepare, since that rests on its own promise.
+
 **What is left.** Fences are in memory and go by wall clocks. So a second fault can still let the earlier submit through: another replica restarts
 or stays down when the first returns, or the first's clock is ahead by more than the time between the two calls. A request that is still on its way to a node cannot be
 told from a repeat after `Retry-After`.

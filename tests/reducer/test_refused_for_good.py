@@ -11,13 +11,14 @@ from clippool.model.codec import to_json
 from clippool.model.errors import NotFound, Overloaded
 from clippool.model.spec import Metric, key_of
 from clippool.model.tokens import Caller
-from clippool.protocol.messages import Append, ReadJob
+from clippool.protocol.messages import Ack, Append, ReadJob, Vote
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.timing import TICK_S
 from clippool.protocol.values import Closed
 from clippool.reducer import ingest
 from clippool.server import reports
 from clippool.server.routing import Request
+from tests.protocol.test_batch import HEALTHY, ROUTES, batch_of
 from tests.reducer.staging import finish, restart, run, submit, until
 from tests.reducer.test_generations import Team
 
@@ -132,3 +133,11 @@ def test_the_time_left_goes_by_the_reports_that_came_and_not_those_taken_over():
         assert peek.time_left_s == pytest.approx(10, abs=1)
 
     run(scenario)
+
+
+def test_a_refused_report_is_not_also_conflicting():
+    batch = batch_of([1])
+    behind, *others = batch.frames(ROUTES, 0)
+    batch.on_answer(*behind[:2], Ack(conflicting=[0]), HEALTHY)
+    batch.on_answer(*others[0][:2], Ack([0], [Vote.VOID], [""]), HEALTHY)
+    assert [(refused[0].code, conflicting) for _, refused, conflicting in batch.answers()] == [("void", [])]

@@ -342,4 +342,6 @@ class Batch:
         refused, conflicting = self._refused, self._conflicting
         if not refused and not conflicting:
             return [(number, [], []) for number in ready]
+        for number in refused.keys() & conflicting.keys():  # a replica that is behind may have taken the row
+            conflicting[number].difference_update(one.index for one in refused[number])
         return [(number, refused.pop(number, []), sorted(conflicting.pop(number, ()))) for number in ready]

@@ -183,10 +183,9 @@ class Proposer:
         own.rejected.add(sender)
         own.fenced_by.add(sender)
         self._out.changed[job.key] = job
-        if (
-            not own.fenced_by.issuperset(self._replica.siblings(job.key))
-            or job.register.promised != own.ballot
-        ):
+        # A value that was proposed after a prepare rests on this replica's promise, which must then stand.
+        may_forget = job.register.promised == own.ballot and (own.phase is Phase.SEALING or not own.ballot[1])
+        if not may_forget or not own.fenced_by.issuperset(self._replica.siblings(job.key)):
             return False
         self._withdrawn[job.key] = own.ballot
         self._out.records.append(Withdraw(job.key))
