@@ -5,8 +5,11 @@ samples with the reader of logs, so a job gives the number that `clippool pool` 
 """
 
 import copy
+import hashlib
+import json
 import math
 import tempfile
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -16,20 +19,22 @@ from typing import Any
 import inspect_ai
 import numpy as np
 from inspect_ai._util.registry import registry_params
-from inspect_ai.dataset import MemoryDataset
+from inspect_ai.dataset import MemoryDataset, Sample
 from inspect_ai.hooks import Hooks, SampleEnd, hooks
 
 from clippool.client import Client, JobHandle, Reporter
 from clippool.client.names import job_key
 from clippool.client.wanted import Batch
-from clippool.formats import Rules, inspect_log
+from clippool.formats import Rules, inspect_log, inspect_tasks
 from clippool.formats.checker import Checker
 from clippool.formats.inspect_metrics import Log
 from clippool.formats.inspect_scores import scores_of
 from clippool.formats.numbering import number_shards
 from clippool.formats.reports import build
+from clippool.formats.settings import telling
+from clippool.formats.table import take
 from clippool.model import limits
-from clippool.model.errors import Invalid
+from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.scores import Score
 from clippool.model.shard import Shard
 
@@ -37,14 +42,26 @@ DEFAULT_DEADLINE_S = 7 * 86_400
 # Inspect runs every sample's first epoch before any second one, and a shard needs all of its epochs. So a run
 # is split into evaluations, each long enough to keep Inspect's connections busy most of the time.
 MIN_BATCH_ROLLOUTS, BATCH_WAVES = 200, 10
+# The scheduler runs a failed shard again, but not one that lacks a single epoch.
+SHARD_RETRIES = 2
 
 _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
+_DIFFERENCES = {
+    "samples": "other samples under these ids, as after a shuffle with no seed or ids",
+    "settings": "other settings for the model, or other arguments for the task",
+}
 
 
 class _Plan:
     """The shards, groups and metrics that a task's log will have, found by a run of no samples."""
 
     def __init__(self, task: inspect_ai.Task, rules: Rules, options: dict[str, Any]) -> None:
+        if options.get("sample_shuffle") is True:  # each call would draw its own order, ids and subset
+            if options.get("limit"):
+                raise Invalid(
+                    "with a limit, sample_shuffle needs a seed, so that each run takes the same samples"
+                )
+            options = options | {"sample_shuffle": None}
         with tempfile.TemporaryDirectory() as folder:
             preview: dict[str, Any] = options | {"run_samples": False, "display": "none", "log_dir": folder}
             [log] = inspect_ai.eval(task, **preview)
@@ -52,9 +69,13 @@ class _Plan:
         planned = set(map(str, self.header["eval"]["dataset"].pop("sample_ids")))
         self.samples = {str(sample.id): sample for sample in task.dataset if str(sample.id) in planned}
         self.model = log.eval.model
+        self.fingerprints = {
+            "samples": _fingerprint_of_samples(self.samples),
+            "settings": _fingerprint(_settings(self.header | {"plan": log.plan.model_dump(mode="json")})),
+        }
         self.epochs = log.eval.config.epochs or 1
         self.is_mean = (log.eval.config.epochs_reducer or ["mean"])[0] == "mean"
-        if self.is_mean and _converts_epochs(task, options):
+        if _converts_epochs(task, options):
             self.is_mean, self.header["converts_epochs"] = False, True
         # Any score but 0 or 1 will do here: those would show a range that the real scores may leave.
         scores = {name: {"value": 0.5} for name in rules.metrics or _declared_metrics(self.header)}
@@ -72,6 +93,9 @@ class _Plan:
         for id, shard in self.shard_of.items():
             self.members[shard].append(id)
 
+    def rollouts(self, shard: int) -> int:
+        return len(self.members[shard]) * self.epochs
+
     def batch_shards(self, options: dict[str, Any]) -> int:
         """How many shards to run in one evaluation. With one rollout each, they report as they end anyway."""
         rollouts = max(map(len, self.members)) * self.epochs
@@ -85,15 +109,58 @@ class _Plan:
     def spec(self) -> dict[str, Any]:
         rollouts = max(map(len, self.members)) * (self.epochs if self.is_mean else 1)
         fields = {"deadline_s": DEFAULT_DEADLINE_S, "rollouts_per_shard": rollouts}
-        # With the model in the spec, a run of another model under the same id is refused.
-        return self.reports.spec_fields() | fields | {"params": {"model": self.model}}
+        return self.reports.spec_fields() | fields
+
+    def params(self, known: Any) -> dict[str, Any]:
+        """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
+        if type(known) is not dict or known.get("model") != self.model:
+            return {"model": self.model, **self.fingerprints}
+        for key, own in self.fingerprints.items():
+            if known.get(key, own) != own:
+                raise Conflict(
+                    f"the job differs in params: it was run with {_DIFFERENCES[key]}. Use a new id, or if "
+                    f"that changes no score, pass spec={ {'params': {key: known[key]}} }"
+                )
+        return {"model": self.model} | {key: known[key] for key in self.fingerprints if key in known}
+
+
+def _fingerprint(value: Any) -> str:
+    """Settings may hold secrets, so a job keeps only this."""
+    text = json.dumps(value, sort_keys=True, default=lambda other: type(other).__name__)
+    return hashlib.blake2b(text.encode(), digest_size=8).hexdigest()
+
+
+def _fingerprint_of_samples(samples: dict[str, Sample]) -> str:
+    """Of each id's question. Metadata often has paths or times, so it counts only if questions repeat."""
+
+    def question(sample: Sample) -> str:
+        text = sample.input if isinstance(sample.input, str) else [one.text for one in sample.input]
+        return _fingerprint([text, sorted(sample.choices) if sample.choices else sample.target])
+
+    contents = {id: question(sample) for id, sample in samples.items()}
+    if len(set(contents.values())) < len(contents):
+        for id, sample in samples.items():
+            contents[id] += _fingerprint(
+                sample.model_dump(mode="json", include={"metadata", "files"}, fallback=lambda _: None)
+            )
+    return _fingerprint(contents)
+
+
+def _settings(header: Log) -> list[Any]:
+    """Not the limits on a sample's time or tokens, which a run often raises to get past an error."""
+    setup = inspect_tasks.setup_of(header)
+    return [
+        telling(inspect_tasks.model_of(header)[1]),
+        telling(header["eval"].get("task_args") or {}),
+        {key: value for key, value in setup.items() if not key.endswith(("_limit", "solver_args"))},
+    ]
 
 
 def _converts_epochs(task: inspect_ai.Task, options: dict[str, Any]) -> bool:
-    """Whether its mean of epochs has its own `value_to_float`. A log calls that "mean" too."""
+    """Whether its reducer of epochs has options, such as its own `value_to_float`. No log shows that."""
     epochs = options.get("epochs")
     reducers = epochs.reducer if isinstance(epochs, inspect_ai.Epochs) else task.epochs_reducer
-    return bool(reducers and registry_params(reducers[0]))
+    return bool(reducers and registry_params(reducers[0]).keys() - {"k"})
 
 
 def _declared_metrics(header: Log) -> list[str]:
@@ -173,7 +240,7 @@ class _Live:
         shard = plan.shard_of[str(entry["id"])]
         scored = self._scored.setdefault(shard, {})
         scored[str(entry["id"]), entry["epoch"]] = entry
-        if len(scored) == len(plan.members[shard]) * plan.epochs:
+        if len(scored) == plan.rollouts(shard):
             with suppress(Invalid):  # the whole log will show whether it is at fault
                 self._send(plan.header | {"samples": list(self._scored.pop(shard).values())})
 
@@ -183,14 +250,24 @@ class _Live:
         errors = {self._plan.shard_of[str(one["id"])]: one["error"] for one in samples if one["error"]}
         for shard, error in errors.items():
             self._reporter.fail(self._job, shard, error)
-        if not all(one["error"] for one in samples):
+        if any(scores_of(one["scores"] or {}) for one in samples):
             self._send(log)
         for shard in set(self._batch) - self.sent - errors.keys() if log["status"] == "success" else ():
             self._reporter.fail(self._job, shard, "no rollout has a score")
 
     def _send(self, log: Log) -> None:
         plan = self._plan
-        reports = build(inspect_log.read({"": log}, plan.rules), plan.rules)
+        table = inspect_log.read({"": log}, plan.rules)
+        if log["status"] != "success":  # a shard that it cut short waits for the run that resumes the job
+            ended = Counter(plan.shard_of[str(one["id"])] for one in log["samples"] if one["scores"])
+            whole = {shard for shard, count in ended.items() if count == plan.rollouts(shard)}
+            table = take(
+                table, [at for at, id in enumerate(table.columns["id"]) if plan.shard_of[id] in whole]
+            )
+            scores = (table.columns[table.column("score", at)] for at in range(len(table.metrics)))
+            if all(score is None for column in scores for score in column):
+                return
+        reports = build(table, plan.rules)
         metrics = sorted(reports.metrics)
         for _, rows in reports.by_worker([job_key(self._job)], 0, metrics):
             rows["shard"] = [plan.number_of[(reports.names or [])[own]] for own in rows["shard"].tolist()]
@@ -199,6 +276,12 @@ class _Live:
                 rows[[shard not in self.sent for shard in rows["shard"].tolist()]], metrics
             )
             self.sent.update(rows["shard"].tolist())
+
+
+def _params_of(client: Client, job: str | None) -> Any:
+    with suppress(NotFound):
+        return client.job(job).status().spec.params if job else None
+    return None
 
 
 def run(
@@ -214,7 +297,7 @@ def run(
 ) -> JobHandle:
     """Submit a job, run the samples that it wants here, report each as it finishes, and close the job.
 
-    If the job is open already, only the samples that it lacks are run.
+    If the job is open already, only the samples that it lacks, or has only some scores of, are run.
 
     `group_by` is a key of the samples' metadata. `metrics` are by default the task's scorers. `spec` has
     further fields of the job, and `options` go to `inspect_ai.eval`. The job's `params` name the model.
@@ -227,16 +310,22 @@ def run(
         )
     plan = _Plan(task, Rules(metrics=tuple(metrics), group_by=group_by), options)
     fields = plan.spec() | (spec or {})
-    if isinstance(params := fields["params"] or {}, dict):
-        fields["params"] = {"model": plan.model} | params
     client = client or Client()
+    if isinstance(params := fields.get("params") or {}, dict):
+        known = _params_of(client, job) or _params_of(client, fields.get("from_job"))
+        if type(known) is dict:  # what the caller gives is for the service to compare
+            known = {key: value for key, value in known.items() if key not in params}
+        fields["params"] = plan.params(known) | params
     if fields.get("from_job") and "metrics" not in (spec or {}):
         old = client.job(fields["from_job"]).status().spec.metrics or {}
         if list(old) == list(fields.get("metrics") or ()):  # keep the ranges that the old job declared
             fields.pop("metrics", None)
     handle = client.submit(job, exist_ok=exist_ok, **fields)
-    if exist_ok and handle.status().status != "running":
+    state = handle.status()
+    if exist_ok and state.status != "running":
         return handle
+    if state.progress and state.progress.short:
+        handle.redo(state.progress.short)
     with client.reporter() as reporter:
         for batch in handle.wanted(plan.batch_shards(options)):
             live = _Live(plan, job, batch, reporter)
@@ -262,13 +351,11 @@ class ShardFunction:
         **options: Any,
     ) -> None:
         self._make_task, self._rules = cache(task), Rules(metrics=tuple(metrics), group_by=group_by)
-        self._options: dict[str, Any] = {"display": "none", "fail_on_error": False} | options
-        if options.get("sample_shuffle") is True:  # each worker would draw its own order, ids and subset
-            if options.get("limit"):
-                raise Invalid(
-                    "with a limit, sample_shuffle needs a seed, so that every worker takes the same samples"
-                )
-            del self._options["sample_shuffle"]
+        self._options: dict[str, Any] = {
+            "display": "none",
+            "fail_on_error": False,
+            "retry_on_error": SHARD_RETRIES,
+        } | options
         self._plans: dict[str, _Plan] = {}
 
     def _task(self) -> inspect_ai.Task:
@@ -284,12 +371,15 @@ class ShardFunction:
 
     def spec(self, model: str) -> dict[str, Any]:
         """The fields of a job for this model, all but `task`."""
-        fields = self._plan(model).spec() | {"params": {"model": model}}
+        plan = self._plan(model)
+        fields = plan.spec() | {"params": {"model": model, "samples": plan.fingerprints["samples"]}}
         del fields["own_scores"]  # workers report them, and may be faulty
         return fields
 
     def __call__(self, shard: Shard) -> Iterable[Score]:
         plan = self._plan(model := shard.params["model"])
+        if shard.params.get("samples") not in (None, plan.fingerprints["samples"]):
+            raise RuntimeError(f"this worker has {_DIFFERENCES['samples']}")
         log = _evaluate(self._task(), plan, [shard.index], self._options | {"model": model})
         errors = [log["error"]["message"]] if "error" in log else []
         errors += [entry["error"] for entry in log["samples"] if entry["error"]]

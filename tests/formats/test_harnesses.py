@@ -77,8 +77,7 @@ def test_samples_that_never_ran_are_missing_and_shift_no_other(read):
 
 def test_a_killed_run_is_read_from_its_journal(read):
     journal = zipped({name: data for name, data in members("inspect_max.eval").items() if "_journal" in name})
-    with pytest.raises(Invalid, match="no scores reduced by 'max'"):
-        read(journal)
+    assert read(journal).rows.tobytes() == read(fixture("inspect_max.eval")).rows.tobytes()
     assert plain_mean(read(journal, None, "mean")) == pytest.approx(5 / 12)
 
 

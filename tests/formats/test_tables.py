@@ -141,8 +141,9 @@ def test_scores_become_one_report_per_shard(read):
     "content",
     [
         "shard,rollout,score\n0,a,1\n0,b,0\n0,a,1\n0,b,0\n",
-        "shard,attempt,score\n0,1,1\n0,1,1\n0,0,1\n0,0,0\n",
-        "shard,worker,score\n0,a,1\n0,b,1\n0,a,0\n0,b,1\n",
+        "shard,attempt,epoch,score\n0,1,1,1\n0,1,2,1\n0,0,1,1\n0,0,2,0\n",
+        "shard,worker,epoch,score\n0,a,1,1\n0,b,1,1\n0,a,2,0\n0,b,2,1\n",
+        "shard,worker,score\n0,a,1\n0,b,1\n0,a,0\n0,b,0\n",
         '{"shard": 0, "scores": [1, null, 0]}\n{"shard": 0, "scores": [1, 1]}',
     ],
 )

@@ -18,7 +18,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, check_value_range, key_of
 
 if TYPE_CHECKING:
-    from clippool.formats import FileReports, Rules
+    from clippool.formats import FileReports, Rules, Source
 
 MAX_LISTED_REFUSALS = 100
 
@@ -48,6 +48,10 @@ ShardBy = Annotated[
 ]
 Where = Annotated[
     list[str] | None, typer.Option(metavar="COLUMN=VALUE", help="Read only such rows. Repeat it for more.")
+]
+OneModel = Annotated[
+    bool,
+    typer.Option("--one-model", help="The logs are of one model, though its arguments or address differ."),
 ]
 SkipInvalid = Annotated[bool, typer.Option("--skip-invalid", help="Leave invalid rows out, and go on.")]
 
@@ -90,17 +94,17 @@ def register(app: typer.Typer) -> None:
     app.command()(report)
 
 
-def _read(paths: list[str] | None, rules: "Rules") -> "FileReports":
+def _find(paths: list[str] | None) -> "list[Source]":
     from clippool import formats
 
     paths = paths or ["-"]
     if "-" in paths and sys.stdin.isatty():
         raise typer.BadParameter("give a path, or pipe a file in", param_hint="FILE")
     notes: list[str] = []
-    reports = formats.read(formats.find(paths, notes), rules)
-    for note in notes + reports.notes:
+    sources = formats.find(paths, notes)
+    for note in notes:
         _note(note)
-    return reports
+    return sources
 
 
 def _note(text: str) -> None:
@@ -133,6 +137,7 @@ def pool(
         Assignment, typer.Option(help="`random` if shards were dealt without regard to their content.")
     ] = Assignment.unknown,
     skip_invalid: SkipInvalid = False,
+    one_model: OneModel = False,
     print_spec: Annotated[
         bool,
         typer.Option("--print-spec", help="Print the spec of a job for these files, for `submit --spec`."),
@@ -140,13 +145,15 @@ def pool(
     as_json: AsJson = False,
 ) -> None:
     """Pool files of reports or scores, with no server."""
-    from clippool.formats import Rules
+    from clippool.formats import Rules, fitting, read
 
     if value_range:
         check_value_range(value_range)
     names = tuple(dict.fromkeys(metrics or ()))
     rules = Rules(job, shards, value_range, skip_invalid, names, filter_name, group_by, shard_by)
-    reports = _read(files, _choosing(rules, where, repeats))
+    reports = read(_find(files), _choosing(replace(rules, one_model=one_model), where, repeats))
+    for note in reports.notes:
+        _note(note)
     if len(reports.jobs) > 1:
         raise Invalid(f"the file has several jobs: {render.some(reports.jobs)}. Choose one with --job")
     given = {"rollouts_per_shard": rollouts_per_shard, "weighting": weighting and weighting.value}
@@ -155,6 +162,9 @@ def pool(
     }
     spec["assignment"] = assignment.value
     if print_spec:
+        spec |= fitting.fields_for_parts(reports)
+        if "min_coverage" in spec:
+            _note(f"min_coverage is {spec['min_coverage']:.3g}, since no more of these files has a score")
         render.print_json(spec)
         return
     result = _pool(reports, spec)
@@ -226,7 +236,12 @@ def report(
         int,
         typer.Option(min=0, max=limits.MAX_GENERATION, help="For shards run again: what `redo` returned."),
     ] = 0,
+    whole_shards: Annotated[
+        bool,
+        typer.Option("--whole-shards", help="A shard with fewer rollouts than planned has no more to come."),
+    ] = False,
     skip_invalid: SkipInvalid = False,
+    one_model: OneModel = False,
     as_json: AsJson = False,
 ) -> None:
     """Send files of reports or scores to a job. Sending them again is safe."""
@@ -237,38 +252,21 @@ def report(
     from clippool.formats import Rules
 
     logging.getLogger("clippool").addHandler(logging.NullHandler())  # each reporter would repeat the error
-    spec = asyncio.run(sending.spec_of(job)) if job else None
-    declared = tuple(spec.metrics or ()) if spec else ()
-    # A report's `unscored` is of the job's first metric, so that one leads.
-    names = tuple(sorted(dict.fromkeys(metrics or declared), key=lambda name: name not in declared[:1]))
-    rules = Rules(
-        job, None, None, skip_invalid, names, filter_name, group_by, shard_by, not metrics and bool(declared)
-    )
-    names_of_job = spec.shard_names if spec and first_shard is None else None
-    rules = replace(rules, job_shards=spec.shards if spec and not names_of_job else None)
-    reports = _read(files, _choosing(rules, where, repeats))
-    if names_of_job and reports.names:
-        reports = reports.renumbered(names_of_job)
-    if reports.jobs == [""]:
-        raise Invalid("the file has no job column: name the job with --job")
-    if (first_shard or 0) + reports.shards > limits.MAX_SHARDS:
-        raise Invalid(f"--first-shard {first_shard} puts shards past the limit of {limits.MAX_SHARDS:,}")
-    for note in sending.check_fit(reports, spec, first_shard or 0) if spec else ():
+    names = tuple(dict.fromkeys(metrics or ()))
+    rules = Rules(job, None, None, skip_invalid, names, filter_name, group_by, shard_by, one_model=one_model)
+    parts = sending.parts_of(_find(files), _choosing(rules, where, repeats), first_shard, whole_shards)
+    for note in dict.fromkeys(note for part in parts for note in part.reports.notes):
         _note(note)
-    columns = sending.metrics_to_send(reports, spec, asked=len(names) > 1)
-    if len(reports.metrics) > 1 and not columns:
-        _note(
-            f"only {reports.metrics[0]!r} is sent: for more, the job must declare them, or --metric name them"
-        )
-    if len(columns) < 2:
-        reports = reports.scored_by_first()
-    saved, unsaved = asyncio.run(sending.send(reports, columns, worker, first_shard, generation))
-    refused = [
-        {"place": reports.place(one.job, one.shard - (first_shard or 0))}
-        | {"job": one.job, "shard": one.shard, "code": one.code, "detail": one.detail}
-        for one in sorted(unsaved)[:MAX_LISTED_REFUSALS]
-    ]
-    lost = len(reports.rows) - saved
+    saved, refused = 0, list[dict[str, Any]]()
+    for part in parts:
+        count, unsaved = asyncio.run(sending.send(part, worker, first_shard, generation))
+        saved += count
+        refused += [
+            {"place": part.reports.place(one.job, one.shard - (first_shard or 0))}
+            | {"job": one.job, "shard": one.shard, "code": one.code, "detail": one.detail}
+            for one in sorted(unsaved)[: MAX_LISTED_REFUSALS - len(refused)]
+        ]
+    lost = sum(len(part.reports.rows) for part in parts) - saved
     if as_json:
         render.print_json({"saved": saved, "unsaved": lost, "refused": refused})
     else:

@@ -1,60 +1,99 @@
 """Sending the reports that `clippool report` has read. Loads the client and numpy."""
 
 import asyncio
-from collections.abc import Iterator
+from contextlib import suppress
+from typing import NamedTuple
 
 import numpy as np
 
+from clippool import formats
 from clippool.cli import render
 from clippool.client import AsyncClient
 from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
-from clippool.formats import FileReports
+from clippool.formats import FileReports, Rules, Source, fitting
+from clippool.model import limits
 from clippool.model.errors import Forbidden, Invalid, NotFound
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, check_job_id
 
 MAX_OPEN_REPORTERS = 64
 
 
-async def spec_of(job: str) -> Spec | None:
-    """None if there is no such job, or the token may only report."""
+class Part(NamedTuple):
+    reports: FileReports
+    metrics: list[str]  # sorted; empty for the headline alone, all that a job with no named metrics takes
+    is_fitted: bool  # to its job's spec
+
+
+async def specs_of(jobs: list[str]) -> dict[str, Spec]:
+    """Without the jobs that do not exist. Empty if the token may only report."""
+    specs = {}
     async with AsyncClient() as client:
-        try:
-            return (await client.job(job).status()).spec
-        except (Forbidden, NotFound):
-            return None
+        with suppress(Forbidden):
+            for job in jobs:
+                with suppress(NotFound):
+                    specs[job] = (await client.job(job).status()).spec
+    return specs
 
 
-def metrics_to_send(reports: FileReports, spec: Spec | None, asked: bool) -> list[str]:
-    """Sorted. Empty for the headline alone, which is all that a job with no named metrics takes."""
-    if spec and spec.metrics and len(reports.metrics) == 1 and reports.metrics[0] not in spec.metrics:
-        return [next(iter(spec.metrics))]  # one column, whatever the file calls it, is the first metric
-    return sorted(reports.metrics) if asked or (spec and spec.metrics) else []
-
-
-def check_fit(reports: FileReports, spec: Spec, first_shard: int) -> Iterator[str]:
-    """Notes on how the job's result will differ from `clippool pool`'s. Raises if its groups are others."""
-    rows, advice = reports.rows, "`clippool pool --print-spec` gives a spec that fits"
-    sizes = rows["values"][:, 0, 2] + rows["unscored"]
-    if reports.weighting == "shards" != spec.weighting and sizes.min() < sizes.max():
-        yield f"the job weighs shards by their rollouts, which differ here; {advice}"
-    if reports.own_scores and not spec.own_scores:
-        yield f"the job lacks own_scores, so it may cut far scores as lies; {advice}"
-    if reports.groups and not spec.groups:
-        yield f"the job has no groups, so those of the file are not used; {advice}"
-    elif reports.groups and spec.groups:
-        shards, names = rows["shard"][rows["shard"] + first_shard < spec.shards], list(spec.groups)
-        expected = np.array([names.index(name) if name in names else -1 for name in reports.groups.names])
-        own, declared = expected[reports.groups.place[shards]], spec.group_index()[shards + first_shard]
-        if (wrong := np.flatnonzero((own >= 0) & (own != declared))).size:
-            at = wrong[0]
+def parts_of(sources: list[Source], rules: Rules, first_shard: int | None, whole_shards: bool) -> list[Part]:
+    """What to send to each job. Raises before anything is sent if any part does not fit its job."""
+    whole = None if rules.job else formats.read(sources, rules)
+    if whole and whole.jobs == [""]:
+        raise Invalid("the file has no job column: name the job with --job")
+    sent_to = [whole.jobs[at] for at in np.unique(whole.rows["job"])] if whole else [rules.job or ""]
+    specs = asyncio.run(specs_of([check_job_id(job) for job in sent_to]))
+    rules_of = {
+        job: fitting.rules_for(specs[job], rules, first_shard is None) if job in specs else rules
+        for job in sent_to
+    }
+    if not whole:
+        found = [formats.read(sources, rules_of[sent_to[0]])]
+    else:
+        found = list(formats.read_by_job(sources, rules_of)) if specs else [whole]
+        found[0].notes[:0] = [note for note in whole.notes if note.startswith("left out") and specs]
+    parts = []
+    for reports in found:
+        if spec := specs.get(reports.jobs[0]):
+            reports = fitting.fit(reports, spec, first_shard, whole_shards)
+            if first_shard is None and not reports.has_own_ids and spec.shards != reports.shards:
+                raise Invalid(  # parts that were each numbered from 0 would be taken for repeats
+                    f"the file has {reports.shards:,} unnumbered shards and job {reports.jobs[0]} has "
+                    f"{spec.shards:,}. Give all of the job's files at once, or say where this part starts "
+                    "with --first-shard"
+                )
+        elif first_shard is None and not reports.has_own_ids:
             raise Invalid(
-                f"{reports.place(reports.jobs[0], int(shards[at]))} is of group {names[own[at]]!r}, but is "
-                f"shard {shards[at] + first_shard}, which the job has in {names[declared[at]]!r}; {advice}"
+                f"the file has no shard numbers, and job {reports.jobs[0]} does not exist or this token may "
+                "not check its size. Say where the file starts with --first-shard, which is 0 for a whole job"
             )
+        if (first_shard or 0) + reports.shards > limits.MAX_SHARDS:
+            raise Invalid(f"--first-shard {first_shard} puts shards past the limit of {limits.MAX_SHARDS:,}")
+        metrics = sorted(reports.metrics) if len(rules.metrics) > 1 or (spec and spec.metrics) else []
+        if len(reports.metrics) > 1 and not metrics:
+            reports.notes.append(
+                f"only {reports.metrics[0]!r} is sent: for more, the job must declare them, "
+                "or --metric name them"
+            )
+        parts.append(Part(reports.scored_by_first() if len(metrics) < 2 else reports, metrics, bool(spec)))
+    return parts
 
 
 async def send(
+    part: Part, worker: str | None, first_shard: int | None, generation: int
+) -> tuple[int, list[Unsaved]]:
+    """How many reports were saved, and those that were not."""
+    reports = part.reports
+    saved, unsaved = await _send(reports, part.metrics, worker, first_shard, generation)
+    is_all_invalid = not saved and all(one.code == "invalid" for one in unsaved)
+    if is_all_invalid and not (part.is_fitted or part.metrics) and len(reports.metrics) == 1:
+        # With no sight of the spec, only this refusal shows that the job names its metric.
+        named = await _send(reports, reports.metrics, worker, first_shard, generation)
+        return named if named[0] else (saved, unsaved)
+    return saved, unsaved
+
+
+async def _send(
     reports: FileReports, metrics: list[str], worker: str | None, first_shard: int | None, generation: int
 ) -> tuple[int, list[Unsaved]]:
     """Send each worker's rows under its name, so that the service can tell a lying worker."""
@@ -83,28 +122,9 @@ async def send(
 
     async with AsyncClient() as client:
         await client.connect()
-        if first_shard is None and not reports.has_own_ids:
-            await _check_whole(client, reports)
         await asyncio.gather(*(drain(client) for _ in range(MAX_OPEN_REPORTERS)))
     if conflicting:
         render.say(
             f"conflicting: {render.count(conflicting, 'shard')} already had another report; only one counts"
         )
     return saved, unsaved
-
-
-async def _check_whole(client: AsyncClient, reports: FileReports) -> None:
-    """Catch parts of a job that were each numbered from 0, since they would be taken for repeats."""
-    advice = "Give all of the job's files at once, or say where this part starts with --first-shard"
-    for job in filter(None, reports.jobs):
-        try:
-            shards = (await client.job(job).status()).spec.shards
-        except Forbidden:
-            raise Forbidden(
-                f"the file has no shard numbers, and this token may not check the size of job {job}. "
-                "Say where the file starts with --first-shard, which is 0 for a whole job"
-            ) from None
-        if shards != reports.shards:
-            raise Invalid(
-                f"the file has {reports.shards:,} unnumbered shards and job {job} has {shards:,}. {advice}"
-            )

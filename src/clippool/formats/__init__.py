@@ -3,8 +3,10 @@
 Each reader gives a `Table` of cells, and `reports.build` makes valid reports of any table.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from io import BytesIO
 from typing import Any, BinaryIO
 
@@ -13,10 +15,10 @@ from clippool.formats.inspect_metrics import Log
 from clippool.formats.reports import FileReports, build
 from clippool.formats.rules import Rules
 from clippool.formats.sources import Source, find
-from clippool.formats.table import Table, join
+from clippool.formats.table import Table, join, take
 from clippool.model.errors import Invalid
 
-__all__ = ["FileReports", "Rules", "Source", "find", "read"]
+__all__ = ["FileReports", "Rules", "Source", "find", "read", "read_by_job"]
 
 _ZIP_MAGIC = b"PK\x03\x04"
 _TABLE, _INSPECT, _LM_EVAL = "a table", "an Inspect AI log", "lm-eval samples"
@@ -24,6 +26,31 @@ _TABLE, _INSPECT, _LM_EVAL = "a table", "an Inspect AI log", "lm-eval samples"
 
 def read(sources: Sequence[Source], rules: Rules) -> FileReports:
     """Read the files as one. Raises `Invalid`, naming the place and the cause."""
+    table = _table(sources, rules)
+    with _naming(_name_of(sources)):
+        return build(table, rules)
+
+
+def read_by_job(sources: Sequence[Source], rules_of: dict[str, Rules]) -> Iterator[FileReports]:
+    """The rows of each of these jobs by its own rules, from tables with a job column."""
+    by_metrics: dict[Any, tuple[Table, dict[str, list[int]]]] = {}
+    for job, rules in rules_of.items():
+        if (key := (rules.metrics, rules.metrics_of_job)) not in by_metrics:
+            table, rows = _table(sources, rules), defaultdict(list)
+            for row, cell in enumerate(table.columns["job"]):
+                rows[str(cell).strip()].append(row)
+            by_metrics[key] = table, rows
+        whole, rows_of = by_metrics[key]
+        with _naming(_name_of(sources)):
+            reports = build(take(whole, rows_of[job]), rules)
+        yield reports
+
+
+def _name_of(sources: Sequence[Source]) -> str:
+    return sources[0].name if len(sources) == 1 else f"{len(sources):,} files"
+
+
+def _table(sources: Sequence[Source], rules: Rules) -> Table:
     kinds: dict[str, str] = {}
     contents: dict[str, Any] = {}
     for source in sources:
@@ -34,16 +61,19 @@ def read(sources: Sequence[Source], rules: Rules) -> FileReports:
         raise Invalid(
             f"the files differ in kind: {'; '.join(f'{name} has {kind}' for kind, name in kinds.items())}"
         )
-    with _naming(sources[0].name if len(sources) == 1 else f"{len(sources):,} files"):
+    with _naming(_name_of(sources)):
         if _TABLE in kinds:
             chosen = {name: table for name, table in contents.items() if len(table)}
             if rules.where and not chosen:
                 found = next((note for table in contents.values() for note in table.notes[-1:]), "")
                 raise Invalid(f"no row has {' and '.join(map('='.join, rules.where))}; {found}")
-            return build(join(chosen if rules.where else contents, rules.repeats == "apart"), rules)
-        if rules.where or rules.repeats == "apart":
-            raise Invalid("--where and --repeats apart apply only to tables, not to a harness's logs")
-        return build((inspect_log if _INSPECT in kinds else lm_eval).read(contents, rules), rules)
+            return join(chosen if rules.where else contents, rules.repeats == "apart")
+        if rules.where:
+            raise Invalid("--where applies only to tables, not to a harness's logs")
+        if rules.repeats == "apart" and _LM_EVAL in kinds:
+            raise Invalid("--repeats apart does not apply to lm-eval samples")
+        table = inspect_log.read(contents, rules) if _INSPECT in kinds else lm_eval.read(contents, rules)
+        return replace(table, is_log=True)
 
 
 @contextmanager

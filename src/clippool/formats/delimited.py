@@ -47,7 +47,7 @@ def read(text: str, rules: Rules) -> Table:
             raise Invalid(f"line {header.line}: two columns give the {name}; remove or rename one")
         if name is not None:
             columns[name] = cells[at::width]
-        columns[raw_column(header.cells[at], bool(name))] = columns[name] if name else cells[at::width]
+        columns[raw_column(header.cells[at], name)] = columns[name] if name else cells[at::width]
     return Table(columns, lambda row: f"line {lines[row]}", metrics=header.named.metrics, notes=notes)
 
 

@@ -52,23 +52,30 @@ def name_columns(headings: Sequence[str], rules: Rules) -> Named:
     words = [plain(heading) for heading in headings]
     names = [_STANDARD.get(word) for word in words]
     metrics = _name_metrics(headings, names, rules)
-    for name, asked in (("sample", rules.shard_by), ("group", rules.group_by)):
-        if asked is not None:
-            replaced = ("shard", "sample") if name == "sample" else (name,)
-            names = [None if old in replaced else old for old in names]
-            names = [name if word == plain(asked) else old for word, old in zip(words, names, strict=True)]
-    notes = []
+    notes, chosen = [], (rules.shard_by, rules.group_by)
     for name, spellings in _FALLBACKS.items():
-        asked = {"sample": rules.shard_by, "group": rules.group_by}.get(name)
-        if asked is not None or name in names or (name == "sample" and "shard" in names):
-            continue
         free = [at for word in spellings for at, old in enumerate(names) if old is None and words[at] == word]
-        if free:
-            names[free[0]] = name
-            if name == "sample":
-                notes.append(
-                    f"column {shown(headings[free[0]])} names the shards; --shard-by chooses another"
-                )
+        if name == "sample":
+            free = [at for at in free if words[at] not in map(plain, filter(None, chosen))]
+        if not free or name in names:
+            continue
+        if name == "sample" and ("shard" in names or rules.shard_by is not None):
+            names[free[0]] = "id" if words[free[0]] == "id" else "item"
+            continue
+        names[free[0]] = name
+        if name == "sample":
+            notes.append(f"column {shown(headings[free[0]])} names the shards; --shard-by chooses another")
+    # The columns that these options displace still tell tasks apart: within a shard, and across suites.
+    for name, asked, displaced in (
+        ("sample", rules.shard_by, {"shard": None, "sample": "item"}),
+        ("group", rules.group_by, {"group": "suite"}),
+    ):
+        if asked is not None:
+            names = [displaced.get(old or "", old) for old in names]
+            names = [name if word == plain(asked) else old for word, old in zip(words, names, strict=True)]
+    for name in ("item", "suite"):
+        if names.count(name) > 1:
+            names = [None if old == name else old for old in names]
     return Named(names, metrics, notes)
 
 

@@ -6,10 +6,10 @@ import sys
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
-from datetime import datetime
 from statistics import fmean
 from typing import Any, BinaryIO
 
+from clippool.formats import inspect_tasks
 from clippool.formats.inspect_metrics import (
     Figure,
     Log,
@@ -19,11 +19,13 @@ from clippool.formats.inspect_metrics import (
     metric_of,
     option,
     options_in,
+    own_headline,
     own_mean,
     weighs_groups_alike,
 )
 from clippool.formats.inspect_scores import Reduction, Scores, run_of, scores_of
 from clippool.formats.rules import Rules, choose, choose_metrics
+from clippool.formats.settings import check_one_model
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
@@ -113,6 +115,7 @@ class _Sample:
     is_rerun: bool = False  # of a finished run that is no retry, so it replaces all that came before
     metadata: dict[str, Any] | None = None  # None if it never ran
     runs: dict[Any, Scores] = field(default_factory=dict)  # by epoch; empty scores for one that gave none
+    invalid: set[Any] = field(default_factory=set)  # epochs that no earlier log may fill
 
 
 def read(logs: dict[str, Log], rules: Rules) -> Table:
@@ -124,24 +127,29 @@ def read(logs: dict[str, Log], rules: Rules) -> Table:
 
 
 def _read(logs: dict[str, Log], rules: Rules) -> Table:
-    if len(models := {log["eval"].get("model"): None for log in logs.values()}) > 1:
-        raise Invalid(f"the logs are of several models: {listed(models)}. Give one model's logs at a time")
+    check_one_model("logs", list(map(inspect_tasks.model_of, logs.values())), rules)
     notes: list[str] = []
     samples: list[_Sample] = []
     tasks: dict[str, Log] = {}  # each one's latest log
-    for name, log in sorted(logs.items(), key=lambda item: _time_of(item[1])):
+    history: dict[str, list[tuple[str, Log]]] = {}
+    task_of = inspect_tasks.name_tasks(logs, rules)
+    for name, log in inspect_tasks.in_order(logs, notes).items():
         own_notes: list[str] = []
-        task, reducer = _task_of(log, logs), _choose_reducer(log, rules.filter_name, own_notes)
+        task, reducer = task_of[name], _choose_reducer(log, rules.filter_name, own_notes)
         is_retry = task in tasks and tasks[task]["eval"].get("task_id") == log["eval"].get("task_id")
-        is_rerun = log.get("status") == "success" and not is_retry
+        unlike = [inspect_tasks.is_unlike(one, (name, log), rules) for one in history.setdefault(task, [])]
+        is_rerun = (log.get("status") == "success" and not is_retry) or any(unlike)
+        if not log.get("reductions") and _has_own_reducer(task, task_of, logs, reducer):
+            log = log | {"converts_epochs": True}
         samples += (
             replace(one, is_rerun=is_rerun) for one in _samples(name, task, log, reducer, rules, own_notes)
         )
         notes += [f"{name}: {note}" for note in own_notes] if len(logs) > 1 else own_notes
         tasks[task] = log
+        history[task].append((name, log))
     if rules.repeats != "rollouts":
         samples = _latest(samples, notes)
-    first = tasks[_task_of(next(iter(logs.values())), logs)]
+    first = tasks[task_of[next(iter(logs))]]
     metrics = _choose_metrics(first, samples, rules, notes)
     metrics = _without_converted(metrics, tasks, samples, rules, notes)
     runs = [(sample, epoch) for sample in samples for epoch in sample.runs]
@@ -154,18 +162,21 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
     for at, (_, metric) in enumerate(metrics):
         table.columns[table.column("score", at)] = [sample.runs[epoch].get(metric) for sample, epoch in runs]
     _add_ids(table, runs, rules, tasks, metrics[0][1])
-    if len(logs) == 1:
+    if len(history) == len(history[next(iter(history))]) == 1:
         table.harness_mean = own_mean(_figures(first, metrics[0][1], rules))
+    for task, log in tasks.items():
+        if figure := own_headline(log, metrics[0][1], _figures(log, metrics[0][1], rules)):
+            notes.append(
+                f"Inspect's own figure for {shown(task)} is its {shown(figure.name)}, {figure.value:g}, "
+                "which need not be the mean of these scores"
+            )
     return table
 
 
-def _time_of(log: Log) -> tuple[float, str]:
-    """`created` is only to the second."""
-    try:
-        created = datetime.fromisoformat(log["eval"].get("created", "")).timestamp()
-    except ValueError:
-        created = 0
-    return created, max((sample.get("started_at") or "" for sample in log.get("samples") or []), default="")
+def _has_own_reducer(task: str, task_of: dict[str, str], logs: dict[str, Log], reducer: str) -> bool:
+    """Whether any log of the task shows that its reducer has options."""
+    others = (log for name, log in logs.items() if task_of[name] == task and log.get("reductions"))
+    return reducer != "mean" and not all(Reduction(log, reducer).is_default for log in others)
 
 
 def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
@@ -175,6 +186,7 @@ def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
     for sample in samples:
         if earlier := latest.get((sample.task, sample.id)):
             kept = {} if sample.is_rerun else earlier.runs
+            kept = {epoch: scores for epoch, scores in kept.items() if epoch not in sample.invalid}
             sample.runs = {epoch: scores or kept.get(epoch, {}) for epoch, scores in sample.runs.items()}
             sample.metadata = earlier.metadata if sample.metadata is None else sample.metadata
             if any(scores and scores is not sample.runs.get(epoch) for epoch, scores in earlier.runs.items()):
@@ -185,18 +197,6 @@ def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
         for log, count in replaced.items()
     ]
     return list(latest.values())
-
-
-def _task_of(log: Log, logs: dict[str, Log]) -> str:
-    """The task's name, with the arguments that tell it from its other logs."""
-    name, arguments = log["eval"].get("task", ""), log["eval"].get("task_args") or {}
-    rivals = [
-        other["eval"].get("task_args") or {} for other in logs.values() if other["eval"].get("task") == name
-    ]
-    telling = [
-        f"{key}={value}" for key, value in arguments.items() if any(one.get(key) != value for one in rivals)
-    ]
-    return " ".join([name, *telling])
 
 
 def _reducers(log: Log) -> list[str]:
@@ -230,10 +230,12 @@ def _samples(
     for (id, epoch), entry in latest.items():
         samples[id].metadata = entry.get("metadata") or {}
         samples[id].runs[epoch] = {} if (id, epoch) in invalid else scores_of(entry.get("scores") or {})
+    for id, epoch in invalid:
+        samples[id].invalid |= {epoch, reducer}
     # A maximum, a pass@k or a mean with its own conversion is no mean of the epochs' scores.
     reduction = Reduction(log, reducer) if reducer in _reducers(log) and rules.filter_name != "mean" else None
     if reduction and (reducer != "mean" or not reduction.is_default or log.get("converts_epochs")):
-        reduced, spoiled = reduction.by_sample(), {id for id, _ in invalid}
+        reduced, spoiled = reduction.by_sample(notes), {id for id, _ in invalid}
         for id, sample in samples.items():
             sample.runs = {reducer: {} if id in spoiled else reduced.get(id, {})}
     return iter(samples.values())

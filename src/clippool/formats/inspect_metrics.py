@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 Log = dict[str, Any]
 
 _MEANS = ("accuracy", "mean")
+_SPREADS = ("stderr", "bootstrap_stderr", "std", "var")
 
 
 class Figure(NamedTuple):
@@ -79,6 +80,19 @@ def all_declared(log: Log) -> list[Any]:
 def own_mean(figures: list[Figure]) -> float | None:
     values = (one.value for one in figures if one.is_mean)
     return next((float(value) for value in values if isinstance(value, int | float)), None)
+
+
+def own_headline(log: Log, metric: str, figures: list[Figure]) -> Figure | None:
+    """The figure that the log leads with for this metric, or for its scorer, if that is no mean."""
+    if all(one.value is None for one in figures):
+        summaries = (log.get("results") or {}).get("scores") or []
+        whole: Log = next((one for one in summaries if metric_of(one) == metric.partition("/")[0]), {})
+        figures = [Figure(name, {}, one.get("value")) for name, one in whole.get("metrics", {}).items()]
+    if any(one.is_mean and "metric" in one.params for one in figures):
+        return None  # each group's figure comes before the total
+    values = (one for one in figures if isinstance(one.value, int | float) and one.name not in _SPREADS)
+    first = next(values, None)
+    return None if first and first.is_mean else first
 
 
 def converts_scores(figures: list[Figure]) -> bool:

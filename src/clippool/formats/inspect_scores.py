@@ -65,6 +65,9 @@ class Reduction:
 
     def __init__(self, log: Log, reducer: str) -> None:
         self._reducer = reducer
+        self._planned = (log["eval"].get("config") or {}).get("epochs") or 1
+        self._is_finished = log.get("status") == "success"
+        self._has_options = bool(log.get("converts_epochs"))
         self._stored: dict[Key, Any] = {
             (str(sample["sample_id"]), metric): value
             for reduction in log.get("reductions") or []
@@ -100,13 +103,29 @@ class Reduction:
         """Whether the reducer is Inspect's own, with no options."""
         return self.differing <= self._edited
 
-    def by_sample(self) -> dict[str, Scores]:
-        if not self._stored:
-            raise Invalid(
-                f"the log has no scores reduced by {shown(self._reducer)}; --reducer mean pools its epochs"
-            )
+    def by_sample(self, notes: list[str]) -> dict[str, Scores]:
+        """A failed run stores no reduced scores, and one that was scored again may store only the new."""
         scores = dict(self._stored)
-        for key in sorted(self._edited):
+        stored = {metric for _, metric in scores}
+        if lacking := [key for key in self._fresh if key[1] not in stored]:
+            is_plain = self.is_default and not self._has_options
+            fresh = {
+                key: self._fresh[key]
+                for key in lacking
+                if is_plain and (self._is_finished or len(self._epochs[key]) == self._planned)
+                if self._fresh[key] is not None
+            }
+            if self._is_finished and not fresh:
+                raise Invalid(
+                    f"the log has no scores of {shown(lacking[0][1])} reduced by {shown(self._reducer)}; "
+                    "--reducer mean pools its epochs"
+                )
+            if fresh:
+                notes.append(
+                    f"the log lacks reduced scores, so {shown(self._reducer)} is applied with no options"
+                )
+            scores |= fresh
+        for key in sorted(self._edited & self._stored.keys()):
             if self._fresh[key] is None or not self.is_default:
                 raise Invalid(
                     f"a score of sample {shown(key[0])} was edited, and its reduced score may be stale. "

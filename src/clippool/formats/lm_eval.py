@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, cast
 
 from clippool.formats.records import Documents
 from clippool.formats.rules import Rules, choose, choose_metrics
+from clippool.formats.settings import check_one_model
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
@@ -59,8 +60,9 @@ def load(records: Documents, path: Path | None) -> Task:
 
 def read(tasks: dict[str, Task], rules: Rules) -> Table:
     """The keys name the files."""
-    if len(models := {str(task.model): None for task in tasks.values() if task.model}) > 1:
-        raise Invalid(f"the samples are of several models: {listed(models)}. Give one model's at a time")
+    check_one_model(
+        "samples", [(str(one.model), _settings(one)) for one in tasks.values() if one.model], rules
+    )
     if (
         rules.metrics and rules.filter_name is None and "," in rules.metrics[0]
     ):  # "acc,none", as in its results
@@ -102,6 +104,15 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
     if not rules.group_by:
         _follow_group(table, kept)
     return table
+
+
+def _settings(task: Task) -> dict[str, Any]:
+    """The run's `model_args`, which older releases write as "key=value,key=value"."""
+    config = (task.totals or {}).get("config")
+    given = config.get("model_args") if type(config) is dict else None
+    if type(given) is str:
+        return {key.strip(): value for key, _, value in (pair.partition("=") for pair in given.split(","))}
+    return {key: str(value) for key, value in given.items()} if type(given) is dict else {}
 
 
 def _latest_runs(tasks: dict[str, Task], rules: Rules, notes: list[str]) -> dict[str, Task]:

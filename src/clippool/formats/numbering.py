@@ -27,7 +27,14 @@ class Numbering(NamedTuple):
     shards: int  # the highest shard that the file mentions, plus 1
     names: list[str] | None  # shard i is names[i]; None if shards have no names
     has_own_ids: bool  # False if shards were numbered here, by name or by row
-    scopes: list[str] | None = None  # by shard: its task or suite, within which its name is unique
+
+
+class Ids(NamedTuple):
+    """What a file calls each report's shard, whatever number it got."""
+
+    names: list[str] | None  # None unless each has one name
+    scopes: list[str]  # its task or group
+    suites: list[str]  # the file's own, where --group-by names another column
 
 
 class Groups(NamedTuple):
@@ -45,6 +52,8 @@ def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
     column = next((name for name in ("shard", "sample") if name in table.columns), None)
     if column and "group" in table.columns and "task" not in table.columns:
         _fill_blank_groups(check, column)
+    if column and "suite" in table.columns:
+        _scope_by_suite(check, column)
     scope, scopes = _sorted_labels(check, "task" if "task" in table.columns else "group")
     if column == "shard" and _mostly_numbers(table.columns["shard"]):
         shard = check.whole("shard", most - 1)
@@ -54,7 +63,10 @@ def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
     if column:
         numbering = _by_name(check, column, wanted, scope, scopes)
     else:
-        shard = np.array(table.origins) if table.origins else np.cumsum(wanted) - 1
+        shard = np.cumsum(wanted) - 1
+        if table.origins:
+            shard[wanted] = np.unique(np.array(table.origins)[wanted], return_inverse=True)[1]
+            shard[~wanted] = -1
         numbering = Numbering(shard, int(shard.max()) + 1, None, has_own_ids=False)
         if table.has_scores and not table.origins:
             table.notes.append(
@@ -80,6 +92,17 @@ def _fill_blank_groups(check: Checker, column: str) -> None:
     ]
 
 
+def _scope_by_suite(check: Checker, column: str) -> None:
+    """Under --group-by, the file's own suites still keep apart the tasks that share a name."""
+    columns = check.table.columns
+    outer = columns.get("task", columns["group"])
+    pairs = list(zip(map(str, outer), map(str, columns[column]), strict=True))
+    suites = [str(suite or "").strip() for suite in columns["suite"]]
+    named = {(pair, suite) for pair, suite in zip(pairs, suites, strict=True) if suite}
+    if len(named) > len({pair for pair, _ in named}):
+        columns["task"] = [f"{one or ''}/{suite}" for one, suite in zip(outer, suites, strict=True)]
+
+
 def _by_name(check: Checker, column: str, wanted: Mask, scope: Ints, scopes: list[str]) -> Numbering:
     """In sorted order, so that the same samples get the same numbers however they were run and filed.
 
@@ -100,7 +123,7 @@ def _by_name(check: Checker, column: str, wanted: Mask, scope: Ints, scopes: lis
         names = [
             f"{scopes[at]}/{name}" if uses[name] > 1 else name for name, at in zip(names, within, strict=True)
         ]
-    return Numbering(shard, len(names), names, False, [scopes[at] for at in within])
+    return Numbering(shard, len(names), names, False)
 
 
 def read_groups(check: Checker, shard: Ints, wanted: Mask, total: int) -> Groups | None:
@@ -114,7 +137,7 @@ def read_groups(check: Checker, shard: Ints, wanted: Mask, total: int) -> Groups
     if (by_shard[shard[known]] != code[known]).any():
         notes.append("the groups are not used, because some shards have rows in two of them")
         return None
-    labels = [(text or NO_GROUP)[: limits.MAX_NAME_CHARS] for text in [*texts, ""]]
+    labels = [group_name(text) for text in [*texts, ""]]
     names = list(dict.fromkeys(labels[at] for at in np.unique(by_shard).tolist()))
     if len(names) > limits.MAX_GROUPS:
         notes.append(
@@ -143,6 +166,21 @@ def sample_keys(check: Checker, numbering: Numbering, rows: Ints) -> list[int]:
     return [sample_key(texts[name], scopes[within]) if texts[name] else 0 for name, within in pairs]
 
 
+def ids_of(check: Checker, numbering: Numbering, rows: Ints) -> Ids:
+    columns = check.table.columns
+    scope, scopes = check.labels("task" if "task" in columns else "group")
+    code, texts = check.labels("shard" if numbering.names and "shard" in columns else "sample")
+    known = numbering.shard >= 0
+    is_single = _distinct((numbering.shard * len(texts) + code)[known]) == _distinct(numbering.shard[known])
+    names = [texts[at] for at in code[rows].tolist()]
+    suite, suites = check.labels("suite")
+    return Ids(
+        names if is_single and all(names) else None,
+        [scopes[at] for at in scope[rows].tolist()],
+        [suites[at] for at in suite[rows].tolist()],
+    )
+
+
 def names_for_job(check: Checker, numbering: Numbering) -> list[str] | None:
     """Each shard's name as a spec's `shard_names` takes it; None unless every shard has one of its own."""
     names = numbering.names
@@ -159,8 +197,17 @@ def names_for_job(check: Checker, numbering: Numbering) -> list[str] | None:
 
 def short_name(name: str) -> str:
     """A task may be named by its whole text, or by a long hash."""
-    name = _LONG_HASH.sub(r"\1", name.encode(errors="backslashreplace").decode())
-    return name if len(name) <= _MAX_NAME_CHARS else f"{name[: _MAX_NAME_CHARS - 20]}... {key_of(name):016x}"
+    return _cut(_LONG_HASH.sub(r"\1", name), _MAX_NAME_CHARS)
+
+
+def group_name(text: str) -> str:
+    return _cut(text or NO_GROUP, limits.MAX_NAME_CHARS)
+
+
+def _cut(name: str, most: int) -> str:
+    """Names that differ stay different."""
+    name = name.encode(errors="backslashreplace").decode()
+    return name if len(name) <= most else f"{name[: most - 20]}... {key_of(name):016x}"
 
 
 def _distinct(values: Ints) -> int:

@@ -5,7 +5,7 @@ import re
 from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import replace
-from itertools import chain, zip_longest
+from itertools import chain, groupby, zip_longest
 from typing import Any, NamedTuple
 
 from clippool.formats.headings import check_found, name_columns
@@ -129,7 +129,7 @@ def read(records: Documents, rules: Rules) -> Table:
     columns: dict[str, list[Any]] = {}
     for key, name in zip(keys, named.names, strict=True):
         if name or len(columns) < _MAX_UNREAD_COLUMNS:
-            columns[raw_column(key, bool(name))] = cells = [record.get(key) for record in values]
+            columns[raw_column(key, name)] = cells = [record.get(key) for record in values]
         if name:
             if name in columns:
                 cells = [new if old is None else old for old, new in zip(columns[name], cells, strict=True)]
@@ -138,8 +138,14 @@ def read(records: Documents, rules: Rules) -> Table:
     table = Table(columns, place, origins, named.metrics, notes=named.notes)
     if table.has_scores and list in set(map(type, columns["score"])):
         return _spread_lists(table)
-    if origins:
-        columns.pop("rollout", None)
+    return _with_own_rollouts(table) if origins else table
+
+
+def _with_own_rollouts(table: Table) -> Table:
+    """A record's epoch or trial is that of its whole list, so each score's place in the list is added."""
+    if (cells := table.columns.pop("rollout", None)) and None not in cells and table.origins:
+        places = (at for _, same in groupby(table.origins) for at, _ in enumerate(same))
+        table.columns["rollout"] = [f"{cell} {at}" for cell, at in zip(cells, places, strict=True)]
     return table
 
 
@@ -182,7 +188,7 @@ def _spread_lists(table: Table) -> Table:
     lists = [[cell if type(cell) is list else [cell] for cell in table.columns.pop(name)] for name in names]
     rollouts = [list(zip_longest(*cells)) or [(None,) * len(names)] for cells in zip(*lists, strict=True)]
     origins = [index for index, scores in enumerate(rollouts) for _ in scores]
-    table.columns.pop("rollout", None)
     columns = {name: [cells[index] for index in origins] for name, cells in table.columns.items()}
     columns |= zip(names, map(list, zip(*chain.from_iterable(rollouts), strict=True)), strict=True)
-    return replace(table, columns=columns, place=lambda row: table.place(origins[row]), origins=origins)
+    spread = replace(table, columns=columns, place=lambda row: table.place(origins[row]), origins=origins)
+    return _with_own_rollouts(spread)

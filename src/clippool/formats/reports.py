@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -12,14 +12,15 @@ from clippool.formats import unlike
 from clippool.formats.checker import Checker, Floats, Ints, Mask
 from clippool.formats.numbering import (
     Groups,
+    Ids,
+    ids_of,
     names_for_job,
     number_shards,
     read_groups,
     sample_keys,
-    short_name,
 )
 from clippool.formats.rules import Rules
-from clippool.formats.scores import fill_from_scores, group, note_repeats
+from clippool.formats.scores import check_rivals, fill_from_scores, group, note_repeats
 from clippool.formats.table import SPREADS, Table, listed, shown
 from clippool.model import limits
 from clippool.model.codec import to_json
@@ -44,19 +45,27 @@ class FileReports:
     workers: list[str]
     shards: int  # as planned, else the highest shard that the file mentions, plus 1
     names: list[str] | None  # shard i is names[i]; None if shards have no names
-    scopes: list[str] | None  # each named shard's task or suite
+    mentioned: int  # the shards that have a row, with or without a score
+    has_tasks: bool  # its shards' names are within tasks, which need not be its groups
     has_own_ids: bool  # False if shards were numbered here, by name or by row
     groups: Groups | None
     weighting: Weighting  # the default for a file of this kind
     own_scores: bool  # the scores are the team's own, so none is a lie
     equal_groups: bool
     most_rollouts: int | None  # of any shard, where they were counted here; a report's own n is a claim
+    has_loose_rollouts: bool  # a row is a rollout, so nothing shows that a shard has all of its own
     conflicting: ShardSet
     invalid: ShardSet
     notes: list[str]
     sample_keys: Callable[[], list[int]]  # by row; hashing is slow, and only a job needs them
     names_for_job: Callable[[], list[str] | None]
+    ids: Callable[[], Ids]
     place_of_row: Callable[[int], str]
+
+    @property
+    def sizes(self) -> Floats:
+        """Each report's rollouts, scored or not."""
+        return rollouts_run(self.rows["values"][:, :, 2], self.rows["unscored"])
 
     def place(self, job: str, shard: int) -> str:
         """Where the report that counts for a shard is in the file."""
@@ -92,23 +101,6 @@ class FileReports:
             sample_keys=lambda: np.array(self.sample_keys(), np.uint64)[kept].tolist(),
             place_of_row=lambda index: self.place_of_row(int(kept[index])),
         )
-
-    def renumbered(self, shard_names: list[str]) -> "FileReports":
-        """With each named shard under the number that a job with these names has for it."""
-        number = {name: shard for shard, name in enumerate(shard_names)}
-        new = []
-        for name, scope in zip(self.names or (), self.scopes or (), strict=True):
-            # The job's name has the scope in front if another of its suites has the same name.
-            shard = number.get(short_name(f"{scope}/{name}"), number.get(short_name(name)))
-            if shard is None:
-                raise Invalid(f"the job has no shard named {shown(name)}; it has {listed(shard_names)}")
-            new.append(shard)
-        rows, groups = self.rows.copy(), self.groups
-        rows["shard"] = np.array(new)[rows["shard"]]
-        if groups:
-            groups = Groups(np.zeros(len(shard_names), np.int64), groups.names)
-            groups.place[new] = self.groups.place[: len(new)] if self.groups else 0
-        return replace(self, rows=rows, groups=groups, shards=len(shard_names), names=None, has_own_ids=True)
 
     def by_worker(
         self, job_keys: list[int], first_shard: int, metrics: list[str]
@@ -151,16 +143,16 @@ def build(table: Table, rules: Rules) -> FileReports:
     if table.has_scores:
         candidates, differing, is_pass_fail = fill_from_scores(check, rows, worker, rules)
     else:
-        candidates, differing = _fill_from_reports(check, rows, rules.value_range), shard[:0]
+        candidates, differing = _fill_from_reports(check, rows, rules), shard[:0]
         is_pass_fail = [False] * (len(table.metrics) or 1)
-    first_range, *other_ranges = [(0.0, 1.0) if is_so else None for is_so in is_pass_fail]
+    shown_ranges = [(0.0, 1.0) if is_so else None for is_so in is_pass_fail]
     if complaint := check.complaint(wanted):
         if not rules.skip_invalid:
             raise Invalid(f"{complaint}. Correct the file, or pass --skip-invalid to leave such rows out")
         table.notes.append(f"left out {complaint}")
     if not len(candidates):
         raise Invalid(f"no row has a valid estimate or score{f': {complaint}' if complaint else ''}")
-    chosen, rivals = _one_per_shard(check, rows, candidates[:: -1 if rules.repeats == "last" else 1])
+    chosen, rivals = _one_per_shard(check, rows, candidates, rules)
     rows = rows[chosen]
     groups = read_groups(check, shard, wanted, shards)
     sizes = rollouts_run(rows["values"][:, :, 2], rows["unscored"])
@@ -168,14 +160,19 @@ def build(table: Table, rules: Rules) -> FileReports:
     return FileReports(
         rows=rows,
         metrics=table.metrics,
-        value_ranges=[rules.value_range or first_range, *other_ranges],
+        value_ranges=[
+            given or own for given, own in zip(rules.ranges(table.metrics), shown_ranges, strict=True)
+        ],
         jobs=jobs,
         worker=worker[chosen],
         workers=workers,
         shards=shards,
         names=numbering.names,
         has_own_ids=numbering.has_own_ids,
-        scopes=numbering.scopes,
+        mentioned=len(np.unique(shard[wanted & (shard >= 0)])),
+        has_tasks="task" in table.columns,
+        has_loose_rollouts=table.has_scores and not table.origins and not table.is_log,
+        ids=cache(partial(ids_of, check, numbering, chosen)),
         groups=groups,
         own_scores=table.has_scores and not any(workers),
         equal_groups=table.equal_groups,
@@ -219,10 +216,10 @@ def _read_workers(check: Checker) -> tuple[Ints, list[str]]:
     return worker, workers
 
 
-def _fill_from_reports(check: Checker, rows: Rows, value_range: tuple[float, float] | None) -> Ints:
+def _fill_from_reports(check: Checker, rows: Rows, rules: Rules) -> Ints:
     """Set each row's values. Return the rows that are reports."""
-    for metric in range(rows["values"].shape[1]):
-        rows["values"][:, metric] = _read_values(check, metric, None if metric else value_range)
+    for metric, value_range in enumerate(rules.ranges(check.table.metrics)):
+        rows["values"][:, metric] = _read_values(check, metric, value_range)
     check.refuse(rows["values"][:, :, 2].max(axis=1) == 0, lambda _: "no metric has an estimate")
     if "unscored" in check.table.columns:
         rows["unscored"] = check.whole("unscored", limits.MAX_UNSCORED, default=0)
@@ -275,12 +272,14 @@ def _as_precision(check: Checker, name: str, values: Floats, given: Mask) -> Flo
         return 1 / np.abs(values * values if name == "stderr" else values)
 
 
-def _one_per_shard(check: Checker, rows: Rows, candidates: Ints) -> tuple[Ints, Ints]:
+def _one_per_shard(check: Checker, rows: Rows, candidates: Ints, rules: Rules) -> tuple[Ints, Ints]:
     """The reports that count (the lowest attempt, then the earliest), and the repeats that differ."""
     by_attempt = candidates[np.argsort(rows["attempt"][candidates], kind="stable")]
-    order, starts = group(by_attempt, [rows["job"], rows["shard"]])
+    ranked = candidates[::-1] if rules.repeats == "last" else by_attempt
+    order, starts = group(ranked, [rows["job"], rows["shard"]])
     rival = np.repeat(order[starts], np.diff(starts, append=len(order)))
     differs = (rows["values"][order] != rows["values"][rival]).any(axis=(1, 2))
+    check_rivals(check, order, rival, differs, rules)
     note_repeats(check, "shard", len(order) - len(starts), order[differs], rival[differs])
     return order[starts], order[differs]
 

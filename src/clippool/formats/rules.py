@@ -23,7 +23,15 @@ class Rules:
     may_lack_first: bool = False  # it is part of a run, whose other parts have the first metric
     where: tuple[tuple[str, str], ...] = ()  # read only the rows in which each column has this value
     repeats: Literal["last", "rollouts", "apart"] | None = None  # what a task's further rows are
-    job_shards: int | None = None  # of the job that it is sent to, if that has no names for them
+    later_ranges: tuple[tuple[str, tuple[float, float] | None], ...] = ()  # of the other metrics, by name
+    one_model: bool = False  # logs are of one model, though their settings for it differ
+    # Of the job that the files are sent to:
+    job_shards: int | None = None
+    job_names: frozenset[str] = frozenset()
+    job_groups: frozenset[str] = frozenset()
+
+    def ranges(self, metrics: list[str]) -> list[tuple[float, float] | None]:
+        return [self.value_range, *map(dict(self.later_ranges).get, metrics[1:])]
 
 
 def choose(what: str, asked: str | None, found: Collection[str], notes: list[str]) -> str:
@@ -49,6 +57,8 @@ def choose_metrics(rules: Rules, found: list[str], notes: list[str]) -> list[str
         return found[: limits.MAX_METRICS]
     if rules.may_lack_first:
         return list(rules.metrics)
+    if rules.metrics_of_job and rules.metrics[0] not in found and set(rules.metrics) & set(found):
+        return [name for name in rules.metrics if name in found or name == rules.metrics[0]]  # another task's
     for name in rules.metrics[:1] if rules.metrics_of_job else rules.metrics:
         choose("metric", name, found, notes)
     return [name for name in rules.metrics if name in found]

@@ -1,4 +1,4 @@
-"""From per-rollout scores to one report for each attempt at a shard."""
+"""From per-rollout scores to reports. Rows are rivals only if the file shows that they are of one rollout."""
 
 import math
 from typing import Any
@@ -7,9 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.formats import unlike
-from clippool.formats.checker import Checker, Floats, Ints
+from clippool.formats.checker import Checker, Floats, Ints, Mask
 from clippool.formats.rules import Rules
 from clippool.formats.table import shown
+from clippool.model.errors import Invalid
 from clippool.model.report import summarize, why_invalid
 from clippool.model.rows import Rows, are_valid
 from clippool.model.scores import NO_SCORE
@@ -18,7 +19,7 @@ _MAX_NAMED_ROWS = 3
 
 
 def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> tuple[Ints, Ints, list[bool]]:
-    """Put the summary of each attempt's scores in the first of its rows.
+    """Put the summary of each report's scores in the first of its rows.
 
     Returns those rows, the rows that differ from another worker's of the same rollout, and for each metric
     whether its scores are all 0 or 1.
@@ -26,18 +27,19 @@ def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> 
     table = check.table
     placed = np.flatnonzero(check.valid)  # these have a shard, so one that has no valid score is unscored
     names = [table.column("score", metric) for metric in range(rows["values"].shape[1])]
-    ranges = [rules.value_range if name == "score" else None for name in names]
+    ranges = rules.ranges(table.metrics)
     scores = np.array([_read_scores(check, name, ends) for name, ends in zip(names, ranges, strict=True)])
     scores[:, ~check.valid] = math.nan
-    attempt = [rows["job"], rows["shard"], rows["attempt"]]
+    keys = [rows["job"], rows["shard"]]
     differing, has_rollouts = placed[:0], "rollout" in table.columns
+    runs = None if has_rollouts else _runs(check, placed, rows, worker)
     if rules.repeats == "last":
-        placed = _last_of_each(check, placed, attempt)
+        placed = _last_of_each(check, placed, keys, runs)
     elif has_rollouts and rules.repeats != "rollouts":
-        placed, differing = _one_per_rollout(check, placed, attempt, scores, worker)
-    if not has_rollouts and rules.repeats != "rollouts":
-        attempt.append(np.array(table.origins) if table.origins else worker)
-    order, starts = group(placed, attempt)
+        placed, differing = _one_per_rollout(check, placed, rows, scores, worker)
+    elif runs is not None and rules.repeats != "rollouts":
+        keys.append(runs)  # `check_rivals` refuses those of one shard that differ
+    order, starts = group(placed, keys)
     if not (has_rollouts or table.origins or rules.repeats):
         unlike.check_further_rollouts(check, order, starts, scores)
     firsts, sizes = order[starts], np.diff(starts, append=len(order))
@@ -72,41 +74,82 @@ def _read_scores(check: Checker, name: str, value_range: tuple[float, float] | N
     return score
 
 
-def _rollout_ids(check: Checker) -> Ints:
-    """A row with a blank id is a rollout of its own."""
+def _runs(check: Checker, among: Ints, rows: Rows, worker: Ints) -> Ints | None:
+    """What may be a whole run of a shard: a list, an attempt, or one worker's part of a numbered batch.
+
+    None if no shard has two. A task's rollouts are often dealt to several workers, so those are one run.
+    """
+    table = check.table
+    if table.origins:
+        return np.array(table.origins)
+    if not {"attempt", "worker"} & table.columns.keys():
+        return None
+    runs: Ints = rows["attempt"].astype(np.int64)
+    if "shard" in table.columns:
+        runs = runs * (worker.max() + 1) + worker
+    keys = [rows["job"], rows["shard"]]
+    return runs if len(group(among, [*keys, runs])[1]) > len(group(among, keys)[1]) else None
+
+
+def _rollout_ids(check: Checker) -> list[Ints]:
+    """A shard may hold several tasks, which each count their own. A row with a blank id is one of a kind."""
     rollout, texts = check.labels("rollout")
     unnamed = np.array([not text for text in texts])[rollout]
-    return np.where(unnamed, -1 - np.arange(len(rollout)), rollout)
+    keys = [np.where(unnamed, -1 - np.arange(len(rollout)), rollout)]
+    for column in ("sample", "item", "id"):
+        if column in check.table.columns:
+            task, tasks = check.labels(column)
+            if column != "id" or len(tasks) < len(task):  # else it is the row's id
+                keys.append(task)
+    return keys
 
 
-def _last_of_each(check: Checker, among: Ints, attempt: list[NDArray[Any]]) -> Ints:
-    """The last row of each rollout, or with no such column, of each shard. A list of scores is one row."""
+def _last_of_each(check: Checker, among: Ints, keys: list[NDArray[Any]], runs: Ints | None) -> Ints:
+    """The last row of each rollout. With no such column, each shard's last run, or else its last row."""
     table = check.table
-    order, starts = group(
-        among[::-1], [*attempt, _rollout_ids(check)] if "rollout" in table.columns else attempt
-    )
-    last = np.sort(order[starts])
-    if table.origins:
-        origins = np.array(table.origins)
-        last = among[np.isin(origins[among], origins[last])]
+    order, starts = group(among[::-1], [*keys, *_rollout_ids(check)] if "rollout" in table.columns else keys)
+    latest = np.repeat(order[starts], np.diff(starts, append=len(order)))
+    last = np.sort(order[starts] if runs is None else order[runs[order] == runs[latest]])
     if replaced := len(among) - len(last):
         table.notes.append(f"left out {replaced:,} of the rows, which later rows replace")
     return last
 
 
 def _one_per_rollout(
-    check: Checker, among: Ints, attempt: list[NDArray[Any]], scores: Floats, worker: Ints
+    check: Checker, among: Ints, rows: Rows, scores: Floats, worker: Ints
 ) -> tuple[Ints, Ints]:
-    """The first of each rollout's rows with the most scores, and other workers' rows that differ from it."""
-    lacking = np.isnan(scores).sum(axis=0)
-    order, starts = group(among[np.argsort(lacking[among], kind="stable")], [*attempt, _rollout_ids(check)])
+    """Each rollout's row (the most scores, the lowest attempt, the earliest), and rivals that differ."""
+    lacking, attempt = np.isnan(scores).sum(axis=0), rows["attempt"]
+    ranked = among[np.lexsort([attempt[among], lacking[among]])]
+    order, starts = group(ranked, [rows["job"], rows["shard"], *_rollout_ids(check)])
     rival = np.repeat(order[starts], np.diff(starts, append=len(order)))
     differs = (np.abs(scores[:, order] - scores[:, rival]) > 0).any(axis=0)
-    if len(unclear := np.flatnonzero(differs & (worker[order] == worker[rival]))):
+    is_same_run = (worker[order] == worker[rival]) & (attempt[order] == attempt[rival])
+    if len(unclear := np.flatnonzero(differs & is_same_run)):
         raise unlike.rerun_or_not(check.table, int(order[unclear[0]]), int(rival[unclear[0]]))
     repeats = int(((order != rival) & (lacking[order] < len(scores))).sum())
     note_repeats(check, "rollout", repeats, order[differs], rival[differs])
     return np.sort(order[starts]), order[differs]
+
+
+def check_rivals(check: Checker, order: Ints, rival: Ints, differs: Mask, rules: Rules) -> None:
+    """Raise unless each report in `order` is surely a repeat of its `rival`, which counts in its place."""
+    table = check.table
+    if table.has_scores:
+        is_report = bool(table.origins) and "shard" in table.columns  # as `report_scores` takes them
+        if differs.any() and not is_report:
+            raise unlike.runs_or_rollouts(table, int(order[differs][0]), int(rival[differs][0]))
+        return
+    unlike_ones = differs & (rules.repeats == "rollouts")
+    for column in {"rollout", "item"} & table.columns.keys() if rules.repeats != "last" else ():
+        code = check.labels(column)[0]
+        unlike_ones |= code[order] != code[rival]
+    if unlike_ones.any():
+        row, first = int(order[unlike_ones][0]), int(rival[unlike_ones][0])
+        raise Invalid(
+            f"{table.place(row)} reports other rollouts of the shard of {table.place(first)}, and a shard "
+            "has one report. Give each rollout's score, or pass --repeats last if the later report is a rerun"
+        )
 
 
 def note_repeats(check: Checker, what: str, repeats: int, differing: Ints, rivals: Ints) -> None:

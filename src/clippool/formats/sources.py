@@ -2,9 +2,10 @@
 
 import sys
 from collections.abc import Callable, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager
 from fnmatch import fnmatch
-from functools import partial
+from functools import cache, partial
+from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
@@ -27,15 +28,20 @@ def find(paths: Sequence[str], notes: list[str]) -> list[Source]:
     sources: dict[Path | None, Source] = {}
     for text in paths:
         if text == "-":
-            sources[None] = Source("standard input", lambda: nullcontext(sys.stdin.buffer))
+            sources[None] = Source("standard input", partial(_replay, cache(sys.stdin.buffer.read)))
             continue
         for path in _in_folder(Path(text), notes) if Path(text).is_dir() else [Path(text)]:
-            sources.setdefault(path.resolve(), Source(str(path), partial(_open, path), path))
+            sources.setdefault(path.resolve(), Source(str(path), _opener(path), path))
     return list(sources.values())
 
 
-def _open(path: Path) -> BinaryIO:
-    return path.open("rb")
+def _replay(content: Callable[[], bytes]) -> BinaryIO:
+    return BytesIO(content())
+
+
+def _opener(path: Path) -> Callable[[], BinaryIO]:
+    """A source may be opened twice, and a pipe gives its bytes only once."""
+    return (lambda: path.open("rb")) if path.is_file() else partial(_replay, cache(path.read_bytes))
 
 
 def _in_folder(folder: Path, notes: list[str]) -> list[Path]:

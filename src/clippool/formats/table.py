@@ -1,9 +1,9 @@
 """The cells of a file under their standard column names. Every reader gives one of these."""
 
 import os
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import accumulate
 from typing import Any
 
@@ -23,6 +23,7 @@ class Table:
     origins: list[int] | None = None  # rows with one origin came from one list of scores
     metrics: list[str] = field(default_factory=list)  # the headline first; empty for one with no name
     starts: list[int] = field(default_factory=lambda: [0])  # the first row of each file
+    is_log: bool = False  # of a harness, which lists every rollout that it planned
     by_rollout: bool = False  # the harness weighs rollouts alike, not shards
     equal_groups: bool = False  # the harness weighs groups alike
     harness_mean: float | None = None
@@ -45,9 +46,22 @@ class Table:
         return {name[1:-1]: cells for name, cells in self.columns.items() if _is_raw(name, marks)}
 
 
-def raw_column(heading: str, is_read: bool) -> str:
+def take(table: Table, rows: list[int]) -> Table:
+    """These rows, which are in order."""
+    starts = dict.fromkeys(bisect_left(rows, start) for start in table.starts)
+    return replace(
+        table,
+        columns={name: [cells[row] for row in rows] for name, cells in table.columns.items()},
+        place=lambda row: table.place(rows[row]),
+        origins=table.origins and [table.origins[row] for row in rows],
+        starts=[start for start in starts if start < len(rows)] or [0],
+        notes=list(table.notes),
+    )
+
+
+def raw_column(heading: str, name: str | None) -> str:
     """The name under which a table also keeps a column as the file has it, to tell unlike rows apart."""
-    return f"({heading})" if is_read else f"[{heading}]"
+    return f"[{heading}]" if name in (None, "item", "id") else f"({heading})"  # those two give no figure
 
 
 def _is_raw(name: str, marks: str) -> bool:

@@ -6,7 +6,6 @@ Where the rows' pattern does not show which, the file is refused and `--repeats`
 
 import re
 from collections import Counter
-from dataclasses import replace
 from itertools import pairwise
 from typing import Any
 
@@ -14,7 +13,7 @@ import numpy as np
 
 from clippool.formats.checker import Checker, Floats, Ints, Mask
 from clippool.formats.headings import plain
-from clippool.formats.table import Table, listed, shown
+from clippool.formats.table import Table, listed, shown, take
 from clippool.model.errors import Invalid
 
 # Headings of columns that say what was evaluated.
@@ -54,12 +53,7 @@ def select(table: Table, conditions: tuple[tuple[str, str], ...]) -> Table:
                 f"left out {len(others):,} rows whose {shown(heading)} is {listed(dict.fromkeys(others))}"
             )
         rows = [row for row, text in zip(rows, texts, strict=True) if text == value]
-    return replace(
-        table,
-        columns={name: [cells[row] for row in rows] for name, cells in table.columns.items()},
-        place=lambda row: table.place(rows[row]),
-        origins=table.origins and [table.origins[row] for row in rows],
-    )
+    return take(table, rows)
 
 
 def check_one_subject(table: Table, wanted: Mask) -> None:
@@ -155,6 +149,13 @@ def _check_no_arms(table: Table, order: Ints, shard: Ints) -> None:
                 f"every task has rows for each {shown(heading)}: {listed(arms)}. "
                 f"{_how_to_part(heading, list(arms))}; --repeats rollouts pools them as one"
             )
+
+
+def runs_or_rollouts(table: Table, row: int, earlier: int) -> Invalid:
+    return Invalid(
+        f"{table.place(row)} is of the same shard as {table.place(earlier)}, but of another attempt, worker "
+        f"or list, with other scores. {_OPTIONS}"
+    )
 
 
 def rerun_or_not(table: Table, row: int, earlier: int) -> Invalid:

@@ -1,0 +1,184 @@
+"""Which of several Inspect AI logs are of one task, and which of those is the latest."""
+
+import re
+from collections import defaultdict
+from datetime import datetime
+from itertools import combinations, islice, pairwise
+from pathlib import PurePath
+from typing import Any
+
+from clippool.formats.inspect_metrics import Log
+from clippool.formats.inspect_scores import run_of, scores_of
+from clippool.formats.numbering import group_name, short_name
+from clippool.formats.rules import Rules
+from clippool.formats.settings import differing, telling
+from clippool.formats.table import shown
+from clippool.model.errors import Invalid
+
+_LIMITS = ("message_limit", "token_limit", "turn_limit", "time_limit", "working_limit", "cost_limit")
+_MAX_TRIED_NAMES = 4096
+_COMPARED_CHARS = 200  # summaries cut a long input
+_OPTIONS = "Pass --repeats last if the later is a rerun, or --repeats apart if they are two tasks"
+
+
+def model_of(log: Log) -> tuple[str, dict[str, Any]]:
+    own = log["eval"]
+    return str(own.get("model")), {"base_url": own.get("model_base_url"), **(own.get("model_args") or {})}
+
+
+def setup_of(log: Log) -> dict[str, str]:
+    """What tells apart two tasks of one name and arguments, as in Inspect's eval sets."""
+    own, plan = log["eval"], log.get("plan") or {}
+    steps = [step.get("solver") or "" for step in plan.get("steps") or []]
+    roles = own.get("model_roles") or {}
+    return telling(
+        {
+            **(own.get("model_generate_config") or {}),
+            **(plan.get("config") or {}),
+            **{name: (own.get("config") or {}).get(name) for name in _LIMITS},
+            **{
+                f"{role} model": one.get("model") if type(one) is dict else one for role, one in roles.items()
+            },
+            "solver": "+".join(steps),
+            "solver_args": [step["params"] for step in plan.get("steps") or [] if step.get("params")],
+            "dataset": (own.get("dataset") or {}).get("name"),
+            "version": own.get("task_version"),
+        }
+    )
+
+
+def _arguments(log: Log) -> dict[str, str]:
+    return {key: str(value) for key, value in (log["eval"].get("task_args") or {}).items()}
+
+
+def _facets(log: Log) -> dict[str, str]:
+    """All that a task's name may have after it, in that order."""
+    arguments = _arguments(log)
+    others = setup_of(log) | {"task_id": str(log["eval"].get("task_id"))}
+    return arguments | {key: value for key, value in others.items() if key not in arguments}
+
+
+def name_tasks(logs: dict[str, Log], rules: Rules) -> dict[str, str]:
+    """Each log's task: its name, with what tells it from others of that name, here or in the job."""
+    by_name: dict[str, dict[str, Log]] = defaultdict(dict)
+    for file, log in logs.items():
+        by_name[log["eval"].get("task", "")][file] = log
+    tasks = {}
+    for name, namesakes in by_name.items():
+        keys = _telling_keys(list(namesakes.values()), rules)
+        for file, log in namesakes.items():
+            words = {key: f"{key}={value}" for key, value in _facets(log).items()}
+            own = " ".join([name, *(word for key, word in words.items() if key in keys)])
+            tasks[file] = _name_in_job(name, words, keys, log, rules) or own
+    return tasks
+
+
+def _telling_keys(logs: list[Log], rules: Rules) -> set[str]:
+    keys = set(differing(list(map(_arguments, logs))))
+    setups = list(map(setup_of, logs))
+    for (one, own), (other, theirs) in combinations(zip(logs, setups, strict=True), 2):
+        same = {key for key in ("task_id", "run_id", "eval_set_id") if _share(one, other, key)}
+        if "task_id" in same or _arguments(one) != _arguments(other):
+            continue
+        if "run_id" in same or rules.repeats == "apart":
+            keys.update(differing([own, theirs]) or ["task_id"])
+        elif "eval_set_id" in same:
+            keys.update(differing([own, theirs]))
+    return keys
+
+
+def _share(one: Log, other: Log, key: str) -> bool:
+    """Two logs with no `task_id` are taken to have the same."""
+    value = one["eval"].get(key)
+    return (bool(value) or key == "task_id") and value == other["eval"].get(key)
+
+
+def _name_in_job(name: str, words: dict[str, str], keys: set[str], log: Log, rules: Rules) -> str | None:
+    """The job may have been made from more logs than these, and so have told this task from more."""
+    if not (rules.job_names or rules.job_groups):
+        return None
+    ids = list(map(str, (log["eval"].get("dataset") or {}).get("sample_ids") or []))[:1]
+    free = [key for key in words if key not in keys]
+    choices = (more for size in range(len(free) + 1) for more in combinations(free, size))
+    found = None
+    for more in islice(choices, _MAX_TRIED_NAMES):
+        task = " ".join([name, *(word for key, word in words.items() if key in keys or key in more)])
+        if group_name(task) in rules.job_groups or any(
+            short_name(f"{task}/{id}") in rules.job_names for id in ids
+        ):
+            found = task
+    return found
+
+
+def in_order(logs: dict[str, Log], notes: list[str]) -> dict[str, Log]:
+    """The earliest first, and of a run that was scored twice, only the later scoring."""
+    copies: dict[Any, list[str]] = defaultdict(list)
+    for file, log in logs.items():
+        copies[_time_of(log), log["eval"].get("task_id") or file, log.get("status")].append(file)
+    kept = {}
+    for files in sorted(copies.values(), key=lambda files: _time_of(logs[files[0]])):
+        scores = {file: _all_scores(logs[file]) for file in files} if len(files) > 1 else {}
+        files.sort(key=lambda file: (_scorings(file), len(scores.get(file, ()))))
+        for earlier, later in pairwise(files):
+            if _scorings(earlier) == _scorings(later) and not scores[earlier] <= scores[later]:
+                raise Invalid(f"{earlier} and {later} are two scorings of one run; give only one of them")
+            notes.append(f"left out {earlier}, because {files[-1]} has the same run, as last scored")
+        kept[files[-1]] = logs[files[-1]]
+    return kept
+
+
+def _scorings(file: str) -> list[int]:
+    """A copy keeps the run's times, so only its name shows that `inspect score` wrote it."""
+    return [int(count or 0) for count in re.findall(r"-scored(?:-(\d+))?", PurePath(file).stem)]
+
+
+def _all_scores(log: Log) -> set[tuple[Any, ...]]:
+    return {
+        (run_of(entry), metric, repr(value), bool(entry.get("invalidation")))
+        for entry in log.get("samples") or []
+        for metric, value in scores_of(entry.get("scores") or {}).items()
+    }
+
+
+def _time_of(log: Log) -> tuple[float, str]:
+    """`created` is only to the second."""
+    try:
+        created = datetime.fromisoformat(log["eval"].get("created", "")).timestamp()
+    except ValueError:
+        created = 0
+    return created, max((sample.get("started_at") or "" for sample in log.get("samples") or []), default="")
+
+
+def is_unlike(earlier: tuple[str, Log], later: tuple[str, Log], rules: Rules) -> bool:
+    """Whether the later log of a task ran something else under the same ids. Raises unless it is a rerun."""
+    (old_file, old), (new_file, new) = earlier, later
+    before, after = _inputs(old), _inputs(new)
+    if not (shared := [id for id in before if id in after]):
+        return False
+    changed = [id for id in shared if before[id] != after[id]]
+    keys = [] if _share(old, new, "task_id") else differing([setup_of(old), setup_of(new)])
+    if changed and rules.repeats != "last":
+        is_reshuffled = len(shared) == len(before) and set(before.values()) <= set(after.values())
+        if not is_reshuffled or rules.repeats or new.get("status") != "success":
+            raise Invalid(
+                f"sample {shown(changed[0])} has another input in {new_file} than in {old_file}, as after a "
+                f"shuffle of samples with no ids. {_OPTIONS}"
+            )
+    if not rules.repeats and (solvers := [key for key in keys if key in ("solver", "dataset")]):
+        raise Invalid(f"{old_file} and {new_file} have one task's name, but another {solvers[0]}. {_OPTIONS}")
+    return bool(changed)
+
+
+def _inputs(log: Log) -> dict[str, str]:
+    return {
+        str(entry["id"]): _text(entry.get("input"))[:_COMPARED_CHARS] for entry in log.get("samples") or []
+    }
+
+
+def _text(value: Any) -> str:
+    """Of a string, a message, or a list of messages or of their parts."""
+    if type(value) is list:
+        return "".join(map(_text, value))
+    if type(value) is dict:
+        return _text(value.get("content") or value.get("text"))
+    return value.strip() if type(value) is str else ""

@@ -1,0 +1,166 @@
+"""Files that are reported in parts give what `pool` gives for the whole, or fail before sending anything."""
+
+import hashlib
+import json
+import random
+
+import msgspec
+import pytest
+
+from clippool import formats
+from clippool.model.errors import Invalid
+from clippool.model.spec import Spec
+from tests.commands import as_csv, as_json, run
+
+STAMP = "2026-01-01T00-00-00.000000"
+
+
+def write_lm_eval(folder, tasks, stamp=STAMP, results="results", salt="", **more):
+    """Returns each task's samples file."""
+    folder.mkdir(exist_ok=True)
+    for task, scores in tasks.items():
+        records = (
+            {"doc_id": id, "resps": [], "filter": "none", "metrics": ["acc"], "acc": score}
+            | {"doc_hash": hashlib.sha256(f"{task} {id} {salt}".encode()).hexdigest()}
+            for id, score in enumerate(scores)
+        )
+        (folder / f"samples_{task}_{stamp}.jsonl").write_text("\n".join(map(json.dumps, records)))
+    totals = {task: {"acc,none": sum(own) / len(own), "sample_len": len(own)} for task, own in tasks.items()}
+    (folder / f"{results}_{stamp}.json").write_text(json.dumps({"results": totals, "model_name": "m"} | more))
+    return [folder / f"samples_{task}_{stamp}.jsonl" for task in tasks]
+
+
+def by_shard(reports):
+    return {int(row["shard"]): (row["values"].tolist(), int(row["unscored"])) for row in reports.rows}
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_a_random_split_gives_the_reports_of_the_whole_or_is_refused(tmp_path, seed):
+    from clippool.formats import fitting
+
+    draw = random.Random(seed)
+    column, label = draw.choice([("task_id", "t{}"), ("task_id", "{}"), ("shard", "{}"), ("shard", "t{}")])
+    is_uneven, models = draw.random() < 0.5, draw.choice(["A", "AB"])
+    rows = [
+        (model, suite, label.format(task), epoch, draw.choice([0, 0.5, 1]))
+        for model in models
+        for suite in ["math", "swe", "web"][: draw.randint(1, 3)]
+        for task in range(draw.randint(2, 12))
+        for epoch in range(draw.randint(1, 3) if is_uneven else 2)
+    ]
+    rules = formats.Rules(job="j", group_by="model" if len(models) > 1 else None)
+
+    def read(own, rules):
+        (path := tmp_path / "part.csv").write_text(as_csv(f"model,suite,{column},epoch,score", own))
+        return formats.read(formats.find([str(path)], []), rules)
+
+    whole = read(rows, rules)
+    spec = msgspec.convert(whole.spec_fields() | fitting.fields_for_parts(whole) | {"deadline_s": 1}, Spec)
+    depth, parts, place = draw.choice([2, 3, 4]), [[], [], []], {}  # by suite, by task or by rollout
+    for row in rows:
+        parts[place.setdefault(row[:depth], draw.randrange(3))].append(row)
+    for part in filter(None, parts):
+        tasks = {row[:3] for row in part}
+        is_cut = len(part) < sum(row[:3] in tasks for row in rows)
+        try:
+            sent = by_shard(fitting.fit(read(part, fitting.rules_for(spec, rules, True)), spec, None, False))
+        except Invalid as error:
+            assert "--whole-shards" in str(error) if is_cut else "fits both" in str(error)
+        else:
+            assert len(sent) == len(tasks) and sent.items() <= by_shard(whole).items()
+
+
+@pytest.fixture
+def submit(cluster, client, name, tmp_path):
+    def submit(*arguments):
+        (spec := tmp_path / "spec").write_text(run("pool", "--print-spec", *arguments)[1])
+        code, _, error = run("submit", name, "--spec", spec, "--deadline-s", 600, env=cluster.env())
+        assert not code, error
+        return client.job(name)
+
+    return submit
+
+
+@pytest.fixture
+def report(cluster, name):
+    return lambda *arguments, stdin="": run(
+        "report", "--job", name, *arguments, stdin=stdin, env=cluster.env()
+    )
+
+
+def test_each_lm_eval_task_lands_in_its_own_shards(submit, report, tmp_path):
+    parts = write_lm_eval(tmp_path / "m", {"easy": [1] * 12, "hard": [0] * 8})
+    job = submit(tmp_path / "m")
+    [other] = write_lm_eval(tmp_path / "other", {"other": [1] * 4})
+    assert "no shard named" in report(other)[2]
+    assert [report(part)[0] for part in parts] == [0, 0]
+    assert not job.status().progress or not job.status().progress.missing
+    assert {name: one.estimate for name, one in job.result(timeout=60).by_group.items()} == {
+        "easy": 1,
+        "hard": 0,
+    }
+
+
+def test_one_file_an_epoch_is_refused_until_all_are_given(submit, report, tmp_path):
+    parts = [tmp_path / "a.csv", tmp_path / "b.csv"]
+    for epoch, path in enumerate(parts, 1):
+        path.write_text(
+            as_csv("task_id,epoch,score", [(f"t{at}", epoch, int(at < 4 * epoch)) for at in range(10)])
+        )
+    job = submit(*parts)
+    code, _, error = report(parts[0])
+    assert code and "1 of the 2 rollouts" in error and not job.status().progress.counted
+    assert report(*parts)[0] == 0
+    assert job.result(timeout=60).estimate == pytest.approx(0.6)
+
+
+def test_rollouts_that_a_jobs_own_spec_plans_are_not_lost_in_silence(client, name, report):
+    job = client.submit(name, shards=50, rollouts_per_shard=2, deadline_s=600, close="hold")
+    rows = [(shard, epoch, epoch) for epoch in range(2) for shard in range(50)]
+    assert "--whole-shards" in report(stdin=as_csv("shard,epoch,score", rows[:50]))[2]
+    assert "sent as unscored" in report(stdin=as_csv("shard,epoch,score", rows[:-1]))[2]
+    assert job.status().progress.short == {49}
+    assert report("--whole-shards", stdin=as_csv("shard,epoch,score", rows[:50]))[0] == 0
+
+
+@pytest.mark.parametrize("metric", ["rating", "cost"])
+def test_a_score_outside_the_jobs_range_is_an_invalid_row(client, name, report, metric):
+    metrics = {"rating": {"value_range": [1, 10]}, "cost": {"value_range": [1, 10]}}
+    job = client.submit(name, shards=1, deadline_s=600, metrics=metrics)
+    text = as_csv("shard,rating,cost", [(0, 8, 8)] * 3 + [(0, -1, 8) if metric == "rating" else (0, 8, -1)])
+    code, _, error = report(stdin=text)
+    assert code and "line 5" in error and not job.status().progress.counted
+
+
+def test_a_printed_spec_ends_with_as_many_unscored_rollouts_as_its_files_have(submit, report, tmp_path):
+    rows = [(f"t{at // 5}", at % 5, None if at % 10 == 7 else at % 3) for at in range(50)]
+    (path := tmp_path / "scores.csv").write_text(as_csv("task_id,epoch,score", rows))
+    job = submit(path)
+    assert job.status().spec.min_coverage < 0.9 and report(path)[0] == 0
+    assert job.result(timeout=60).estimate == pytest.approx(as_json("pool", path)[0]["estimate"])
+
+
+def test_rows_with_a_job_column_go_by_each_jobs_own_names(cluster, client, name):
+    long = "deep/" * 30
+    names = {f"{name}-1": ["b", long], f"{name}-2": [long, "b"]}
+    jobs = [client.submit(id, shards=2, deadline_s=600, shard_names=own) for id, own in names.items()]
+    text = as_csv("job,task_id,score", [(id, task, int(task == "b")) for id in names for task in (long, "b")])
+    assert run("report", stdin=text, env=cluster.env())[:2] == (0, "saved 4 reports\n")
+    for job in jobs:
+        job.wait(60)
+    assert [[one.estimate for one in job.reports()] for job in jobs] == [[1, 0], [0, 1]]
+
+
+def test_a_metric_is_sent_as_the_one_that_the_job_spells_otherwise(client, name, report):
+    job = client.submit(name, shards=2, deadline_s=600, metrics={"pass": {}, "cost": {}})
+    assert report("--metric", "Cost", stdin="Shard,Pass,Cost\n0,1,0.05\n")[0] == 0
+    job.cancel()
+    assert list(job.reports()[0].metrics) == ["cost"]
+
+
+@pytest.mark.parametrize("fields", [{"metrics": {"pass": {}}}, {}])
+def test_a_token_that_cannot_read_the_job_sends_one_metric(cluster, client, name, fields):
+    job = client.submit(name, shards=1, deadline_s=600, **fields)
+    env = cluster.env() | {"CLIPPOOL_TOKEN": cluster.tokens["report"]}
+    assert run("report", "--job", name, "--metric", "pass", stdin="shard,pass\n0,1\n", env=env)[0] == 0
+    assert job.result(timeout=60).estimate == 1

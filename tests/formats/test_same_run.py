@@ -1,0 +1,218 @@
+"""A resumed Inspect run is the same run, and logs are merged only where they are of one task and model."""
+
+import shutil
+from pathlib import Path
+
+import inspect_ai
+import pytest
+from inspect_ai import Epochs, Task
+from inspect_ai.dataset import Sample
+from inspect_ai.log import ProvenanceData, invalidate_samples, write_eval_log
+from inspect_ai.model import ModelOutput
+from inspect_ai.scorer import Score, accuracy, aggregate, includes, match, mean, metric, scorer
+from inspect_ai.solver import solver
+
+import clippool.inspect
+from clippool import formats
+from clippool.model.shard import Shard
+from tests.commands import run
+from tests.formats.inspect_tasks import MODEL
+from tests.formats.test_inspect_runs import SHARD
+from tests.formats.test_parts import write_lm_eval
+
+calls, failing = [], set()
+
+
+@pytest.fixture(autouse=True)
+def options(options):
+    calls.clear()
+    failing.clear()
+    return options | {"max_samples": 1}
+
+
+async def answer(state, word):
+    calls.append(state.input)
+    if len(calls) in failing:
+        raise RuntimeError("the provider is down")
+    state.output = ModelOutput.from_content(MODEL, word)
+    return state
+
+
+@solver
+def says_yes():
+    async def solve(state, generate):
+        return await answer(state, "yes")
+
+    return solve
+
+
+@solver
+def says_no():
+    async def solve(state, generate):
+        return await answer(state, "no")
+
+    return solve
+
+
+def task(order=range(8), solver=says_yes, scorer=match, **fields):
+    """Three quarters of the questions have the answer "yes"."""
+    samples = [Sample(f"q{at}", target="no" if at % 4 == 3 else "yes") for at in order]
+    return Task(samples, solver=solver(), scorer=scorer(), **fields)
+
+
+def read(*paths, **rules):
+    return formats.read(formats.find(list(map(str, paths)), []), formats.Rules(**rules))
+
+
+def estimate(reports):
+    return reports.rows["values"][:, 0, 0].mean()
+
+
+def test_a_resumed_shuffle_asks_each_question(options, client, name):
+    failing.add(11)
+    for _ in range(2):
+        job = clippool.inspect.run(task(range(20)), name, client=client, sample_shuffle=True, **options)
+    assert (len(set(calls)), job.result(timeout=60).estimate) == (20, 0.75)
+
+
+@pytest.mark.parametrize(
+    ("order", "more"),
+    [
+        (range(7, -1, -1), {}),
+        (range(8), {"model_args": {"model_path": "9000"}}),
+        (range(8), {"temperature": 0.5}),
+    ],
+)
+def test_another_run_does_not_join_the_job(options, client, name, order, more):
+    failing.add(3)
+    clippool.inspect.run(task(), name, client=client, **options)
+    before = len(calls)
+    with pytest.raises(clippool.Conflict, match="differs in params"):
+        clippool.inspect.run(task(order), name, client=client, **options | more)
+    assert len(calls) == before
+    job = clippool.inspect.run(task(), name, client=client, max_connections=3, **options)
+    assert job.result(timeout=60).estimate == 0.75
+
+
+@pytest.mark.parametrize(
+    "fields", [{"epochs": 2}, {"epochs": 2, "fail_on_error": False}, {"epochs": Epochs(2, "max")}]
+)
+def test_a_second_run_finishes_a_task_with_epochs(options, client, name, fields):
+    failing.add(12)
+    for _ in range(2):
+        job = clippool.inspect.run(task(**fields), name, client=client, **options)
+    assert len(calls) > 16
+    result = job.result(timeout=60)
+    assert (result.estimate, result.rollout_coverage) == (0.75, 1)
+
+
+def test_scores_of_samples_that_all_crashed_are_sent(options, client, name):
+    failing.update(range(9))
+    job = clippool.inspect.run(task(fail_on_error=False), name, client=client, score_on_error=True, **options)
+    assert not job.status().progress or not job.status().progress.missing
+    assert job.result(timeout=60).estimate == 0
+
+
+def test_a_worker_retries_a_failed_epoch_and_refuses_other_samples(options):
+    failing.add(2)
+    function = clippool.inspect.ShardFunction(lambda: task(epochs=2), log_dir=options["log_dir"])
+    shard = Shard(**SHARD | {"params": function.spec(MODEL)["params"]})
+    assert list(function(shard)) == [1, 1]
+    with pytest.raises(RuntimeError, match="other samples"):
+        clippool.inspect.ShardFunction(lambda: task(range(7, -1, -1), epochs=2))(shard)
+
+
+def test_logs_of_two_checkpoints_are_refused(options, tmp_path):
+    for day, step in enumerate(("1000", "9000"), 1):
+        inspect_ai.eval(task(name=f"t{day}"), model_args={"model_path": step, "device": day}, **options)
+        config = {"model_args": f"pretrained=m,device=cuda:{day},revision={step}"}
+        write_lm_eval(tmp_path / "m", {f"t{day}": [1]}, f"2026-01-0{day}T00-00-00", config=config)
+    for folder in (options["log_dir"], tmp_path / "m"):
+        with pytest.raises(clippool.Invalid, match="'1000', '9000'"):
+            read(folder)
+        assert len(read(folder, one_model=True).groups.names) == 2
+
+
+def test_the_arms_of_one_run_are_groups_that_may_be_reported_one_at_a_time(options, cluster, client, name):
+    logs = inspect_ai.eval([task(), task(solver=says_no, scorer=includes)], **options)
+    whole = read(options["log_dir"])
+    assert whole.shards == 16
+    job = client.submit(name, deadline_s=600, **whole.spec_fields())
+    for log in logs:
+        code, _, error = run("report", log.location, "--job", name, env=cluster.env())
+        assert not code, error
+    assert len(job.status().progress.counted) == 16
+
+
+@pytest.mark.parametrize("second", [{"solver": says_no}, {"order": [11, 15, 19, 23]}])
+def test_another_task_under_one_name_is_not_taken_for_a_rerun(options, second):
+    inspect_ai.eval(task(), **options)
+    inspect_ai.eval(task(**second), **options)
+    with pytest.raises(clippool.Invalid, match="--repeats apart"):
+        read(options["log_dir"])
+    assert len(read(options["log_dir"], repeats="apart").groups.names) == 2
+    assert read(options["log_dir"], repeats="last").shards == 8
+
+
+@scorer(metrics=[accuracy()])
+def always():
+    async def score(state, target):
+        return Score(value=1)
+
+    return score
+
+
+def test_a_log_that_was_scored_again_replaces_its_original(options):
+    [log] = inspect_ai.eval(task(), **options)
+    copy = log.location.replace(".eval", "-scored.eval")
+    write_eval_log(inspect_ai.score(log, always(), action="overwrite", display="none"), copy)
+    assert estimate(read(options["log_dir"])) == 1
+    shutil.move(copy, Path(copy).with_name("other.eval"))
+    with pytest.raises(clippool.Invalid, match="two scorings"):
+        read(options["log_dir"])
+
+
+def test_a_scorer_that_the_reductions_lack_still_leads(options):
+    [log] = inspect_ai.eval(task(scorer=lambda: [match(), always()], epochs=Epochs(2, "max")), **options)
+    log.reductions = log.reductions[1:]
+    write_eval_log(log, log.location)
+    assert estimate(read(log.location)) == 0.75
+
+
+def test_a_failed_log_with_a_reducer_reads_alone_and_beside_its_rerun(options):
+    failing.add(12)
+    inspect_ai.eval(task(epochs=Epochs(2, "max")), **options)
+    assert len(read(options["log_dir"]).rows) == 3
+    inspect_ai.eval(task(epochs=Epochs(2, "max")), **options)
+    assert estimate(read(options["log_dir"])) == 0.75
+
+
+def test_an_earlier_log_does_not_fill_in_for_an_invalidated_sample(options):
+    failing.add(5)
+    inspect_ai.eval(task(), **options)
+    [log] = inspect_ai.eval(task(), **options)
+    [failed] = (path for path in Path(options["log_dir"]).glob("*.eval") if str(path) != log.location)
+    log.eval.task_id = inspect_ai.log.read_eval_log(failed).eval.task_id  # as in a retry
+    write_eval_log(invalidate_samples(log, [log.samples[0].uuid], ProvenanceData(author="a")), log.location)
+    assert len(read(options["log_dir"]).rows) == 7
+
+
+@metric
+def highest():
+    return lambda scores: max(one.as_float() for one in scores)
+
+
+@scorer(metrics=[aggregate("b", mean())])
+def two_keys():
+    async def score(state, target):
+        return Score(value={"a": 0.9, "b": 0.25})
+
+    return score
+
+
+@pytest.mark.parametrize(
+    ("fields", "figure"), [({"scorer": always, "metrics": [highest()]}, "1"), ({"scorer": two_keys}, "0.25")]
+)
+def test_a_figure_that_is_no_mean_gets_a_note(options, fields, figure):
+    inspect_ai.eval(task(**fields), **options)
+    assert any("own figure" in note and f", {figure}," in note for note in read(options["log_dir"]).notes)
