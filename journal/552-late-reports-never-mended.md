@@ -11,6 +11,9 @@ the replica then voted "none".
 answer about late reports. A start after damage walks every chain. A chain that nobody can mend stays broken, also on a disk that is refilled, and a
 `from_job` gets 410. Chains that expiry has cut are not damage.
 
+A job whose newest record was lost on every replica at first passed for whole. So the growing segment's table is now also written beside it, unsynced,
+and a lost record keeps its row.
+
 **Cost:** with damage on one node and another down, a `from_job` gets 503.
 
 **Dropped:** counting the whole disk as lost. Old stores carry a mark of damage that nothing ever cleared, so two of them would have stopped an

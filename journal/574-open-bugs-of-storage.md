@@ -8,9 +8,8 @@ A and B hold the same bytes in both. If they go on in the first, they go on in t
 bad disk. The ledger's members are in the same position. Only a witness that A's disk cannot take back with it tells the two apart. A running supervisor is
 one, which is why a reducer's own restart does not wait.
 
-**Late reports that vanish from every replica at once.** A job's chain of records shows a hole, and a sealed segment's table names its jobs. But if
-the files are deleted, or the growing segment loses a job's newest records, nothing says whose they were. Each node logs the damage, and a `from_job` takes
-what is left. Refusing every earlier job's `from_job` was weighed and dropped. This takes three bad disks within the seconds that mending needs.
+**Late reports that vanish from every replica at once.** A segment's table, or its spare rows, name the jobs whose records are lost. But if
+those files go too, nothing says whose they were, and a `from_job` takes what is left. Refusing every earlier job's `from_job` was weighed and dropped. This takes three bad disks within the seconds that mending needs.
 
 **A slot that changes hands twice before anyone has copied it.** If the other two replicas then restart, the partition asks for `accept-loss`, though
 nothing is lost. The map keeps only the last holder, and the first one's disk with an old copy could be a majority. A fix needs the map to keep earlier

@@ -146,9 +146,12 @@ async def with_a_chain(world):
 
 def spoil(world, node, what):
     folder = world.machines[node].disks[f"{node}/0"].archive.folders["late"]
+    folder.synced = dict(folder.files)  # damage comes long after the kernel has written everything
     name = max(name for name in folder.files if name.endswith(".data"))
     if what == "folder":
         folder.files.clear(), folder.synced.clear()
+    elif what == "file":
+        folder.remove(name)
     else:
         at = MARK_BYTES if what == "first record" else len(folder.files[name]) - 200
         folder.write(name, at, bytes(200), sync=True)
@@ -187,11 +190,12 @@ def test_a_damaged_replica_does_not_vouch_for_late_reports_until_it_has_asked_th
     run(scenario)
 
 
-def test_late_reports_that_no_replica_can_read_are_called_lost():
+@pytest.mark.parametrize("what", ["first record", "last record", "file"])
+def test_late_reports_that_no_replica_can_read_are_called_lost(what):
     async def scenario(world):
         await with_a_chain(world)
         for node in NODES:
-            spoil(world, node, "first record")
+            spoil(world, node, what)
             restart(world, node)
         await until(lambda: not world.waiting())
         for node in NODES:

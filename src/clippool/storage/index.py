@@ -31,6 +31,13 @@ def mixed(number: Any) -> Any:
     return number ^ number >> 31
 
 
+def row_hashes(rows: NDArray[np.void]) -> Keys:
+    """Of contiguous rows, each a whole number of 64-bit words."""
+    words = rows.view(np.uint64).reshape(len(rows), rows.itemsize // 8)
+    hashes: Keys = mixed(mixed(words ^ mixed(np.arange(words.shape[1], dtype=np.uint64))).sum(axis=1))
+    return hashes
+
+
 class Index:
     """It keeps a digest of each partition's keys, and of the values too if replicas share those."""
 

@@ -16,10 +16,9 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from clippool.model.rows import Rows
 from clippool.protocol.late import Grouped, LateOfJob, LateRows, grouped, ranked
 from clippool.protocol.values import Reports
-from clippool.storage.index import Index, Keys, mixed
+from clippool.storage.index import Index, row_hashes
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore
 
@@ -48,12 +47,6 @@ class Chain(NamedTuple):
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(ChainLink).decode
-
-
-def _hashes(rows: Rows) -> Keys:
-    words = rows.view(np.uint64).reshape(len(rows), rows.itemsize // 8)
-    hashes: Keys = mixed(mixed(words ^ mixed(np.arange(words.shape[1], dtype=np.uint64))).sum(axis=1))
-    return hashes
 
 
 class LateReports:
@@ -143,7 +136,7 @@ class LateReports:
         for group in grouped(batches):
             if len(group.rows):
                 digests = self.digests.get_many(group.keys) + np.add.reduceat(
-                    _hashes(group.rows), group.starts
+                    row_hashes(group.rows), group.starts
                 )
                 self._append(
                     map(
@@ -180,7 +173,7 @@ class LateReports:
         records, held = [], self.read_many([key for key, _, _ in offered])
         for (key, closed_ms, reports), found in zip(offered, held, strict=True):
             both = ranked([found.reports, reports] if found else [reports])
-            digest = int(_hashes(both.array).sum())
+            digest = int(row_hashes(both.array).sum())
             if digest != (self.digests.get(key) or 0) or (found and not found.is_whole):
                 link = ChainLink(0, both.rows, both.names, both.metrics, both.stamps)
                 records.append(Record(key, closed_ms, digest, _encode(link)))

@@ -3,6 +3,7 @@
     manifest        which segments there must be, and which partitions were dropped
     NUMBER.data     records; only the last segment grows
     NUMBER.table    a full segment's keys and offsets, so that opening reads no records. Rebuilt if it is bad.
+    NUMBER.rows     the same for the growing segment, in a store whose keys need all their records
 
 The index is built from verified bytes only, and the manifest tells whether any are missing. So a key that is
 not in the index was never stored, unless `intact` is false. One thread writes, and any may read.
@@ -21,7 +22,7 @@ import numpy as np
 
 from clippool.model.rows import Rows
 from clippool.protocol.partitions import PARTITIONS
-from clippool.storage import segment
+from clippool.storage import segment, spare_rows
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import Index, Keys, partitions_of
 from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Slice
@@ -127,7 +128,7 @@ class SegmentStore:
             manifest = msgspec.msgpack.decode(stored, type=Manifest)
         else:  # a crash in the very first start leaves one segment with no records
             manifest = Manifest(intact="manifest" not in sizes and sum(sizes.values()) <= MARK_BYTES)
-            manifest.intact |= sizes.keys() == {file_name(0), "manifest.partial"}
+            manifest.intact |= sizes.keys() - {file_name(0, "rows")} == {file_name(0), "manifest.partial"}
         last = max(manifest.lengths, default=-1)
         for number in numbers:
             if number > last:
@@ -147,19 +148,24 @@ class SegmentStore:
             if table is None:
                 rows, end, whole = segment.scan(self.folder, name, size, length)
                 table = np.array(rows, TABLE)
+                if len(lost := self._lost_rows(number, table)):  # they stay, and fail when they are read
+                    table, whole = np.sort(np.append(table, lost), order="offset"), False
                 if not whole:
                     logger.error("%s/%s is damaged; the other replicas will refill it", self.folder, name)
                     self._is_damaged = True
                     self._deferred.append(partial(self._save, intact=False))
-                if size < MARK_BYTES:
+                if size < MARK_BYTES and not len(table):
                     del lengths[number]
                     continue
-                end = end if whole else size  # a bad page may refuse any change
-                # A killed run may have left records in the page cache alone, so this sync goes first.
-                self._deferred.appendleft(partial(self.folder.truncate, name, end))
+                end = end if whole else max(size, MARK_BYTES)  # a bad page may refuse any change
+                if size < MARK_BYTES:
+                    self._deferred.append(partial(self.folder.replace, name, segment.mark(end)))
+                else:  # a killed run may have left records in the page cache alone, so this sync goes first
+                    self._deferred.appendleft(partial(self.folder.truncate, name, end))
                 self._rows[number], self._end = bytearray(table.tobytes()), end
                 if number == self.active and whole:
                     self._deferred.append(partial(self.folder.write, name, 0, segment.mark(end), sync=False))
+                    self._deferred.append(partial(self._start_spare_rows, number, table))
                     can_grow = True
                 else:
                     lengths[number] = end
@@ -174,6 +180,17 @@ class SegmentStore:
             self._deferred.append(partial(self._start_segment, lengths, self.active + 1))
             self.active, self._end = self.active + 1, MARK_BYTES
             self._rows[self.active] = bytearray()
+
+    def _lost_rows(self, number: int, found: Rows) -> Rows:
+        if self._replaces:
+            return found[:0]
+        if (known := self._stored_table(number)) is None:
+            known = spare_rows.unpack(self.folder.read(file_name(number, "rows")))
+        return known.compress(~np.isin(known["offset"], found["offset"]))
+
+    def _start_spare_rows(self, number: int, table: Rows) -> None:
+        if not self._replaces:
+            self.folder.replace(file_name(number, "rows"), spare_rows.pack(table))
 
     def _table_if_mended(self, number: int, sizes: dict[str, int]) -> Rows | None:
         """The table of a segment that was cut short or deleted, if all that it lost was stored again."""
@@ -288,6 +305,10 @@ class SegmentStore:
             if error.errno == errno.EIO:  # a write to part of a page fails if that page cannot be read
                 self._note_rot(self.active)
             raise
+        if not self._replaces:
+            with suppress(OSError):
+                at = self.active_records * spare_rows.ROW_BYTES
+                self.folder.write(file_name(self.active, "rows"), at, spare_rows.pack(table), sync=False)
         self._end = end
         self._rows[self.active] += table.tobytes()
         self._widen(self.active, table)
@@ -309,9 +330,12 @@ class SegmentStore:
 
     def _start_segment(self, lengths: dict[int, int], number: int) -> None:
         self.folder.replace(file_name(number), segment.mark(MARK_BYTES))
+        self._start_spare_rows(number, np.zeros(0, TABLE))
         self._save(lengths=lengths | {number: 0})
         self._rows[number] = bytearray()
         self.active, self._end = number, MARK_BYTES
+        with suppress(OSError):
+            self.folder.remove(file_name(number - 1, "rows"))
 
     def remove(self, number: int) -> Rows:
         """Delete a segment. Returns the rows that the index loses with it."""
@@ -332,7 +356,7 @@ class SegmentStore:
         self.folder.truncate(file_name(number), MARK_BYTES)
 
     def _unlink(self, number: int) -> None:
-        for kind in ("terms", "table", "data"):
+        for kind in ("terms", "table", "rows", "data"):
             self.folder.remove(file_name(number, kind))
 
     def drop(self, partitions: Sequence[int]) -> None:
