@@ -122,7 +122,8 @@ class PlainHttp:
                 self._put_back(http)
         if not hold_s and call.target != HEALTH:
             self._usual_s += (time.monotonic() - began - self._usual_s) / 4
-        if status in GATEWAY_STATUSES:
+        is_proxys = not fields.get(b"content-type", b"").startswith(b"application/problem+json")
+        if status in GATEWAY_STATUSES or (status == 404 and is_proxys):  # it had a route to a node before
             raise Unavailable(f"the proxy at {self._address.url} reaches no node (HTTP {status})")
         retry_after = fields.get(b"retry-after", b"")
         return Answer(call.id, status, body, float(retry_after) if retry_after.isdigit() else None)

@@ -137,7 +137,8 @@ class Verdicts:
         while with_task := {
             key: job
             for key, job in with_task.items()
-            if jobs.get(key) is job and (job.step == sealed_at.get(key) or voiding_note(job, self._rulings))
+            if jobs.get(key) is job
+            and (job.step == sealed_at.get(key) or job.notes.redos or voiding_note(job, self._rulings))
         }:
             if self._now() > give_up_at:
                 raise Unavailable("some open jobs are yet to be redone")

@@ -21,6 +21,17 @@ OWN_REDO = "scheduler "  # begins the request of a redo that no team asked for
 _FOR_VERDICT, _FOR_TEAM = f"{OWN_REDO}verdict ", f"{OWN_REDO}kept out "
 
 
+class _Names:
+    def __init__(self, names: Iterable[str]) -> None:
+        self._names = sorted(set(names))
+        self._keys = np.array([key_of(name) for name in self._names], np.uint64)
+
+    def with_reports_in(self, job: JobReplica) -> list[str]:
+        if not self._names:
+            return []
+        return [self._names[at] for at in np.isin(self._keys, job.table.column("worker")).nonzero()[0]]
+
+
 class Rulings:
     """The latest ruling on each worker. They merge in any order."""
 
@@ -28,6 +39,7 @@ class Rulings:
         self.latest: dict[Subject, Ruling] = {}
         self.verdicts: list[Verdict] = []  # those in force
         self.digest = b""
+        self._barred: dict[str | None, _Names] = {}  # by owner
 
     def merge(self, rulings: Iterable[Ruling]) -> None:
         has_changed = False
@@ -37,11 +49,17 @@ class Rulings:
         if has_changed:
             ordered = sorted(self.latest.values(), key=lambda one: (one.worker, one.team or ""))
             self.verdicts = [one.verdict for one in ordered if one.verdict and self._is_in_force(one)]
+            self._barred.clear()
             self.digest = hashlib.blake2b(msgspec.msgpack.encode(ordered), digest_size=8).digest()
 
     def _is_in_force(self, ruling: Ruling) -> bool:
         """An operator rules on a name, whatever its team."""
         return ruling.order[0] >= self.turn_of(ruling.worker)
+
+    def barred_from(self, owner: str | None) -> _Names:
+        if owner not in self._barred:
+            self._barred[owner] = _Names(one.worker for one in self.verdicts if may_report(one.team, owner))
+        return self._barred[owner]
 
     def turn_of(self, worker: str) -> int:
         """The first number in the order of an operator's last ruling."""
@@ -81,19 +99,13 @@ def redone_for_verdicts(redos: Sequence[RedoDecision]) -> set[str]:
 
 def voiding_note(job: JobReplica, rulings: Rulings) -> Note | None:
     """What this replica's table needs before it may be pooled, if anything."""
-    if not (job.entry and job.spec.task):
+    if not (job.entry and job.spec.task and job.table.count and (rulings.verdicts or job.redos)):
         return None
-    barred = [one.worker for one in rulings.verdicts if may_report(one.team, job.entry.owner)]
-    for names, is_verdict in (barred, True), (kept_out(job.redos), False):
-        if names and (found := _with_reports(job, names)):
+    for names, is_verdict in (
+        (rulings.barred_from(job.entry.owner), True),
+        (_Names(kept_out(job.redos)), False),
+    ):
+        if found := names.with_reports_in(job):
             request = RedoRequest(redo_request(job.table.generation, is_verdict=is_verdict), [], found)
             return Note(redos=[request], convicted_workers=found if is_verdict else [])
     return None
-
-
-def _with_reports(job: JobReplica, names: list[str]) -> list[str]:
-    if not job.table.count:
-        return []
-    keys = np.array([key_of(name) for name in names], np.uint64)
-    is_found = np.isin(keys, job.table.column("worker"))
-    return sorted({name for name, has in zip(names, is_found.tolist(), strict=True) if has})

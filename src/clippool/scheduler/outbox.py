@@ -73,7 +73,7 @@ class JobOutbox:
         self._repeat: Step | None = None
         self._is_busy = self._has_just_noted = False
         self._retry_s = FIRST_RETRY_S
-        self._code_of: dict[str, dict[str, None]] = {}
+        self._coded: set[tuple[str, str]] = set()
         self._usage, self._noted_rollouts, self._noted_at = usage, 0, -math.inf
 
     @property
@@ -90,19 +90,10 @@ class JobOutbox:
             self._failure_bytes += added_bytes
 
     def note_code(self, code: str, worker: str) -> None:
-        """Record which version of the task's code a worker ran.
-
-        While all agree, only the first worker is noted. That is enough for a later scheduler's note to
-        show a difference.
-        """
-        workers = self._code_of.get(code)
-        if workers is None:
-            self._code_of[code] = {worker: None}
-            self.note.task_code.update({each: list(names) for each, names in self._code_of.items()})
-        elif worker not in workers:
-            workers[worker] = None
-            if len(self._code_of) > 1:
-                self.note.task_code.setdefault(code, []).append(worker)
+        """Record which version of the task's code a worker ran. A later scheduler may see another."""
+        if (code, worker) not in self._coded:
+            self._coded.add((code, worker))
+            self.note.task_code.setdefault(code, []).append(worker)
 
     def forget(self, worker: str) -> list[int]:
         """Drop a worker's unsaved reports, and return their shards."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import resource
 import signal
 import socket
 from collections.abc import Callable, Sequence
@@ -16,6 +17,8 @@ from clippool.worker.agent import Worker
 from clippool.worker.names import claim_name
 from clippool.worker.parity_peers import ParityPeers, address_towards
 from clippool.worker.slots import ProcessSlot
+
+FILES_PER_SLOT, OTHER_FILES = 8, 256
 
 log = logging.getLogger(__name__)
 
@@ -40,6 +43,7 @@ async def serve(
             msgspec.convert(options, WorkerInfo)
         except msgspec.ValidationError as error:
             raise Invalid(str(error).replace("at `$.", "in `--").replace("_", "-")) from None
+    _allow_files(slots)
     peers = await ParityPeers.listen(_own_address(), parity_port)
     async with AsyncClient() as client:
         worker = Worker(client, name, tasks, zone, [ProcessSlot(tasks) for _ in range(slots)], peers, version)
@@ -62,6 +66,12 @@ async def serve(
         if running.cancelled():
             raise Unavailable("stopped before everything was handed in; other workers will run those shards")
         running.result()
+
+
+def _allow_files(slots: int) -> None:
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if 0 <= soft < (needed := FILES_PER_SLOT * slots + OTHER_FILES):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (needed if hard < 0 else min(needed, hard), hard))
 
 
 def _own_address() -> str:
