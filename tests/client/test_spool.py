@@ -178,3 +178,22 @@ def test_resend_brings_back_nothing_that_the_new_job_left_out(cluster, client, n
     done = subprocess.run(command, env=os.environ | cluster.env(), capture_output=True, text=True)
     assert list(new.status().progress.counted) == [2]
     assert done.returncode == 1 and "leaves them out" in done.stderr and list(tmp_path.iterdir())
+
+
+def test_an_async_resend_brings_back_no_worker_that_was_left_out(cluster, client, name, tmp_path):
+    old = client.submit(name, shards=9, deadline_s=600)
+    with client.reporter("broken", spool=tmp_path) as reporter:
+        reporter.report(name, 0, 0.5, 10, 20)
+        reporter.flush()
+        old.cancel()
+        reporter.report(name, 1, 0.5, 10, 20)
+    new = client.submit(f"{name}-2", from_job=name, without_workers=["broken"])
+
+    async def send(**where):
+        with suppress(Undelivered):
+            async with AsyncClient(cluster.urls, cluster.token) as other:
+                assert other.reporter(spool=tmp_path).resend(**where) == 1
+
+    asyncio.run(send(to=new.id))
+    asyncio.run(send())
+    assert not list(new.status().progress.counted)

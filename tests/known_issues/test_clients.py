@@ -14,24 +14,6 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known("a reporter that has not read the new job's spec does not know whom it left out")
-def test_resend_with_no_spec_brings_back_no_worker_that_was_left_out(cluster, client, name, tmp_path):
-    old = client.submit(name, shards=9, deadline_s=600)
-    with client.reporter("broken", spool=tmp_path) as reporter:
-        reporter.report(name, 0, 0.5, 10, 20)
-        reporter.flush()
-        old.cancel()
-        reporter.report(name, 1, 0.5, 10, 20)
-    new = client.submit(f"{name}-2", from_job=name, without_workers=["broken"])
-
-    async def resend():
-        async with AsyncClient(cluster.urls, cluster.token) as other:
-            other.reporter(spool=tmp_path).resend(name, to=new.id)
-
-    asyncio.run(resend())
-    assert not list(new.status().progress.counted)
-
-
 SPAWNING = """
 import multiprocessing, sys, clippool
 def work(client):

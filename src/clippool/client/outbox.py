@@ -149,9 +149,12 @@ class Outbox:
         position = self.position()
         spool.release(self._settled_before(), lambda: not self.pending)
         if spool.is_mostly_settled(self._bytes):
+            batches = self.unsettled(position)
+            if any(batch.source.are_moved for batch in batches):  # a segment cannot say so
+                return
             entries = (
                 (batch.source, job_id_of(key) or "", bytes(records))
-                for batch in self.unsettled(position)
+                for batch in batches
                 for key, records in by_job(batch.records, batch.source.metrics).items()
             )
             spool.copy_out(entries, position)
@@ -183,7 +186,9 @@ class Outbox:
         with self._arriving:
             added, added_bytes = self._totals()
             self._arrivals.append(_Arrival(source, records, added + count, added_bytes + len(records)))
-        is_spooled = self.spool is not None and self.spool.append(source, job, records)
+        is_spooled = (
+            self.spool is not None and not source.are_moved and self.spool.append(source, job, records)
+        )
         if self.closed:  # so its last flush may have missed them
             raise ClippoolError("the reporter was closed during this report, which may not be saved")
         return is_spooled

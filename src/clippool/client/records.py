@@ -19,6 +19,7 @@ class Source(NamedTuple):
     worker: str
     metrics: Metrics
     unscored_of: str = ""  # as in `wire.stream.Records`
+    are_moved: bool = False  # the same. In a spool, only the name of a file of refused reports has it
 
 
 def record_bytes(metrics: Metrics) -> int:

@@ -1,4 +1,4 @@
-"""A spool's files of refused reports, named JOB[+CODE]-KEY.refused.
+"""A spool's files of refused reports, named JOB[~moved][+CODE]-KEY.refused.
 
 Each is locked while it is written or taken.
 The code is in the name where it changes how a report is sent again.
@@ -14,11 +14,13 @@ from clippool.client.records import Source
 from clippool.client.segments import MAGIC, pack_entry, write_all
 
 _NAMED_CODES = ("unknown_job", "void")
+_MOVED = "~moved"
 
 
 def add(folder: Path, source: Source, key: int, code: str, records: bytes) -> bool:
     """Write and sync one job's reports. True if the file is new. Raises `OSError`."""
     job, tag, spare = job_id_of(key) or "", f"+{code}" if code in _NAMED_CODES else "", ""
+    tag = _MOVED + tag if source.are_moved else tag
     while True:
         # The key tells apart ids that differ only in case, which some file systems do not.
         path = folder / f"{job or 'job'}{spare}{tag}-{key:016x}.refused"
@@ -45,6 +47,11 @@ def files_in(folder: Path, job: str | None) -> list[Path]:
 
 def key_in(path: Path) -> str:
     return path.stem.rpartition("-")[2]
+
+
+def are_moved(path: Path) -> bool:
+    """Whether its reports were made for an earlier job."""
+    return _MOVED in path.name
 
 
 def code_in(path: Path) -> str:

@@ -19,10 +19,8 @@ from clippool.client.sender import Sender, log
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Invalid
 from clippool.model.job import Failure
-from clippool.model.ranges import shard_set
 from clippool.model.report import PACKED, packed, why_invalid
 from clippool.model.scores import NO_SCORE, Score, summarize_rollouts
-from clippool.model.spec import Spec
 
 if TYPE_CHECKING:
     from numpy.typing import ArrayLike
@@ -251,19 +249,12 @@ class Reporting:
             raise Invalid(f"records must be a whole number of {size}-byte reports, not {len(records)} bytes")
         self._queue("", records, Source(self.worker, names, plain(unscored_of)) if names else None)
 
-    def resend(
-        self,
-        job: str | None = None,
-        *,
-        to: str | None = None,
-        generation: int | None = None,
-        spec: Spec | None = None,
-    ) -> int:
+    def resend(self, job: str | None = None, *, to: str | None = None, generation: int | None = None) -> int:
         """Queue the refused reports that the spool kept, or only one job's, and return how many.
 
         With `to`, they go to that job in place of their own, as those of a closed or misspelt job must.
         `generation` replaces their own. Without it, void reports stay void: they go to no other job.
-        `spec` is that of `to`. What that leaves out of its `from_job` stays in the spool, as void.
+        Those that `to` was submitted without are refused as void.
         """
         outbox = self._sender.outbox
         if (spool := outbox.spool) is None:
@@ -279,20 +270,20 @@ class Reporting:
         try:
             for path in paths:
                 code, given = refused.code_in(path), generation
+                are_moved = refused.are_moved(path) and generation is None
                 if given is None and key and refused.key_in(path) != f"{key:016x}":
                     if code == "void":
                         spool.leave(f"{path} has reports that a redo made void, so it goes to no other job")
                         continue
                     # A misspelt id had the right job's generations. Those of a real job end with it.
                     given = None if code == "unknown_job" else 0
-                count += self._resend_file(
-                    path, to and plain(to), given, spec if generation is None else None
-                )
+                    are_moved |= code != "unknown_job"
+                count += self._resend_file(path, to and plain(to), given, are_moved)
         finally:
             self._wake()
         return count
 
-    def _resend_file(self, path: Path, to: str | None, generation: int | None, spec: Spec | None) -> int:
+    def _resend_file(self, path: Path, to: str | None, generation: int | None, are_moved: bool) -> int:
         outbox, count = self._sender.outbox, 0
         assert outbox.spool
         if outbox.closed:
@@ -300,21 +291,14 @@ class Reporting:
         if (taken := outbox.spool.take(path)) is None:
             return 0
         segment, entries = taken
-        shards = (
-            shard_set(spec.without_shards, spec.shards, "without_shards")
-            if spec and spec.without_shards
-            else ()
-        )
         try:
             is_copied = True
             for entry in entries:
                 name, records = to or entry.job, entry.records
-                if spec and spec.from_job:
-                    records = outbox.spool.without_left_out(entry, spec, shards)
                 key = job_key(name) if name else None  # which also lets an error name the job
                 if to or generation is not None:
                     records = readdressed(records, entry.metrics, key, generation)
-                is_copied &= outbox.arrive(name, records, entry.source)
+                is_copied &= outbox.arrive(name, records, entry.source._replace(are_moved=are_moved))
                 count += len(records) // record_bytes(entry.metrics)
         except BaseException:
             segment.unlock()

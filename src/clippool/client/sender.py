@@ -126,8 +126,8 @@ class Sender:
     def _send(self, batch: Batch) -> None:
         # A batch is never given up. The deadline only brings it back here, to be logged.
         deadline = time.monotonic() + LOG_GAP_S + len(batch.records) / SLOWEST_BYTES_PER_S
-        worker, metrics, unscored_of = batch.source
-        message = Records(0, worker, batch.records, metrics, unscored_of)
+        worker, metrics, unscored_of, are_moved = batch.source
+        message = Records(0, worker, batch.records, metrics, unscored_of, are_moved)
         request = self._requests[batch] = Request(message, deadline)
         request.on_overdue = self._overdue
         self._channel.send(request, partial(self._answered, batch))

@@ -12,7 +12,7 @@ import os
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from io import FileIO
@@ -21,13 +21,10 @@ from weakref import WeakValueDictionary
 
 from clippool.client import refused
 from clippool.client.locks import count_held, lock, unlock
-from clippool.client.names import job_key
-from clippool.client.records import Source, pick
+from clippool.client.records import Source
 from clippool.client.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
 from clippool.model.errors import Invalid
 from clippool.model.files import sync_folder
-from clippool.model.report import packed
-from clippool.model.spec import Spec
 
 MAX_SEGMENT_BYTES = 4 * 2**20
 MAX_SPARE_SEGMENTS = 4  # of settled reports, before the unsettled ones among them are copied out
@@ -248,22 +245,6 @@ class Spool:
                 "cannot keep refused reports in %s, so the spool is no longer trimmed: %s", self.folder, error
             )
             self._keeps_all = True
-
-    def without_left_out(self, entry: Entry, spec: Spec, shards: Container[int]) -> bytes:
-        """The records, less those that a job with `from_job` leaves out. Those are kept as void."""
-        old = job_key(spec.from_job or "")
-        is_out = entry.worker in (spec.without_workers or ())
-        rows = list(packed(len(entry.metrics) or 1).iter_unpack(entry.records))
-        out = {at for at, (key, shard, *_) in enumerate(rows) if key == old and (is_out or shard in shards)}
-        if out:
-            refused.add(
-                self.folder, entry.source, old, "void", pick(entry.records, entry.metrics, sorted(out))
-            )
-            self._sync_names()
-            self.leave(
-                f"{len(out):,} report(s) of {entry.worker} stay in {self.folder}: the new job leaves them out"
-            )
-        return pick(entry.records, entry.metrics, (at for at in range(len(rows)) if at not in out))
 
     def sync(self) -> None:
         """Raises `OSError` unless every report that was appended is on disk."""

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Coroutine
-from contextlib import suppress
 from typing import Any
 
 from clippool.client import process
@@ -12,9 +11,7 @@ from clippool.client.errors import Undelivered, raise_together
 from clippool.client.records import Source
 from clippool.client.reporter import Reporting
 from clippool.model.codec import to_json
-from clippool.model.errors import Forbidden, NotFound
 from clippool.model.result import Failure
-from clippool.model.spec import Spec
 
 
 class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ignore[override]
@@ -45,20 +42,6 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
     def _flush_late(self) -> None:
         if not background().is_current:
             self._wait(process.flush_for_exit(self._sender), None)
-
-    def resend(
-        self,
-        job: str | None = None,
-        *,
-        to: str | None = None,
-        generation: int | None = None,
-        spec: Spec | None = None,
-    ) -> int:
-        """As `AsyncReporter.resend`. Without `spec`, it reads that of `to`, if the token may."""
-        if to is not None and spec is None:
-            with suppress(Forbidden, NotFound):
-                spec = self._client._run(self._client._start().job(to).status()).spec
-        return super().resend(job, to=to, generation=generation, spec=spec)
 
     def flush(self, timeout: float | None = None) -> None:
         """As `AsyncReporter.flush`. It also waits for what forked children have reported with it."""

@@ -1,4 +1,4 @@
-"""Reports whose `unscored` is of a metric that the reporter chose, since it does not know the job's first."""
+"""Reports that need their job's spec, which reporters lack: to recount `unscored`, or to be moved."""
 
 import asyncio
 
@@ -8,16 +8,19 @@ from clippool.model import limits
 from clippool.model.errors import ClippoolError
 from clippool.model.report import Refusal, RefusalCode
 from clippool.model.rows import report_dtype
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, key_of
+from clippool.model.takeover import are_taken_over
 from clippool.protocol.judging import NO_SUCH_JOB
 from clippool.reducer.process import Reducer
 from clippool.wire.stream import Records, Saved
 
+LEFT_OUT = "the job was submitted without this worker or shard, so it leaves them out"
+
 
 async def save_recounted(reducer: Reducer, records: Records, team: int) -> Saved:
-    """Save the reports, each with the `unscored` of its job's first metric."""
+    """Save the reports, each with the `unscored` of its job's first metric, and none that it left out."""
     rows = np.frombuffer(records.rows, report_dtype(len(records.metrics) or 1)).copy()
-    keys = np.unique(rows["job"]).tolist() if records.unscored_of else []
+    keys = np.unique(rows["job"]).tolist() if records.unscored_of or records.are_moved else []
     specs = await asyncio.gather(*(_spec_or_refusal(reducer, key) for key in keys))
     n = dict(zip(records.metrics, rows["values"][:, :, 2].T, strict=False))
     refused, is_passed_on = list[Refusal](), np.ones(len(rows), bool)
@@ -28,7 +31,13 @@ async def save_recounted(reducer: Reducer, records: Records, team: int) -> Saved
         ):  # if they went on, the job might be found in time to save a wrong count
             refused += (Refusal(index, *spec) for index in own.tolist())
             is_passed_on[own] = False
-        elif (first := next(iter(spec.metrics or ()), None)) != records.unscored_of:
+            continue
+        if records.are_moved and spec.from_job:
+            worker = np.full(len(own), key_of(records.worker) if records.worker else 0, np.uint64)
+            out = own[~are_taken_over(spec, rows["shard"][own], worker)]
+            refused += (Refusal(index, "void", LEFT_OUT) for index in out.tolist())
+            is_passed_on[out] = False
+        if records.unscored_of and (first := next(iter(spec.metrics or ()), None)) != records.unscored_of:
             with np.errstate(all="ignore"):  # replicas refuse a bad n
                 lacking = (
                     rows["unscored"][own] + n[records.unscored_of][own] - (n[first][own] if first in n else 0)

@@ -154,7 +154,7 @@ class Stream(Framed):
             if isinstance(request, Records):
                 team = (caller := self._router.auth.require(self._credential, "report")).team_key
                 check_records(request)
-                if request.unscored_of:
+                if request.unscored_of or request.are_moved:
                     self._start_call(self._save_recounted, request, caller, len(frame))
                     return
                 done = partial(self._saved, request.id)

@@ -27,6 +27,9 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
 
     A reporter does not know which metric a job has first. With `unscored_of`, each row's `unscored` is of
     that metric, and the node recounts it for the job's first. Nodes before 0.5.1 ignore it.
+
+    `are_moved` says that the reports were made for an earlier job. The node then refuses as void those that
+    their new job was submitted without. Nodes before 0.6.0 ignore it.
     """
 
     id: int
@@ -34,6 +37,7 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
     rows: bytes
     metrics: tuple[str, ...] = ()
     unscored_of: str = ""
+    are_moved: bool = False
 
 
 NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP
