@@ -37,14 +37,14 @@ class Reducer:
 
     def submit(self, spec=SPEC, owner=None):
         """The job stays open."""
-        if self.admission.refusal(spec, owner, None):
+        if self.admission.refusal(StoredSpec.of(spec), owner, None):
             return False
         key = len(self.state.jobs) + 1
         self.state.decide(Decide(key, 0, Entry(str(key), StoredSpec.of(spec), 0, 0, owner, NO_REPORTS)), 0)
         return True
 
     def offer(self, spec):
-        if self.admission.refusal(spec, None, None):
+        if self.admission.refusal(StoredSpec.of(spec), None, None):
             return False
         ticks = round(self.random.choice(self.maps_s) / TICK_S)
         for part in range(1, 11):

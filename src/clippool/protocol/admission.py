@@ -5,12 +5,13 @@ counts it for that, so the luck of the hash evens out. For as long as they are o
 surge, and each reducer lets in only its own partitions' share of what their replicas find safe.
 """
 
-from collections.abc import Iterable, Sequence
+import math
+from collections.abc import Iterable, Mapping, Sequence
 from statistics import median
 from typing import NamedTuple
 
 from clippool.model.cluster import Tuning
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, StoredSpec
 from clippool.protocol.capacity import Capacity, Usage
 from clippool.protocol.messages import Busy, Pace
 from clippool.protocol.state import State
@@ -23,6 +24,7 @@ IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
 INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
 RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
 RETRY_AFTER_S = 2
+RECENT_S = 4.0  # for how long an owner's admissions count against it
 # Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
 # From then on the copies lower the measured speed, so nothing more is taken off.
 RETURN_SHARE = 0.05
@@ -43,12 +45,19 @@ def _agreed(paces: Sequence[Pace]) -> float:
     return max(min(rates), median(rates) / 2)
 
 
+def _leeway(by_owner: Mapping[str | None, float], owner: str | None) -> float:
+    """The less an owner has of what a limit counts, the further it may go past that limit."""
+    total = sum(by_owner.values())
+    return 1 - by_owner.get(owner, 0) / total if total else 0
+
+
 class Admission:
     def __init__(self, state: State, tuning: Tuning, cores: float) -> None:
         self._state, self._tuning, self.capacity = state, tuning, Capacity(cores)
         self._share = self._led_share = 1.0
         self._peak_tokens, self._own_tokens, self._own_rate, self._owed = self._depth, 0.0, 0.0, 0.0
         self._is_outrun = self._are_others_outrun = False
+        self._recent: dict[str | None, float] = {}  # the instalments that each owner has lately paid
         self.jobs_admitted = self.jobs_refused = 0
 
     @property
@@ -63,6 +72,8 @@ class Admission:
     def observe(self, usage: Usage, held: float, led: Iterable[Led]) -> None:
         """Refill the buckets. `held` is the share of the cluster's jobs that this reducer replicates."""
         self.capacity.observe(usage)
+        kept = math.exp(-usage.elapsed_s / RECENT_S)
+        self._recent = {owner: work * kept for owner, work in self._recent.items() if work > 1}
         self._share, self._led_share, self._own_rate = held or 1, 0, 0
         self._is_outrun, self._are_others_outrun = self._peak_tokens < 0, False
         for share, others, has_replica_down in led:
@@ -88,42 +99,51 @@ class Admission:
         self._peak_tokens = max(left, -DEPTH_S * self.capacity.speed)
 
     def refusal(
-        self, spec: Spec, owner: str | None, short_of: str | None, *, is_paced: bool = True
+        self, stored: StoredSpec, owner: str | None, short_of: str | None, *, is_paced: bool = True
     ) -> Busy | None:
         """Why the job is refused; or None, which admits it and charges for it."""
         detail = short_of and f"a quorum of the job's reducers is short of {short_of}"
-        # The less an owner has of the open work, the further it may go past each limit.
-        state = self._state
-        leeway = 1 - state.work_by_owner[owner] / state.open_work if state.open_work else 0
-        detail = detail or self._why_full(spec, leeway)
-        detail = detail or (self._why_too_fast(spec, leeway) if is_paced else None)
+        spec, detail = stored.spec, detail or self._why_full(cells_of(stored), owner)
+        detail = detail or (self._why_too_fast(spec, owner) if is_paced else None)
         if detail := detail or (
-            None if state.has_room_for(spec) else "a reducer has no memory to map for it"
+            None if self._state.has_room_for(spec) else "a reducer has no memory to map for it"
         ):
             self.jobs_refused += 1
             return Busy(detail, RETRY_AFTER_S)
         self.jobs_admitted += 1
         self._own_tokens -= self._instalment(spec)
+        self._recent[owner] = self._recent.get(owner, 0) + self._instalment(spec)
         if not self.is_surge:  # outside a surge, cap the debt that a later surge would have to repay
             self._own_tokens = max(self._own_tokens, -DEPTH_S * self._own_rate)
         self._owed += work_of(spec) - self._instalment(spec)
         self.count(spec)
         return None
 
-    def _why_full(self, spec: Spec, leeway: float) -> str | None:
-        state, tuning, cells, room = self._state, self._tuning, cells_of(spec), 1 + RESERVE * leeway
-        if len(state.jobs) >= room * tuning.max_open_jobs * self._share:
+    def keep_room(self, key: int, stored: StoredSpec) -> None:
+        """For a job that was just admitted, and for those that the other replicas may be admitting unseen."""
+        self._state.expected.add(key, cells_of(stored), round(self._jobs_per_own_job) - 1)
+
+    @property
+    def _jobs_per_own_job(self) -> float:
+        """How many jobs this reducer replicates for each that it is asked to admit."""
+        return self._share / (self._led_share or self._share)
+
+    def _why_full(self, cells: int, owner: str | None) -> str | None:
+        state, tuning = self._state, self._tuning
+        room = 1 + RESERVE * _leeway(state.jobs_by_owner, owner)
+        if len(state.jobs) + state.expected.unseen_jobs >= room * tuning.max_open_jobs * self._share:
             return f"the cluster has its limit of {tuning.max_open_jobs} open jobs"
-        memory, used = tuning.max_open_shards_per_reducer, state.open_cells
+        memory, used = tuning.max_open_shards_per_reducer, state.open_cells + state.expected.cells
+        room = 1 + RESERVE * _leeway(state.cells_by_owner, owner)
         if cells <= LARGE_CELLS:
-            used -= max(state.large_cells - int((1 - RESERVE) * memory), 0)
+            used -= max(state.large_cells + state.expected.large_cells - int((1 - RESERVE) * memory), 0)
         return "too many shards are open for the reducers' memory" if used + cells > room * memory else None
 
-    def _why_too_fast(self, spec: Spec, leeway: float) -> str | None:
+    def _why_too_fast(self, spec: Spec, owner: str | None) -> str | None:
         if self._owed > MAX_OWED_DEPTHS * self._depth and work_of(spec) > self._instalment(spec):
             return "large jobs are arriving faster than the reducers can finish them"
-        if not self.is_surge or self._own_tokens >= -leeway * self._depth:
+        if not self.is_surge or self._own_tokens >= -_leeway(self._recent, owner) * self._depth:
             return None
         # Only the replica that is asked sees a refusal, so count it for those that the others make as well.
-        self.count(spec, self._share / (self._led_share or self._share))
+        self.count(spec, self._jobs_per_own_job)
         return "jobs are arriving faster than the reducers can finish them"

@@ -69,16 +69,17 @@ class JobReplica:
         self.start_map(now)
 
     def redo(self, redo: RedoDecision, now: float) -> None:
-        self.redos.append(redo)
-        self._next_step()
-        if redo.request:
-            self.notes.redos.pop(redo.request, None)
-            self.table.redo(redo.shards, now)
-            self.notes.failures.drop(lambda shard: self._failures_from(shard) == self.table.generation)
+        before = self.table.generation
+        for one in redo, *redo.then:
+            self.redos.append(one)
+            self._next_step()
+            if one.request:
+                self.notes.redos.pop(one.request, None)
+                self.table.redo(one.shards, now)
+        if self.table.generation > before:
+            self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
             self.setbacks.clear()
             self.start_map(now)
-        for later in redo.then:
-            self.redo(later, now)
 
     def _next_step(self) -> None:
         self.step += 1

@@ -14,11 +14,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.codec import decode_extra
-from clippool.model.result import Redone
 from clippool.model.spec import Metric, Spec
 from clippool.protocol._place import take_late
 from clippool.protocol.messages import Append
+from clippool.protocol.painting import paint
 from clippool.protocol.partitions import PARTITION_SHIFT
 from clippool.protocol.values import Closed
 
@@ -35,10 +34,15 @@ class _Rules(msgspec.Struct):
     task: str | None = None
 
 
+class _Redone(msgspec.Struct):
+    generation: int
+    shards: list[tuple[int, int]]
+
+
 class _Fates(msgspec.Struct):
     missing: list[tuple[int, int]]
     skipped: list[tuple[int, int]] = []
-    redone: list[Redone] = []
+    redone: list[_Redone] = []
 
 
 class _Body(msgspec.Struct):
@@ -48,7 +52,7 @@ class _Body(msgspec.Struct):
     owner: str | None = None
 
 
-_decode = msgspec.json.Decoder(_Body, dec_hook=decode_extra).decode
+_decode = msgspec.json.Decoder(_Body).decode
 
 
 def _edges_of(ranges: Iterable[Sequence[int]]) -> bytes:
@@ -59,13 +63,24 @@ def _are_within(edges: bytes | memoryview, shards: NDArray[np.uint32]) -> NDArra
     return np.frombuffer(edges, np.uint32).searchsorted(shards, "right") & 1
 
 
+def _floors_of(redone: list[_Redone], shards: int) -> bytes:
+    """Where each run of shards with one floor starts, and then those floors. The shards bound its size."""
+    if not redone:
+        return b""
+    floors = np.zeros(shards + 1, np.uint32)
+    for one in redone:
+        paint(floors, one.shards, one.generation)
+    starts = np.flatnonzero(np.diff(floors, prepend=-1))
+    return np.array([starts, floors[starts]], np.uint32).tobytes()
+
+
 class Outline(msgspec.Struct, frozen=True, gc=False):
     id: str
     closed_ms: int
     spec: Spec  # with only the fields that validate a report
     gate: bytes  # and then its `edges`
     edges_at: int
-    redone: tuple[Redone, ...]
+    redone: bytes  # as `_floors_of` gives it
     owner: str | None
     format: int
 
@@ -86,17 +101,17 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
 
     def floor(self, shard: int) -> int:
         """The least generation that is not void."""
-        return max((one.generation for one in self.redone if shard in one.shards), default=0)
+        return int(self.floors(np.array([shard], np.uint32))[0]) if self.redone else 0
 
     def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
-        floors = np.zeros(len(shards), np.int64)
-        for one in self.redone:
-            floors = np.maximum(floors, one.generation * _are_within(_edges_of(one.shards.ranges), shards))
-        return floors
+        """Only for a job that had a redo."""
+        starts, floors = np.frombuffer(self.redone, np.uint32).reshape(2, -1)
+        found: NDArray[np.int64] = floors[starts.searchsorted(shards, "right") - 1].astype(np.int64)
+        return found
 
     @property
     def size_bytes(self) -> int:
-        return BYTES_EACH + len(self.gate) + sum(100 * one.shards.range_count for one in self.redone)
+        return BYTES_EACH + len(self.gate) + len(self.redone)
 
 
 class Outlines:
@@ -123,7 +138,7 @@ class Outlines:
             spec,
             head + _edges_of(sorted(body.result.missing + body.result.skipped)),
             len(head),
-            (*body.result.redone,),
+            _floors_of(body.result.redone, spec.shards),
             body.owner,
             closed.format,
         )

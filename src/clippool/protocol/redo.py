@@ -1,72 +1,99 @@
 """Which shards a redo makes void."""
 
+from typing import NamedTuple
+
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.rows import Rows
+from clippool.model.note import RedoRequest
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
 from clippool.protocol.job import JobReplica
 from clippool.protocol.names import Names, distinct
+from clippool.protocol.painting import paint
 from clippool.protocol.register import Proposal
-from clippool.protocol.tables import reports_of
+from clippool.protocol.tables import Table
 from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
 
 BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
 EXACT_FORMAT = 4  # an earlier release would drop a redo's reports, so their shards are redone too
-MAX_BATCH_SHARDS = 2_000_000  # the job's shards times the redos in one decision, which bounds its work
+# A decision takes redos until their work reaches this. Work is in shards passed over.
+MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
 
 
-def decide_redos(job: JobReplica, merged: Reports, promised: list[Reports], known_format: int) -> Proposal:
+class Holders(NamedTuple):
+    """By shard: whether a replica has a report, and whose."""
+
+    has: NDArray[np.bool_]
+    worker: NDArray[np.uint64]
+
+    @classmethod
+    def of(cls, table: Table) -> "Holders":
+        has, worker = table.seen(), np.zeros(table.shards, np.uint64)
+        worker[has] = table.column("worker")
+        return cls(has, worker)
+
+    @classmethod
+    def of_peer(cls, table: Table, shared: NDArray[np.bool_], sent: Reports) -> "Holders":
+        """Of a replica that has the table's reports for the `shared` shards, and sent all its others."""
+        has, worker = shared.copy(), cls.of(table).worker
+        has[sent.array["shard"]], worker[sent.array["shard"]] = True, sent.array["worker"]
+        return cls(has, worker)
+
+
+def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_format: int) -> Proposal:
     """The waiting redo requests as one decision, with the same effect as deciding each in turn.
 
-    A redone worker's saved report may have lost its cell to another's. Unless that other is on a whole
-    quorum, the worker's could still come to count. So such winners go with the proposal, and whoever accepts
-    it keeps them.
+    The job's table has every report of the replicas that promised. A redone worker's saved report may have
+    lost its cell to another's. Unless that other is on a whole quorum, the worker's could still come to
+    count. So such winners go with the proposal, and whoever accepts it keeps them.
     """
     is_batch, is_exact = known_format >= BATCH_FORMAT, known_format >= EXACT_FORMAT
-    most = max(MAX_BATCH_SHARDS // job.spec.shards, 1) if is_batch else 1
-    requests = [job.notes.redos[request] for request in sorted(job.notes.redos)[:most]]
-    rows, already_void = merged.array, np.zeros(job.spec.shards, bool)
-    is_unsure = np.zeros(len(rows), bool)
-    if any(request.workers for request in requests):
-        is_unsure = _unsure_winners(rows, promised, job.spec.shards)
-    decisions = []
-    for request in requests:
-        void = np.zeros_like(already_void)
+    left, worker = Holders.of(job.table)  # `left` loses each redo's shards
+    is_unsure, count = None, job.table.count
+    decisions, work = list[RedoDecision](), 0
+    for _, request in sorted(job.notes.redos.items()):
+        first, end = _span(request, job.spec.shards)
+        void = np.zeros(end - first, bool)
         if request.workers:
-            is_theirs = np.isin(
-                rows["worker"], np.array([key_of(name) if name else 0 for name in request.workers], np.uint64)
-            )
-            void[rows["shard"][is_theirs if is_exact else is_theirs | is_unsure]] = True
-            void &= ~already_void
-        for first, last in request.shards:
-            void[first : last + 1] = True
-        whose = distinct(rows["worker"][(void & ~already_void)[rows["shard"]]]).tolist()
-        already_void |= void
+            is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
+            keys = np.array([key_of(name) if name else 0 for name in request.workers], np.uint64)
+            void = left & (np.isin(worker, keys) if is_exact else np.isin(worker, keys) | is_unsure)
+        paint(void, [(low - first, high - first) for low, high in request.shards], True)
+        lost = worker[first:end].compress(void & left[first:end])
+        left[first:end] &= ~void
+        count -= len(lost)
+        ranges = [(low, high) for low, high in ShardSet.of_sorted(first + void.nonzero()[0]).ranges]
         decisions.append(
             RedoDecision(
                 request.request,
-                [(first, last) for first, last in ShardSet.of_sorted(void.nonzero()[0]).ranges],
-                sorted(merged.names[key] for key in whose),
+                ranges,
+                sorted(names.by_key[key] for key in distinct(lost).tolist()),
                 without=request.workers if is_batch else [],
-                kept=len(rows) - int(np.count_nonzero(already_void[rows["shard"]])) if is_exact else None,
+                kept=count if is_exact else None,
             )
         )
+        work += REDO_WORK + end - first + RANGE_WORK * (len(ranges) + len(request.workers))
+        if work >= MAX_BATCH_WORK or not is_batch:
+            break
     decision = replace(decisions[0], then=decisions[1:])
-    if not (carried := is_unsure & ~already_void[rows["shard"]]).any():
+    if is_unsure is None or not (carried := is_unsure & left).any():
         return Proposal(decision)
-    stamps = np.frombuffer(merged.stamps, np.uint64)[carried].tobytes()
-    return Proposal(decision, reports_of(rows[carried], Names(merged.names), stamps))
+    return Proposal(decision, job.table.copy(names, carried))
 
 
-def _unsure_winners(rows: Rows, promised: list[Reports], shards: int) -> NDArray[np.bool_]:
-    """Which of these reports beat a rival, and are not on every replica that promised."""
-    is_unsure = np.zeros(len(rows), bool)
-    for reports in promised:
-        has, worker_of = np.zeros(shards, bool), np.zeros(shards, np.uint64)
-        has[reports.array["shard"]], worker_of[reports.array["shard"]] = True, reports.array["worker"]
-        differs = worker_of[rows["shard"]] != rows["worker"]
-        is_unsure |= np.where(has[rows["shard"]], differs, rows["attempt"] >= CONFLICTING)
-    return is_unsure
+def _span(request: RedoRequest, shards: int) -> tuple[int, int]:
+    """From where to where it can make shards void."""
+    if request.workers or not request.shards:
+        return 0, shards
+    return min(low for low, _ in request.shards), max(high for _, high in request.shards) + 1
+
+
+def _unsure_winners(table: Table, worker: NDArray[np.uint64], promised: list[Holders]) -> NDArray[np.bool_]:
+    """By shard: whether its report beat a rival, and is not on every replica that promised."""
+    seen, is_unsure, had_rival = table.seen(), np.zeros(table.shards, bool), np.zeros(table.shards, bool)
+    had_rival[seen] = table.column("attempt") >= CONFLICTING
+    for theirs in promised:
+        is_unsure |= np.where(theirs.has, theirs.worker != worker, had_rival)
+    return is_unsure & seen

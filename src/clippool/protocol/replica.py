@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from clippool.model.note import Note
 from clippool.protocol import values
 from clippool.protocol.comparing import agreeing, from_bitmap, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
@@ -39,6 +40,8 @@ from clippool.protocol.state import State
 from clippool.protocol.tables import NEVER, WHOLE
 from clippool.protocol.values import Closed, Decision, Reports, Unreadable
 from clippool.protocol.verdicts import Rulings, voiding_note
+
+SCANNED_SLICES = 16  # of a table, in one look for its short reports
 
 
 @dataclass
@@ -258,7 +261,8 @@ class Replica:
             note = request.note
             if not job or not job.entry or note.generation > job.table.generation:
                 self.out.wanted.add(request.key)
-            elif not job.is_sealed:
+            # A request for a redo promises nothing until it is decided, so it may wait behind a seal.
+            elif not job.is_sealed or (note.redos and note == Note(redos=note.redos)):
                 if not request.names_generation:
                     note = replace(note, generation=job.table.generation)
                 job.take_note(note, now)
@@ -283,14 +287,17 @@ class Replica:
                 state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)
                 state.setback = job.setbacks.describe()
             if look.detail not in ("entry", "count"):
-                wanted, part = (
-                    table.short() if look.detail.endswith(("progress", "short")) else table.seen(),
-                    WHOLE,
-                )
+                row_bytes, part, end = table.tables.dtype.itemsize, WHOLE, table.shards
+                if not look.detail.endswith(("progress", "short")):
+                    wanted = table.seen()
+                else:
+                    if look.start is not None:
+                        end = min(look.start + max(SCANNED_SLICES * values.SLICE_BYTES // row_bytes, 1), end)
+                    wanted = table.short(slice(look.start, end))
                 if look.shard is not None:
                     part = slice(look.shard, look.shard + 1)
                 elif look.start is not None:
-                    state.next = next_slice(wanted, look.start, table.tables.dtype.itemsize)
+                    state.next = next_slice(wanted, look.start, row_bytes) or end % table.shards
                     part = slice(look.start, state.next or None)
                 state.reports = table.copy(self.state.names, wanted, part)
             return state

@@ -10,7 +10,7 @@ from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bi
 from clippool.protocol.job import JobReplica, Reason, step_for
 from clippool.protocol.messages import Accept, Copy, Decide, Message, Prepare, Promise, Reject
 from clippool.protocol.outcome import Pooled, Sealed
-from clippool.protocol.redo import decide_redos
+from clippool.protocol.redo import Holders, decide_redos
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.setbacks import Step
@@ -61,6 +61,9 @@ class Round:
         # expected.
         self._asked_twice: set[str] = set()
         self._promises: dict[str, Promise] = {}
+        # For a redo: whose reports it had at its `Prepare`, and each replica had at its promise.
+        self._prepared_holders: Holders | None = None
+        self._holders: dict[str, Holders] = {}
         self._sealed: Sealed | None = None  # what it last wanted pooled
         self._proposal: Proposal
 
@@ -116,9 +119,10 @@ class Round:
         job, replica = self.job, self._replica
         if job.entry and (due := job.due(now))[0] <= now:
             self._reason = due[1]
-        if job.entry and self._reason != "redo":  # a redo has to see each replica's own reports
+        if job.entry:
             self._checksum, self._have = job.table.checksum(), to_bitmap(job.table.seen())
             self._prepared_edit = job.table.edit
+            self._prepared_holders = Holders.of(job.table) if self._reason == "redo" else None
         submitted = job.register.submitted or submitted or (None if job.entry else job.register.accepted)
         prepare = Prepare(
             replica.map.version, job.key, job.step, self.ballot, self._checksum, submitted, self._have
@@ -142,13 +146,25 @@ class Round:
             if promise.overlap and not holds(job.table, promise.overlap):
                 self._ask_for_differences(sender, promise.overlap.shards)
                 return
+            self._note_holders(sender, promise)
             if promise.reports or promise.note != job.note():
                 reports = promise.reports or Reports()
                 self._replica.on_copy(Copy(job.key, job.entry, job.redos[:], reports, promise.note, 0), now)
+        else:
+            self._note_holders(sender, promise)
         self._promises[sender] = promise
         self.answered.add(sender)
         if self.phase is Phase.SEALING and len(self._promises) >= self.placement.quorum:
             self._choose(now)
+
+    def _note_holders(self, name: str, promise: Promise) -> None:
+        """Call before the promise's reports are merged. One with none matched the `Prepare`'s checksum."""
+        if self._prepared_holders and promise.reports:
+            table = self.job.table
+            shared = from_bitmap(promise.overlap.shards if promise.overlap else b"", table.shards)
+            self._holders[name] = Holders.of_peer(table, shared, promise.reports)
+        elif self._prepared_holders:
+            self._holders[name] = self._prepared_holders
 
     def _ask_for_differences(self, name: str, shared: bytes) -> None:
         job = self.job
@@ -194,14 +210,13 @@ class Round:
         if self.job.setbacks.until("redo") > now:
             self._lift_seal(now)
             return
-        # The redo came to light in a promise, but needs whole tables: start a new round.
+        # The redo came to light in a promise, but needs each replica's `Holders`: start a new round.
         if self._reason != "redo":
             self.end()
             return
-        promised = [promise.reports or Reports() for promise in self._promises.values()]
-        merged = self.job.table.copy(self._names)
+        promised = list(self._holders.values())
         try:
-            proposal = decide_redos(self.job, merged, promised, self._replica.map.known_format)
+            proposal = decide_redos(self.job, self._names, promised, self._replica.map.known_format)
         except Exception as error:
             self._set_back("redo", error, now)
         else:

@@ -69,6 +69,29 @@ class SetAside(NamedTuple):
     segment: float
 
 
+class Expected:
+    """Room that is kept for new jobs until their specs are decided."""
+
+    def __init__(self) -> None:
+        self.unseen_jobs = self.cells = self.large_cells = 0
+        self._by_key: dict[int, tuple[int, int]] = {}
+
+    def add(self, key: int, cells: int, unseen_jobs: int = 0) -> None:
+        """`unseen_jobs` is how many like it other replicas may be admitting at the same time."""
+        if key not in self._by_key:
+            self._by_key[key] = cells, unseen_jobs
+            self._weigh(cells, unseen_jobs, 1)
+
+    def discard(self, key: int) -> None:
+        if kept := self._by_key.pop(key, None):
+            self._weigh(*kept, -1)
+
+    def _weigh(self, cells: int, unseen_jobs: int, sign: int) -> None:
+        self.unseen_jobs += sign * unseen_jobs
+        self.cells += (change := sign * cells * (1 + unseen_jobs))
+        self.large_cells += change * (cells > LARGE_CELLS)
+
+
 class State:
     """`lookup` is the archive's, and may raise `Unreadable`."""
 
@@ -81,8 +104,10 @@ class State:
         self.late: list[LateRows] = []  # also not archived yet
         self.late_segment: float = math.inf
         self.segment = 0  # of the log: where a record appended now lands, or before that
-        self.open_cells = self.large_cells = self.open_work = self._closed_work = 0
-        self.work_by_owner: Counter[str | None] = Counter()  # of open jobs
+        self.open_cells = self.large_cells = self._closed_work = 0
+        self.jobs_by_owner: Counter[str | None] = Counter()  # of open jobs
+        self.cells_by_owner: Counter[str | None] = Counter()
+        self.expected = Expected()
         self.outlines = Outlines(self.closed, _closed_gate)
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
@@ -132,6 +157,8 @@ class State:
 
     def accept(self, job: JobReplica, accept: Accept, proposal: Proposal, now: float) -> None:
         job.register.accept(accept.ballot, proposal)
+        if isinstance(proposal.value, Entry) and not job.entry:
+            self.expected.add(job.key, cells_of(proposal.value.stored))
         if isinstance(proposal.value, RedoDecision) and job.entry:  # see `decide_redos`
             self.names.by_key.update(proposal.reports.names)
             job.table.merge(proposal.reports, now)
@@ -192,6 +219,7 @@ class State:
         )
         self._keep_taken_over(table, entry, job.register, now)
         job.open(entry, table, self.disturbance, now)
+        self.expected.discard(job.key)
         self._weigh(entry, 1)
 
     def _keep_taken_over(self, table: Table, entry: Entry, first_register: Register, now: float) -> None:
@@ -220,16 +248,17 @@ class State:
 
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]
+        self.expected.discard(job.key)
         if job.entry:
             job.table.tables.close(job.table)
             self._weigh(job.entry, -1)
 
     def _weigh(self, entry: Entry, sign: int) -> None:
-        cells, work = cells_of(entry.spec), work_of(entry.spec)
+        cells = cells_of(entry.stored)
         self.open_cells += sign * cells
         self.large_cells += sign * cells * (cells > LARGE_CELLS)
-        self.open_work += sign * work
-        self.work_by_owner[entry.owner] += sign * work
+        self.jobs_by_owner[entry.owner] += sign
+        self.cells_by_owner[entry.owner] += sign * cells
 
     def work_done(self) -> int:
         """So far: all the work of the jobs that have closed, and what the open ones have had."""

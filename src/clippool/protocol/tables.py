@@ -21,6 +21,7 @@ from clippool.protocol import values
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
+from clippool.protocol.painting import paint
 from clippool.protocol.rivals import Cells, resolve
 from clippool.protocol.values import Reports, row_dtype
 
@@ -293,11 +294,12 @@ class Table:
     def seen(self) -> NDArray[np.bool_]:
         return self._own(self.tables._seen).copy()
 
-    def short(self) -> NDArray[np.bool_]:
-        """By shard: whether its report lacks some rollout's score for some metric."""
+    def short(self, part: slice = WHOLE) -> NDArray[np.bool_]:
+        """By shard: whether it is in `part`, and its report lacks some rollout's score for some metric."""
         self._settle()
-        rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"]
-        short = are_short(rows["values"][:, :, 2], rows["unscored"])
+        rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][part]
+        short = np.zeros(self.shards, bool)
+        short[part] = are_short(rows["values"][:, :, 2], rows["unscored"])
         short &= self._own(self.tables._seen)
         return short
 
@@ -365,12 +367,11 @@ class Table:
         tables = self.tables
         self._settle()
         self.generation += 1
-        for first, last in ranges:
-            self._own(tables._floors)[first : last + 1] = self.generation
-            self._own(tables._seen)[first : last + 1] = False
+        paint(self._own(tables._floors), ranges, self.generation)
+        paint(seen := self._own(tables._seen), ranges, False)
         tables._edit += 1
         tables.gate(self.key)["generation"] = self.generation
-        tables.count[self.handle], tables.edits[self.handle] = self.seen().sum(), tables._edit
+        tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit
         tables.changed_at[self.handle] = now
 
     def _rows(self, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Rows:

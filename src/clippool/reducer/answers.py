@@ -93,7 +93,10 @@ class Answers:
         ]
         is_short = len(placement.reducers) - len(shortages) < placement.quorum
         short_of = shortages[0] if is_short else None
-        return self._admission.refusal(value.spec, value.owner, short_of, is_paced=not submit.is_in_doubt)
+        busy = self._admission.refusal(value.stored, value.owner, short_of, is_paced=not submit.is_in_doubt)
+        if not busy:
+            self._admission.keep_room(submit.key, value.stored)
+        return busy
 
     def _on_withdrawn(self, fenced: Fenced) -> None:
         for submitters in self._submitters:

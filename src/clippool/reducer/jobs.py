@@ -55,6 +55,7 @@ from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Call, Quorum
 from clippool.reducer.refusals import Refusals, Witnesses
+from clippool.reducer.sharing import SharedReads
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
@@ -89,6 +90,7 @@ class Jobs:
         self._clock, self._random, self._offload = ports.clock, ports.random, ports.offload
         self._entries: OrderedDict[int, tuple[int, Entry]] = OrderedDict()  # of other partitions, by epoch
         self._entry_bytes = 0
+        self._redo_polls = SharedReads[Closed | list[JobState]]()
         self._refusals = Refusals(ports.clock)
 
     # Finding
@@ -332,17 +334,21 @@ class Jobs:
             raise Invalid("redo needs shards or workers")
         ranges = [(first, last) for first, last in shard_set(shards, total, "shards").ranges]
         asked = RedoRequest(request or f"{self._random.getrandbits(64):x}", ranges, list(workers))
+
+        async def poll() -> Closed | list[JobState]:
+            await asyncio.sleep(RETRY_S)
+            return await self.look(key, "count")
+
         answer: Closed | list[JobState] | None = await self.note(key, Note(redos=[asked]))
         give_up_at = self._clock.now() + CALL_TIMEOUT_S + total * TRANSFER_S_PER_SHARD
         while not isinstance(answer, Closed):
             redos = answer[0].redos if answer else []
-            for at, redo in enumerate(redos):
+            for generation, redo in enumerate((one for one in redos if one.request), 1):
                 if redo.request == asked.request:
-                    return redone(redos[: at + 1])[-1]
+                    return replace(redone([redo])[0], generation=generation)
             if self._clock.now() > give_up_at:
                 raise self._quorum.unavailable(key)
-            await asyncio.sleep(RETRY_S)
-            answer = await self.look(key, "count")
+            answer = await self._redo_polls.get(key, poll)
         if asked.request in answer.redo_requests and (result := answer.job.result):
             return result.redone[answer.redo_requests.index(asked.request)]
         raise Conflict(

@@ -19,20 +19,22 @@ from clippool.protocol.outcome import without_unused
 from clippool.protocol.values import Closed, Entry, Search
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
+from clippool.reducer.sharing import SharedReads
 from clippool.server import rendering
-from clippool.server.bodies import LargeBody, Turns
+from clippool.server.bodies import Body, LargeBody, Turns
 from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
 
 DEFAULT_PAGE_JOBS = 50
 CLOSE_S = 1.0  # how long `wanted` waits for a job that should be closing
 LARGE_VALUES = 20_000  # shards times metrics. Work on all of a larger job waits for its turn
+HUGE_VALUES = 200_000  # the status of a larger job can take many slices, so it too waits for a turn
 _FILTERS = "limit", "cursor", "label", "status", "since", "until", "search", "owner"
 _CURSOR = re.compile(r"([0-9a-f]{28})?")
 
 
-async def _job(job: Job | Closed, status: int = 200) -> Response:
-    return Response(job.body if isinstance(job, Closed) else await rendering.running_job(job), status)
+async def _body(job: Job | Closed) -> Body:
+    return job.body if isinstance(job, Closed) else await rendering.running_job(job)
 
 
 def _nonce(request: Request) -> int | None:
@@ -43,8 +45,12 @@ def _nonce(request: Request) -> int | None:
     return int.from_bytes(digest) >> 1
 
 
+def _values(spec: Spec) -> int:
+    return spec.shards * (len(spec.metrics or ()) or 1)
+
+
 def _is_large(spec: Spec) -> bool:
-    return spec.shards * (len(spec.metric_names) or 1) > LARGE_VALUES
+    return _values(spec) > LARGE_VALUES
 
 
 def _time_ms(request: Request, name: str) -> int | None:
@@ -79,7 +85,18 @@ def _search(request: Request) -> Search:
 
 
 def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
-    jobs, turns = reducer.jobs, Turns()
+    jobs, turns, status_turns, statuses = reducer.jobs, Turns(), Turns(), SharedReads[Body]()
+
+    async def status_of(job_id: str, job: Entry | Closed) -> Body:
+        """However many ask about a large job, one copy of its reports and of the answer serves them."""
+
+        async def read() -> Body:
+            async with status_turns if _values(job.spec) > HUGE_VALUES else nullcontext():
+                return await _body(await reading.read(job_id))
+
+        if isinstance(job, Closed):
+            return job.body
+        return await (statuses.get(job_id, read) if _is_large(job.spec) else read())
 
     async def owned(request: Request) -> str:
         """The id of a job that the caller may change."""
@@ -102,21 +119,21 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
             raise Conflict(f"job {job_id} exists, and belongs to another token; choose another id")
         if created and isinstance(job, Entry) and not job.spec.from_job:
-            return await _job(with_progress(job, []), 201)
-        return await _job(
-            job if isinstance(job, Closed) else await reading.read(job_id), 201 if created else 200
-        )
+            return Response(await _body(with_progress(job, [])), 201)
+        return Response(await status_of(job_id, job), 201 if created else 200)
 
     async def read(request: Request) -> Response:
         wait_s = min(request.number("wait", 0, 0, math.inf), limits.MAX_WAIT_S)
-        return await _job(await reading.read(request.params["id"], wait_s))
+        job_id = request.params["id"]
+        closed = await jobs.wait(job_id, wait_s) if wait_s else None
+        return Response(await status_of(job_id, closed or await jobs.find(job_id)))
 
     async def close(request: Request) -> Response:
         job_id, asked = await owned(request), from_json(request.body or b"{}", Close)
         return Response(to_json(Noted(await jobs.end_map(job_id, asked.expect, asked.generation))), 202)
 
     async def cancel(request: Request) -> Response:
-        return await _job(await jobs.cancel(await owned(request)))
+        return Response((await jobs.cancel(await owned(request))).body)
 
     async def redo(request: Request) -> Response:
         asked = from_json(request.body, Redo)
