@@ -1,7 +1,7 @@
 # One set of readings serves a job, a comparison and a look
 
 `compare` and a look rebuilt a job's doubts from its flags, and lost some on the way. Now `Interval` keeps each reading that it holds, and
-`pooling/sides.py` hands them on. A pair is read under each reading of one job with each of the other's. `compare` pools the counted
+`pooling/sides.py` hands them on. A pair is read under each reading of either job, and the farthest of both together: all combinations made a look six times slower. `compare` pools the counted
 reports itself, so results of any estimator compare alike.
 
 `pooling/gaps.py` makes room for tasks that are no pair. Each has a least and a most score and weight, and the extreme of that ratio is found exactly.

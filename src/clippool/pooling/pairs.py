@@ -1,13 +1,13 @@
 """The paired difference of one metric between two jobs. `docs/compare.md` has the method.
 
 Each job has already judged its reports, so the differences are not fenced again: when two models agree on
-most shards, the few others are the signal. The interval holds the difference under each reading of one job
-with each of the other's. An array of figures has a value for every group, and then the job's.
+most shards, the few others are the signal. The interval holds the difference under each reading of either
+job, and the farthest of both together. An array of figures has a value for every group, and then the job's.
 """
 
 import math
 from collections.abc import Iterator
-from itertools import product
+from itertools import product, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -135,10 +135,23 @@ class Pairs:
 
     def _readings(self) -> Iterator[tuple[_Reading, tuple[Belief, Belief]]]:
         """Either job may have judged its undecided shards wrongly, and so may both. The likelier is first."""
-        (a, b), (i, j) = self.sides, self.at
-        for at, (first, second) in enumerate(product(a.readings(), b.readings())):
-            kept, weights = first[0][i] & second[0][j], self._weights(first[1], second[1])
-            yield self._read(kept, weights) if at else self._likelier, (first, second)
+        (a, b), (i, j) = (side.readings() for side in self.sides), self.at
+
+        def read(first: Belief, second: Belief) -> tuple[_Reading, tuple[Belief, Belief]]:
+            return self._read(first[0][i] & second[0][j], self._weights(first[1], second[1])), (first, second)
+
+        yield self._likelier, (a[0], b[0])
+        # One job's readings move the difference much the same under any of the other's. So only those that
+        # go farthest down and up are combined, and the last, whose larger sizes count only if both have them.
+        farthest = []
+        for own, beliefs in (a, [(one, b[0]) for one in a[1:]]), (b, [(a[0], one) for one in b[1:]]):
+            ends = []
+            for pair in beliefs:
+                yield (found := read(*pair))
+                ends.append(found[0].difference[-1] + np.array([-1, 1]) * found[0].margin[-1])
+            chosen = {np.argmin(ends, axis=0)[0], np.argmax(ends, axis=0)[1], len(ends) - 1} if ends else ()
+            farthest.append([own[1 + at] for at in sorted(chosen)])
+        yield from starmap(read, product(*farthest))
 
     def _judge_workers(self, side: Side, own: Ints) -> Floats | None:
         """The ends and the estimate of the settled differences, pooled by one job's workers, if those differ.
