@@ -24,7 +24,6 @@ COPY_WITHIN_S = 25  # for a closed job to reach its last replica
 READS_AT_ONCE = 32
 READ_TIMEOUT_S, SHORT_TIMEOUT_S = 20, 8
 RECOVER_TIMEOUT_S = 180
-LIST_TRIES, LIST_AGAIN_S = 20, 0.5
 SIGNAL_S = 0.1  # a signal takes a moment to land
 
 
@@ -38,19 +37,10 @@ def operate(
 def held_by(cluster: LocalCluster, node: str | None = None) -> Held:
     """Every closed job that it lists."""
 
-    async def list_page(client: AsyncClient, cursor: str) -> Any:
-        """A busy cluster may give a partial page, which does not show what it holds. So ask again."""
-        for _ in range(LIST_TRIES):
-            page = json.loads((await client.call("GET", f"/v1/jobs?limit=500&cursor={cursor}")).body)
-            if not page.get("partial"):
-                break
-            await asyncio.sleep(LIST_AGAIN_S)
-        return page
-
     async def read_all(client: AsyncClient) -> None:
         cursor = ""
         while cursor is not None:
-            page = await list_page(client, cursor)
+            page = json.loads((await client.call("GET", f"/v1/jobs?limit=500&cursor={cursor}")).body)
             todo.extend(job["id"] for job in page["jobs"] if job["status"] != "running")
             cursor = page.get("next")
         await asyncio.gather(*(read(client) for _ in range(READS_AT_ONCE)))

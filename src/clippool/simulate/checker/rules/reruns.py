@@ -31,8 +31,8 @@ def redo_is_recorded(job: JobHistory, _: History) -> Findings:
 
 
 @for_jobs
-def redo_takes_the_right_shards(job: JobHistory, _: History) -> Findings:
-    """Those named, and those of the workers named. A shard with rival reports may go too."""
+def redo_takes_the_right_shards(job: JobHistory, history: History) -> Findings:
+    """Those named, and those of the workers named. Before 0.6, a shard with rival reports could go too."""
     authors = collections.defaultdict(set)
     for sent in job.sent if job.of("redo", 200) else []:
         authors[sent.shard].add(sent.worker)
@@ -46,7 +46,7 @@ def redo_takes_the_right_shards(job: JobHistory, _: History) -> Findings:
             sent.report for sent in job.sent if sent.call.t0 < call.t1 and is_valid(sent.report, job.spec)
         )
         rivals = {shard for shard, its in authors.items() if len(its) > 1} | differing(before)
-        contested = rivals if workers else set()
+        contested = rivals if workers and history.had_older_release else set()
         if not least <= set(shards_of(call.json["shards"])) <= named | contested | {s.shard for s in theirs}:
             yield f"{call} with {call.json} for {call.sent}"
 

@@ -1,0 +1,11 @@
+# Checks that had been loosened after a failure
+
+**Found by** a review of the history, run by a model. This is row K43 of the known bugs.
+
+| Check | Now |
+|---|---|
+| A redo of workers could also void any shard with rivals (`50b734f`) | Restored, and stricter: it voids only what it names, unless an older release ran. [508](508-a-redo-voided-others-reports.md) has the fix |
+| The reader of a lone disk asked 20 times for a whole page (`0c856fb`) | Restored to one try |
+| Checkpoints cost no time in the seeded simulation (`0c837d9`) | It stands: an independent check in [81](81-changed-tests.md) found the old harness wrong |
+| The rollback trial was deleted (`2537ece`) | No release allows what it did. `test_release_0_5.py` and `test_rolling.py` roll a node back under load |
+| The tables "Looser, and left so" in [81](81-changed-tests.md) | Not restored |
