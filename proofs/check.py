@@ -97,10 +97,17 @@ BUGS = {
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
+    "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW", "one_decision"),
     "CLOSE_IN_ANY_GENERATION": (f"{REDO} CLOSE NO_READ", "redo_undoes_close"),
 }
 # Left out of the tests.
-SLOW_BUGS = "WIPED_DISK_REMEMBERS", "PROMISES_NOT_COPIED", "LEAVER_AFTER_RESTART", "NO_WAIT_TO_SETTLE"
+SLOW_BUGS = (
+    "WIPED_DISK_REMEMBERS",
+    "PROMISES_NOT_COPIED",
+    "LEAVER_AFTER_RESTART",
+    "NO_WAIT_TO_SETTLE",
+    "WITHDRAW_AFTER_PREPARE",
+)
 
 
 @dataclass(frozen=True)

@@ -447,15 +447,14 @@ inline pull(n, d) {
 #endif
 #define SLOTS_THAT(n, set, own) (COUNT(set & SLOTS_OF(n)) + ((own) || LEAVER_IN(n, set)))
 #define SURE_SLOTS(n) SLOTS_THAT(n, process[n].sure, STANDING(n) == SURE)
-/* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as UNSURE.
- * An added slot has no history to stand for. */
+/* After a restart, a disk that shows no vote in the slot lets the leaver stand for it, but only as UNSURE. */
 #ifdef BUG_WIPED_DISK_REMEMBERS
 #define NEVER_VOTED(n) (leaver[n] != NOBODY)
 #else
 #define NEVER_VOTED(n) disk[n].remembers
 #endif
 #define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, \
-    STANDING(n) != BLANK || NEVER_VOTED(n) && (leaver[n] == NOBODY || HAS(process[n].intact, leaver[n])))
+    STANDING(n) != BLANK || NEVER_VOTED(n) && HAS(process[n].intact, leaver[n]))
 #ifdef BUG_LEAVER_NOT_AWAITED
 #define LEAVER_ANSWERED(n) true
 #else
@@ -523,7 +522,7 @@ inline join(from) {
     unsettled = unsettled | BIT(spare);
     leaver[spare] = from;
     adopt(spare, latest);
-    process[spare].saw_move = 1; disk[spare].remembers = 1;
+    process[spare].saw_move = 1; disk[spare].remembers = (from != NOBODY);
     spare++
 }
 
@@ -552,7 +551,13 @@ inline join(from) {
 #define IS_FENCED(r, n) ((round[r].fenced | BIT(n)) == members[round[r].epoch])
 #endif
 #define HAS_WON(n, r) ((r) < rounds && round[(r) % ROUNDS].owner == n && round[(r) % ROUNDS].phase == DECIDED)
-#define MAY_WITHDRAW(r, n) (round[r].owner == n && IS_FENCED(r, n) && REACHES(r, n) && disk[n].step == 0 \
+#ifdef BUG_WITHDRAW_AFTER_PREPARE
+#define NEEDS_NO_PROMISE(r) true
+#else
+#define NEEDS_NO_PROMISE(r) (round[r].fast || round[r].phase == PREPARING)
+#endif
+#define MAY_WITHDRAW(r, n) (round[r].owner == n && NEEDS_NO_PROMISE(r) \
+    && IS_FENCED(r, n) && REACHES(r, n) && disk[n].step == 0 \
     && disk[n].promised == round[r].ballot && !round[r].withdrawn \
     && !HAS_WON(n, 0) && !HAS_WON(n, 1) && !HAS_WON(n, 2))
 
@@ -624,7 +629,7 @@ end:
 #else
     :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, BLANK); restart(n) }
     :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, UNSURE); restart(n) }
-    :: d_step { MAY_GO_BAD(n) && n >= SLOTS && HAS(unsettled, n) -> /* a copy from before its first vote */
+    :: d_step { MAY_GO_BAD(n) && leaver[n] != NOBODY -> /* a copy from before its first vote */
         bad_disk = n; erase(n, BLANK); disk[n].remembers = 1; restart(n) }
 #endif
     :: d_step { process[n].unclaimed -> claim(n) }
@@ -677,7 +682,7 @@ end:
 }
 
 #define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting)
-#define HAS_STAND_IN(n) (disk[n].remembers && (leaver[n] == NOBODY || disk[leaver[n] % NODES].standing != BLANK))
+#define HAS_STAND_IN(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != BLANK)
 #define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == BLANK && !HAS_STAND_IN((n) % NODES))
 #define HOW_MANY(are) (are(0) + are(1) + are(2) + are(3) + are(4) + are(5))
 

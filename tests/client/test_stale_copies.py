@@ -1,6 +1,7 @@
 """A request of the SDK's that reaches a node again after a redo."""
 
 import clippool
+from clippool.client.aio import AsyncClient
 from clippool.client.channel import Channel
 from tests.plain_http import Api
 
@@ -25,3 +26,22 @@ def test_late_copies_of_a_close_and_a_failure_do_not_outlive_a_redo(cluster, nam
             assert {Api(cluster)("POST", call.target, call.body).status for call in stale} == {202}
             progress = job.status().progress
             assert not progress.map_ended and not progress.failures
+
+
+def test_a_close_whose_answer_is_lost_does_not_act_again_after_a_redo(cluster, client, name, monkeypatch):
+    job, call, api = (
+        client.submit(name, shards=2, deadline_s=600, close="hold"),
+        AsyncClient.call,
+        Api(cluster),
+    )
+    redos = [{"shards": [0]}]
+
+    async def call_after_a_lost_try(self, method, path, *rest):
+        if path.endswith("/close") and redos:
+            await call(self, method, path, *rest)
+            assert api("POST", f"/v1/jobs/{name}/redo", redos.pop()).status == 200
+        return await call(self, method, path, *rest)
+
+    monkeypatch.setattr(AsyncClient, "call", call_after_a_lost_try)
+    job.close()
+    assert not redos and not job.status().progress.map_ended

@@ -11,7 +11,7 @@ from clippool.model.note import Note
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol.messages import AddNote, encode
+from clippool.protocol.messages import AddNote, Nothing, encode
 from clippool.protocol.values import Closed
 from tests.reducer.staging import links_of, restart, run, until
 
@@ -212,3 +212,23 @@ def test_the_texts_of_many_failures_are_bounded_and_keep_their_cause(frame, dist
         assert sent < 2 * 2**20 + len(texts) * 170
 
     run(staged)
+
+
+@scenario
+async def test_a_close_that_was_seen_before_a_redo_does_not_act_again_after_it(world):
+    team, other = await Team(world).submit(close="hold"), Team(world, via="n1/0")
+    handlers = [(one.reducer.peers, one.reducer.peers._handlers[AddNote]) for one in world.processes.values()]
+    for peers, handle in handlers:  # n0 gets no answer
+
+        def take(sender, request, reply, handle=handle):
+            handle(sender, request, (lambda _: reply(Nothing())) if sender == "n0/0" else reply)
+
+        peers.handle(AddNote, take)
+    closing = asyncio.ensure_future(team.call("end_map"))
+    await asyncio.sleep(0.05)
+    assert (await other.read()).progress.map_ended
+    await other.call("redo", [0], [])
+    for peers, handle in handlers:
+        peers.handle(AddNote, handle)
+    assert await closing is None
+    assert not (await other.read()).progress.map_ended

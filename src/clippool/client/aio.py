@@ -45,7 +45,7 @@ from clippool.model.fleet import WorkerList
 from clippool.model.job import Job, JobPage, Status
 from clippool.model.report import CountedReports, Refusal
 from clippool.model.result import Redone, Result
-from clippool.model.views import Close, Explanation, Noted, Peek, Redo, Wanted
+from clippool.model.views import Close, Explanation, Peek, Redo, Wanted
 from clippool.wire.stream import Answer, Call, Ping
 
 if TYPE_CHECKING:
@@ -338,19 +338,17 @@ class AsyncJobHandle:
         in, and waits 2 s at most for any that are still on their way.
         """
         expected = None if expect is None else as_expected(expect)
-        # Each request names a generation, so that a copy that was held up cannot undo a later redo.
-        if generation := await self._close(Close(expected, 0)):
-            await self._close(Close(expected, generation))
+        # Every try names the same generation, so none can undo a redo that comes after another has acted.
+        progress = (await self.status()).progress
+        await self._close(Close(expected, progress.generation if progress else 0))
 
-    async def _close(self, close: Close) -> int | None:
-        """Returns the job's generation, if that is later."""
+    async def _close(self, close: Close) -> None:
         try:
-            answer = body_of(await self._client.call("POST", f"{self._path}/close", to_json(close)))
+            body_of(await self._client.call("POST", f"{self._path}/close", to_json(close)))
         except Invalid as error:
             if close.generation is None or "unknown field `generation`" not in str(error):
                 raise
-            return await self._close(Close(close.expect))  # a node that has yet to be upgraded
-        return from_json(answer, Noted).later_generation
+            await self._close(Close(close.expect))  # a node that has yet to be upgraded
 
     async def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
         """Void the reports of these shards and workers. Returns the `generation` that reruns report with.

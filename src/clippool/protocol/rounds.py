@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+import numpy as np
+
 from clippool.model.job import Cause
 from clippool.model.note import Note
 from clippool.protocol import values
@@ -154,8 +156,29 @@ class Round:
             self._note_holders(sender, promise)
         self._promises[sender] = promise
         self.answered.add(sender)
+        if self.phase is Phase.SEALING and len(self._promises) >= self.placement.quorum > 2 and self._have:
+            self._ask_for_stamps()
         if self.phase is Phase.SEALING and len(self._promises) >= self.placement.quorum:
             self._choose(now)
+
+    def _ask_for_stamps(self) -> None:
+        """Drop each promise that left out a report which another disputes, and ask for that report.
+
+        It is like this replica's own, but may have an earlier stamp, with which it would beat the rival.
+        """
+        job, shards = self.job, self.job.table.shards
+        have, disputed = from_bitmap(self._have, shards), np.zeros(shards, bool)
+        for reports in (one.reports for one in self._promises.values() if one.reports):
+            disputed[reports.array["shard"]] = True
+        for name, promise in list(self._promises.items()):
+            shared = promise.overlap.shards if promise.overlap else b""
+            left_out = from_bitmap(shared, shards) if promise.reports else have
+            if name != self._replica.name and (left_out & disputed).any():
+                del self._promises[name]
+                self.answered.remove(name)
+                prepare = Prepare(self._replica.map.version, job.key, job.step, self.ballot)
+                prepare.have = to_bitmap(left_out & ~disputed)
+                self._out.messages.append((name, prepare))
 
     def _note_holders(self, name: str, promise: Promise) -> None:
         """Call before the promise's reports are merged. One with none matched the `Prepare`'s checksum."""

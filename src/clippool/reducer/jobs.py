@@ -276,7 +276,7 @@ class Jobs:
         return answer if isinstance(answer, Closed) else None
 
     async def _add(self, key: int, note: Note, generation: int | None) -> Closed | int:
-        """Add the note to that generation, or else to the present one. Returns the present one.
+        """Add the note to that generation, or failures with none to the present one, which it returns.
 
         Every message names a generation, so a copy that is held up cannot act after a redo. A quorum knows
         of each redo that was decided before the call, so one more try is enough.
@@ -286,17 +286,21 @@ class Jobs:
         if isinstance(answer, Closed):
             return answer
         present: int = max(one.generation for one in answer)
-        if present and generation is None and (note.map_ended or note.failures):
+        if present and generation is None and note.failures:
             return await self._add(key, note, present)
         return present
 
     async def _note_in(self, key: int, note: Note, generation: int | None) -> int | None:
         """Returns the job's generation, if that is later than the one that a client named."""
-        if generation and not isinstance(states := await self.look(key, "count"), Closed):
+        named = generation
+        # A close learns its generation before it acts, or it could act both before a redo and after it.
+        if generation or (generation is None and note.map_ended):
+            if isinstance(states := await self.look(key, "count"), Closed):
+                return None
             present = len(redone(states[0].redos))
-            if generation > present:
+            if (named := present if generation is None else generation) > present:
                 raise Invalid(f"generation is {generation}, and the job's is only {present}")
-        found = await self._add(key, note, generation)
+        found = await self._add(key, note, named)
         return found if generation is not None and isinstance(found, int) and found > generation else None
 
     async def end_map(
