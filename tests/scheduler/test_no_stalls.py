@@ -80,9 +80,9 @@ def time_to_finish(seed):
     return max(job.closed_at or math.inf for job in jobs), limit_s
 
 
-@pytest.mark.parametrize("first", range(0, 60, 10))
-def test_every_job_that_can_finish_does(first):
-    times = {seed: time_to_finish(seed) for seed in range(first, first + 10)}
+@pytest.mark.parametrize("seeds", [range(20), range(20, 40), range(40, 60), (105, 224, 227, 490, 801)])
+def test_every_job_that_can_finish_does(seeds):
+    times = {seed: time_to_finish(seed) for seed in seeds}
     assert {seed: pair for seed, pair in times.items() if pair[0] > pair[1]} == {}
 
 

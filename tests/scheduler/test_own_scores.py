@@ -60,7 +60,13 @@ def test_a_quick_liar_that_wins_every_race_is_convicted(speed, seed):
     assert (job.convicted, job.wins[0], len(job.reports)) == ({"0"}, 0, job.spec.shards)
 
 
-def test_so_is_one_that_wins_a_stream_of_small_jobs():
+def test_in_a_job_too_small_for_that_it_is_named():
+    fleet = liar_and_two(3.75, 0)
+    job = fleet.submit(shards=30, redundancy="replicate:2")
+    assert fleet.run() and job.unvouched == {"0"}
+
+
+def test_one_that_wins_a_stream_of_small_jobs_is_convicted():
     fleet = liar_and_two(3.75, 0)
     for turn in range(100):
         fleet.submit(at=5 * turn, shards=12, redundancy="replicate:2")
@@ -73,8 +79,8 @@ def test_honest_workers_of_unlike_speeds_are_not_convicted_under_replicate():
         return Plan((2.1 - passes / 10) * [0.25, 1, 1, 3][worker], RECORDS[passes])
 
     fleet = Fleet([Machine() for _ in range(4)], plan)
-    fleet.submit(shards=3000, redundancy="replicate:2", deadline_s=10_000)
-    assert fleet.run(until=10_000).convictions == []
+    job = fleet.submit(shards=3000, redundancy="replicate:2", deadline_s=10_000)
+    assert (fleet.run(until=10_000).convictions, job.unvouched) == ([], set())
 
 
 @pytest.mark.parametrize(

@@ -94,6 +94,7 @@ class Census(NamedTuple):
     workers: int
     slots: int
     failing: int
+    heard: frozenset[str]  # not silent
     working: frozenset[str]  # neither silent, nor failing for long
     seasoned: int  # that have ever finished a shard
     proven: int
@@ -153,6 +154,7 @@ class Fleet:
                 workers=len(able),
                 slots=sum(info.slots for _, info in able),
                 failing=sum(worker.streak.is_wide for worker, _ in able),
+                heard=frozenset(worker.name for worker, _ in able if now - worker.heard_at <= SILENT_S),
                 working=frozenset(worker.name for worker, _ in able if not worker.is_written_off(now)),
                 seasoned=sum(worker.shards > 0 for worker, _ in able),
                 proven=sum(worker.is_proven for worker, _ in able),

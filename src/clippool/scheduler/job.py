@@ -27,6 +27,7 @@ from clippool.scheduler.usage import Usage
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
 
 MAX_TICK_S = 0.25
+MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 
 
 def _judged_columns(spec: Spec) -> dict[str, int]:
@@ -50,7 +51,7 @@ class TaskJob:
         self.paces = Paces(spec.rollouts_per_shard or 1)
         self.usage = Usage(spec, shared.run_id)
         self.outbox = JobOutbox(self.usage)
-        self.new_witnesses: list[tuple[int, Attempt, float]] = []  # with its shard, and when to stop it
+        self.new_witnesses: list[tuple[ShardReport, Attempt, float]] = []  # what it lost to, and its end
         self._shared = shared
         self._shares = Shares(id, spec, self.shards, self.paces, shared)
         self._retries = Retries(id, spec, self.shards, self.paces, shared)
@@ -247,7 +248,7 @@ class TaskJob:
     def accept(self, worker: Worker, attempt: Attempt | None, report: ShardReport, now: float) -> None:
         member, fleet = self.paces.member(worker.name), self._census(now)
         member.won += 1
-        estimate = report.values[3 * next(iter(self.judged.values()))]
+        estimate = self._estimate(report.values)
         member.first_estimate = estimate if member.first_estimate is None else member.first_estimate
         member.has_varied |= estimate != member.first_estimate
         worker.shards += 1
@@ -255,16 +256,13 @@ class TaskJob:
         is_vouched_for = not is_past_share or self._shares.is_vouched_for(worker, member, fleet, now)
         if is_vouched_for:
             self._shares.progress_at = now
-        if not member.is_listed and (
-            not is_vouched_for or (is_past_share and self._shares.is_disputed(member))
-        ):
-            member.is_listed = True
-            self.outbox.note.unvouched_workers.append(worker.name)
+        if not is_vouched_for or (is_past_share and self._shares.is_disputed(member)):
+            self._list(worker.name, member)
         if worker.info and worker.info.code:
             self.outbox.note_code(worker.info.code, worker.name)
         self._retries.note_success(worker, member, fleet, now)
         self.blocks.note_stand_in(report.shard, worker, report.values)
-        if not self._keep_witness(report.shard, attempt, fleet, now):
+        if not self._keep_witness(report, attempt, fleet, now):
             self.blocks.note_outcome(report.shard)
         self.shards.finish(report.shard)
         self.outbox.unsaved[report.shard] = report
@@ -273,7 +271,25 @@ class TaskJob:
         if len(self.shards.done) == self.spec.shards:
             self._shares.judge_all(fleet)
 
-    def _keep_witness(self, index: int, winner: Attempt | None, fleet: Census, now: float) -> bool:
+    def _estimate(self, values: Sequence[float]) -> float:
+        return values[3 * next(iter(self.judged.values()))]
+
+    def _list(self, worker: str, member: Member) -> None:
+        if not member.is_listed:
+            member.is_listed = True
+            self.outbox.note.unvouched_workers.append(worker)
+
+    def hear_witness(self, won: ShardReport, worker: Worker, values: Sequence[float]) -> None:
+        """Too few shards to convict can still show that the worker that wins most of them scores apart."""
+        self.blocks.note_stand_in(won.shard, worker, values)
+        ours, theirs = self._estimate(values), self._estimate(won.values)
+        if (member := self.paces.members.get(won.worker)) and not math.isclose(ours, theirs):
+            member.disputes += 1
+            member.lean += 1 if theirs > ours else -1
+            if member.lean**2 >= MIN_DISPUTES * member.disputes and 2 * member.won > len(self.shards.done):
+                self._list(won.worker, member)
+
+    def _keep_witness(self, report: ShardReport, winner: Attempt | None, fleet: Census, now: float) -> bool:
         """Let the shard's first attempt run on, for as long as its worker could vouch for the winner."""
         if self.policy.copies == 1 or fleet.workers < MIN_WORKERS or not winner:
             return False
@@ -282,7 +298,7 @@ class TaskJob:
             return False
         typical_s = self.paces.shard_s or PATIENCE * self.spec.deadline_s / HASTY
         until = first.started_at + HASTY * max(winner.elapsed_s, typical_s)
-        self.new_witnesses.append((index, first, until))
+        self.new_witnesses.append((report, first, until))
         return True
 
     def _stop(self, attempt: Attempt, now: float) -> None:

@@ -25,6 +25,8 @@ class Member:
     suspect_shard: int = -1  # the latest that it was dealt of those that may take a worker down
     first_estimate: float | None = None
     has_varied: bool = False  # its estimates are not all the same, as they are if no rollout really runs
+    disputes: int = 0  # shards that it won, and for which a witness had another estimate
+    lean: int = 0  # of those, how many more had it higher than lower
     is_listed: bool = False  # in `unvouched_workers`
 
 

@@ -120,7 +120,8 @@ class Retries:
         fleet = self._shared.fleet.census(eligibility, now)
         is_outage = self._is_outage(fleet, now)
         # A bad shard's repeated failure says nothing about a worker, and must not delay the next one's.
-        if strike.is_first_try or is_outage or worker.streak.is_wide:
+        is_broken = worker.streak.is_wide and not self._is_futile(fleet, now)
+        if strike.is_first_try or is_outage or is_broken:
             self.rest(attempt.member, now)
         if is_outage:
             self._shared.excused += self._streak.excuse()
@@ -128,7 +129,7 @@ class Retries:
             shard.retry_at = max(shard.retry_at, probe_at)
             if now >= self._probe_at:
                 self.wants_probe, self._probe_at = True, probe_at
-        elif worker.streak.is_wide and fleet.failing < fleet.workers and not self._is_futile(fleet, now):
+        elif is_broken and fleet.failing < fleet.workers:
             self._shared.excused += worker.streak.excuse()
         elif counts:
             shard.failed_at = now

@@ -29,7 +29,7 @@ class Shares:
         # The largest that the fleet has been, so that a share does not grow when others fall silent.
         self._most_slots = self._most_workers = 0
         self._idle_at = -math.inf  # when no worker of the task was last found running anything
-        self._shard_times: list[float] = []  # of the workers that still work, ascending
+        self._shard_times: list[float] = []  # of the workers that are still heard from, ascending
         self._sorted_for = 0, 0
         self._began_at = -math.inf
         self._dealt_at = -math.inf  # to a worker within its share
@@ -105,10 +105,10 @@ class Shares:
         """How many other workers have done this job's shards about as fast."""
         if not member.shard_s:
             return 0
-        if self._sorted_for != (state := (self._paces.recounts, len(fleet.working))):
+        if self._sorted_for != (state := (self._paces.recounts, len(fleet.heard))):
             members, self._sorted_for = self._paces.members.items(), state
             self._shard_times = sorted(
-                [each.shard_s for name, each in members if each.shard_s and name in fleet.working]
+                [each.shard_s for name, each in members if each.shard_s and name in fleet.heard]
             )
         return max(bisect_right(self._shard_times, HASTY * member.shard_s) - 1, 0)
 

@@ -305,7 +305,7 @@ class TaskScheduler:
         if news.state == "running":
             return True
         if news.record and not why_unfit(job.spec, values := news.record.values(job.metrics)):
-            job.blocks.note_stand_in(news.shard, worker, values)
+            job.hear_witness(witness.lost_to, worker, values)
         job.blocks.note_outcome(news.shard)
         self._score(job, now)
         return False
@@ -388,7 +388,7 @@ class TaskScheduler:
     def _review(self, now: float) -> None:
         self._review_at = now + REVIEW_S
         for witness in self._witnesses.expire(now):
-            witness.job.blocks.note_outcome(witness.shard)
+            witness.job.blocks.note_outcome(witness.lost_to.shard)
             self._score(witness.job, now)
         was_in_doubt = self.standings.is_in_doubt
         self.standings.review(now)

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from clippool.scheduler import tickets
 from clippool.scheduler.fleet import LEASE_S
 from clippool.scheduler.job import TaskJob
+from clippool.scheduler.outbox import ShardReport
 from clippool.wire.work import News
 
 _Key = tuple[str, int, int, int, str]  # job, shard, attempt, generation, worker
@@ -17,7 +18,7 @@ _Key = tuple[str, int, int, int, str]  # job, shard, attempt, generation, worker
 @dataclass(slots=True)
 class Witness:
     job: TaskJob
-    shard: int
+    lost_to: ShardReport
     heard_at: float
     until: float
 
@@ -30,8 +31,8 @@ class Witnesses:
 
     def adopt(self, job: TaskJob, now: float) -> None:
         while job.new_witnesses:
-            shard, attempt, until = job.new_witnesses.pop()
-            self._running[job.id, shard, *attempt.id] = Witness(job, shard, now, until)
+            report, attempt, until = job.new_witnesses.pop()
+            self._running[job.id, report.shard, *attempt.id] = Witness(job, report, now, until)
 
     def hear(self, worker: str, news: News, now: float) -> Witness | None:
         """The witness that this news is of. It ends with any news but `running`."""

@@ -1,0 +1,74 @@
+"""Open bugs of scheduling. The README's known issues describe each."""
+
+import math
+
+import pytest
+
+from clippool.model.fleet import Verdict
+from clippool.model.stop import Goal
+from clippool.wire.work import Tell, WorkerInfo
+from tests.reducer.staging import run
+from tests.reducer.test_verdicts import banned, route
+from tests.scheduler.fleet import Fleet, Machine, Plan
+from tests.scheduler.test_no_stalls import record
+from tests.scheduler.test_own_scores import liar_and_two
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def is_dealt(info, verdict, owner=None):
+    fleet = Fleet([Machine(is_elsewhere=True)], None)
+    fleet.scheduler.set_verdicts([verdict], fleet.now)
+    fleet.submit(owner=owner)
+    return bool(fleet.run(until=1).scheduler.tell(Tell(info, wants=1), fleet.now))
+
+
+@known("a few shards are too little evidence, and a quick worker wins every race")
+def test_a_quick_liar_does_not_win_a_small_job_unnamed():
+    fleet = liar_and_two(3.75, 0)
+    job = fleet.submit(shards=10, redundancy="replicate:2")
+    assert fleet.run() and (job.wins[0] < 5 or job.convicted or job.unvouched)
+
+
+@known("verdicts go by a name that the worker chooses")
+def test_a_banned_worker_does_not_return_under_another_name():
+    ban = Verdict(worker="host-1", kind="banned", reason="")
+    assert not any(is_dealt(WorkerInfo(name, "t", "host"), ban) for name in ("host-1", "host-2"))
+
+
+@known("a scheduler knows a task's workers by name alone")
+def test_two_teams_may_use_one_name_for_one_task():
+    verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="red")
+    assert is_dealt(WorkerInfo("w", "t", "host", team="blue"), verdict, "blue")
+
+
+@known("with no nonce, a late copy of a call is the same as a new call")
+def test_a_late_copy_of_a_clear_with_no_nonce_lifts_no_ban():
+    found = []
+
+    async def scenario(world):
+        for verb in "clear", "ban", "clear":
+            await route(world, f"/v1/workers/{verb}", {"worker": "w"})
+        found.extend(await banned(world))
+
+    run(scenario)
+    assert found == ["w"]
+
+
+@known("with no finished shard, a hang looks like a long shard")
+def test_a_fleet_whose_first_shards_all_hang_recovers():
+    fleet = Fleet([Machine(), Machine()], lambda *_: Plan(math.inf if len(fleet.given) <= 2 else 0.03))
+    job = fleet.submit(shards=50, deadline_s=600)
+    assert fleet.run(until=600) and job.closed_at
+
+
+@known("a look that seems to meet the goal waits for its last shard, and no later one is dealt")
+def test_workers_do_not_idle_while_a_look_waits_for_one_long_shard():
+    def plan(worker, job, shard):
+        return Plan(15 if shard == fleet.given[0][1] else 1, record(shard))
+
+    fleet = Fleet([Machine(4) for _ in range(10)], plan)
+    job = fleet.submit(shards=400, stop=Goal(half_width=0.1), value_range=(0, 1))
+    assert len(fleet.run(until=14) and job.reports) == 399
