@@ -10,7 +10,11 @@ from clippool.storage.index import row_hashes
 from clippool.storage.segment import TABLE
 
 _CHECKED = np.dtype([("row", TABLE), ("check", "<u8")])
-ROW_BYTES = _CHECKED.itemsize
+HEAD = b"clippool spare rows".ljust(_CHECKED.itemsize)  # it fails the check, so it is no row
+
+
+def offset_of(row: int) -> int:
+    return len(HEAD) + row * _CHECKED.itemsize
 
 
 def pack(table: Rows) -> bytes:
@@ -21,6 +25,6 @@ def pack(table: Rows) -> bytes:
 
 def unpack(stored: bytes) -> Rows:
     """The rows that are sound."""
-    rows = np.frombuffer(stored, _CHECKED, len(stored) // ROW_BYTES)
+    rows = np.frombuffer(stored, _CHECKED, len(stored) // _CHECKED.itemsize)
     table = rows["row"].copy()
     return table.compress(row_hashes(table) == rows["check"])

@@ -190,7 +190,7 @@ class SegmentStore:
 
     def _start_spare_rows(self, number: int, table: Rows) -> None:
         if not self._replaces:
-            self.folder.replace(file_name(number, "rows"), spare_rows.pack(table))
+            self.folder.replace(file_name(number, "rows"), spare_rows.HEAD + spare_rows.pack(table))
 
     def _table_if_mended(self, number: int, sizes: dict[str, int]) -> Rows | None:
         """The table of a segment that was cut short or deleted, if all that it lost was stored again."""
@@ -307,7 +307,7 @@ class SegmentStore:
             raise
         if not self._replaces:
             with suppress(OSError):
-                at = self.active_records * spare_rows.ROW_BYTES
+                at = spare_rows.offset_of(self.active_records)
                 self.folder.write(file_name(self.active, "rows"), at, spare_rows.pack(table), sync=False)
         self._end = end
         self._rows[self.active] += table.tobytes()
