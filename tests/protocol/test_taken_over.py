@@ -28,7 +28,7 @@ def test_slices_take_what_a_walk_over_the_shards_would(monkeypatch, counted_shar
     for row in [*counted.array, *late.array]:
         if NAMES[row["worker"]] == "good" and not 10 <= row["shard"] <= 29 and row["values"][0, 0] <= 1:
             first.setdefault(int(row["shard"]), float(row["values"][0, 0]))
-    rows = taken_over(spec, counted, late).array
+    rows = taken_over(spec, counted, late).reports.array
     found = list(zip(rows["shard"].tolist(), rows["values"][:, 0, 0].tolist(), strict=True))
     assert found == sorted(first.items())
     assert not rows["generation"].any()

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Coroutine, Sequence
 from functools import partial
+from itertools import islice
 from typing import Any
 
 import msgspec
@@ -18,6 +19,7 @@ from clippool.model.errors import Conflict, Unavailable
 from clippool.model.note import Note
 from clippool.model.report import Refusal, packed
 from clippool.model.spec import Spec, key_of
+from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap
 from clippool.protocol.messages import Reconcile
 from clippool.protocol.outcome import redone
@@ -28,7 +30,7 @@ from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 
 STORE_PREFIX = "scheduling/"
-MAX_ANNOUNCED_JOBS = 200  # in one call
+MAX_ANNOUNCED_JOBS = 200  # in one call, which also ends once its specs fill a slice
 MAX_READS = 4  # while replicas fill each other's gaps; a shard that is still in doubt is run again
 CONFIRM_EVERY_S = 4 * FAILURE_TIMEOUT_S
 
@@ -133,11 +135,14 @@ class ScheduledJobs:
     async def _announce(self, name: str) -> None:
         audience, state = self._audiences[name], self._reducer.state
         while audience is self._audiences.get(name):
-            keys = list(audience.unheard)[:MAX_ANNOUNCED_JOBS]
-            told, news = {key: audience.unheard.pop(key) for key in keys}, Announcement([], [])
-            for key, job_id in told.items():
+            told, news, size = dict[int, str](), Announcement([], []), 0
+            for key in list(islice(audience.unheard, MAX_ANNOUNCED_JOBS)):
+                if size > values.SLICE_BYTES:
+                    break
+                told[key] = job_id = audience.unheard.pop(key)
                 if (job := state.jobs.get(key)) and job.entry:
                     news.opened.append((job.entry, job.table.generation))
+                    size += len(job.entry.stored.packed)
                 elif key in state.unarchived or key in self._reducer.ports.archive:
                     news.closed.append(job_id)
             try:

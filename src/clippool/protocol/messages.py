@@ -141,6 +141,7 @@ class Accept(Message, tag=7):
     value: Decision
     reports: Reports | None = None
     checksum: bytes = b""  # of the same reports as that digest, which saves computing it
+    packed: list[bytes] = []  # in place of `reports`, as in `Proposal`
 
 
 class Accepted(Message, tag=8):

@@ -158,9 +158,8 @@ def without_unused(closed: Closed, sealed: Reports) -> Reports:
     return replace(sealed, rows=sealed.array[np.isin(sealed.array["shard"], list(result.counted))].tobytes())
 
 
-def task_code_of(closed: Closed, reports: Reports) -> dict[str, list[str]]:
-    """The code that these reports' workers ran, so that a job that takes them over can show a mixture."""
-    workers = {reports.names[key] for key in distinct(reports.array["worker"]).tolist()}
+def task_code_of(closed: Closed, workers: frozenset[str]) -> dict[str, list[str]]:
+    """The code that these workers ran, so that a job that takes their reports over can show a mixture."""
     if closed.only_task_code:
         return {closed.only_task_code: sorted(workers)} if workers else {}
     ran = result.task_code if (result := closed.job.result) else {}

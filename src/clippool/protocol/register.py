@@ -4,8 +4,12 @@ A ballot is (epoch, round, slot). Round 0 belongs to the first slot, with its ow
 needs no prepare: that replica's recovery was one for all of the partition's registers, as in Multi-Paxos.
 """
 
+from collections.abc import Iterator
+
 import msgspec
 
+from clippool.protocol import values
+from clippool.protocol.packing import unpack_slice
 from clippool.protocol.values import Decision, RedoDecision, Reports
 
 Ballot = tuple[int, int, int]
@@ -17,6 +21,18 @@ class Proposal(msgspec.Struct, frozen=True):
 
     value: Decision
     reports: Reports = Reports()
+    packed: list[bytes] = []  # from format 4 on, a large `from_job`'s reports are here instead, in slices
+
+    @property
+    def carried_bytes(self) -> int:
+        """Of its reports, once they are unpacked."""
+        return len(self.reports.rows) + len(self.packed) * values.SLICE_BYTES
+
+    def slices(self) -> Iterator[Reports]:
+        """Its reports. No slice needs a name that it or an earlier one does not have."""
+        yield Reports(names=self.reports.names)
+        yield from self.reports.slices()
+        yield from map(unpack_slice, self.packed)
 
 
 class Register(msgspec.Struct):
@@ -33,12 +49,12 @@ class Register(msgspec.Struct):
     @property
     def carried_bytes(self) -> int:
         proposal = self.accepted or self.submitted
-        return len(proposal.reports.rows) if proposal else 0
+        return proposal.carried_bytes if proposal else 0
 
-    def reports_named(self, digest: bytes) -> Reports | None:
+    def naming(self, digest: bytes) -> Proposal | None:
         for proposal in self.accepted, self.submitted:
             if proposal and not isinstance(proposal.value, RedoDecision) and proposal.value.digest == digest:
-                return proposal.reports
+                return proposal
         return None
 
     def promise(self, ballot: Ballot) -> bool:

@@ -108,7 +108,7 @@ class Round:
         elif (
             reject.why == "lacks_reports"
             and self.phase is Phase.ACCEPTING
-            and (len(self._proposal.reports.rows) <= values.SLICE_BYTES or sender in self._promises)
+            and (self._proposal.carried_bytes <= values.SLICE_BYTES or sender in self._promises)
         ):
             self._out.messages.append((sender, self._accept(with_reports=True)))
         else:
@@ -323,7 +323,8 @@ class Round:
         value, reports = self._proposal.value, self._proposal.reports
         # A job from a backup may have no reports to go with its digest. Replicas must not wait for them.
         sent = reports if with_reports and (reports.rows or isinstance(value, Closed)) else None
-        return Accept(self._replica.map.version, self.job.key, self.step, self.ballot, value, sent, checksum)
+        version, packed = self._replica.map.version, self._proposal.packed if with_reports else []
+        return Accept(version, self.job.key, self.step, self.ballot, value, sent, checksum, packed)
 
     def on_accepted(self, sender: str, now: float) -> None:
         if self.phase is Phase.ACCEPTING:

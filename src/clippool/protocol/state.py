@@ -150,6 +150,8 @@ class State:
     def proposal_in(self, job: JobReplica, accept: Accept) -> Proposal | None:
         """None if this replica does not have the reports that the value names."""
         value = accept.value
+        if accept.packed:
+            return Proposal(value, packed=accept.packed)
         if accept.reports is not None or isinstance(value, RedoDecision) or value.digest == NO_REPORTS:
             return Proposal(value, accept.reports or Reports())
         reports = self._reports_for(job, value.digest)
@@ -165,8 +167,8 @@ class State:
         job.register_changed_at = now
 
     def _reports_for(self, job: JobReplica, digest: bytes) -> Reports | None:
-        if reports := job.register.reports_named(digest):
-            return reports
+        if (named := job.register.naming(digest)) and not named.packed:
+            return named.reports
         if job.entry:
             reports, held_digest = job.table.snapshot(self.names)
             if held_digest == digest:
@@ -182,7 +184,7 @@ class State:
             return False
         if isinstance(value, RedoDecision) or value.digest == NO_REPORTS:
             return True
-        return bool(job and self._reports_for(job, value.digest))
+        return bool(job and (job.register.naming(value.digest) or self._reports_for(job, value.digest)))
 
     def decide(self, decide: Decide, now: float) -> None:
         job, value = self.job(decide.key, now), decide.value
@@ -224,9 +226,9 @@ class State:
 
     def _keep_taken_over(self, table: Table, entry: Entry, first_register: Register, now: float) -> None:
         """Merge the reports from the job's `from_job`. The vote for its entry may hold their last copy."""
-        if reports := first_register.reports_named(entry.digest):
-            self.names.by_key.update(reports.names)
-            for part in reports.slices():
+        if named := first_register.naming(entry.digest):
+            for part in named.slices():
+                self.names.by_key.update(part.names)
                 table.merge(part, now)
 
     def set_aside(self, job: JobReplica) -> None:

@@ -1,6 +1,9 @@
 """The reports that a job takes over from its `from_job`. They are copied once, a slice at a time."""
 
+import hashlib
 import io
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,35 +12,57 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.protocol import values
-from clippool.protocol.names import Names
+from clippool.protocol.names import distinct
+from clippool.protocol.packing import pack_slice
 from clippool.protocol.rivals import differ
 from clippool.protocol.state import column_ranges
-from clippool.protocol.tables import reports_of
-from clippool.protocol.values import Reports
+from clippool.protocol.values import NO_REPORTS, Reports
+
+PACKED_FORMAT = 4  # an earlier release would not find packed reports
 
 
-def taken_over(spec: Spec, counted: Reports, late: Reports) -> Reports:
+class TakenOver(NamedTuple):
+    """The reports are in `reports`, or else in `packed`."""
+
+    reports: Reports = Reports()
+    packed: Sequence[bytes] = ()
+    digest: bytes = NO_REPORTS
+    shards: int = 0
+    workers: frozenset[str] = frozenset()
+
+
+def taken_over(spec: Spec, counted: Reports, late: Reports, known_format: int = 0) -> TakenOver:
     """For each shard its counted report, or else its best late one, of those that `spec` allows.
 
     `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job.
     """
     if not (arrays := [one.array for one in (counted, late) if one.rows]):
-        return Reports()
+        return TakenOver()
     shards = np.concatenate([array["shard"] for array in arrays])
     allowed = np.concatenate([_are_allowed(spec, array) for array in arrays]).nonzero()[0]
     places = allowed.take(np.unique(shards.take(allowed), return_index=True)[1])
     first, last, dtype = arrays[0], arrays[-1], arrays[0].dtype
     late_from = len(shards) - len(late.array)
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
-    packed = io.BytesIO(bytes(len(places) * dtype.itemsize))  # `getvalue` will not copy it
-    for start in range(0, len(places), step := max(values.SLICE_BYTES // dtype.itemsize, 1)):
+    keys = distinct(np.concatenate([array["worker"] for array in arrays]).take(places)).tolist()
+    known = {0: ""} | counted.names | late.names
+    names, metrics = {key: known[key] for key in keys}, dtype["values"].shape[0]
+    step, digest, packed = max(values.SLICE_BYTES // dtype.itemsize, 1), hashlib.sha256(), []
+    is_packed = known_format >= PACKED_FORMAT and len(places) > step
+    plain = io.BytesIO(bytes(0 if is_packed else len(places) * dtype.itemsize))  # `getvalue` will not copy it
+    for start in range(0, len(places), step):
         some = places[start : start + step]
         rows, is_late = first.take(some, mode="clip"), some >= late_from
         rows[is_late] = last.take(some[is_late] - late_from)
         rows["generation"] = 0
         rows["attempt"][is_late & np.isin(rows["shard"], disputed)] |= values.CONFLICTING
-        packed.write(rows.tobytes())
-    return reports_of(np.frombuffer(packed.getvalue(), dtype), Names(counted.names | late.names))
+        digest.update(part := rows.tobytes())
+        if is_packed:
+            packed.append(pack_slice(Reports(part, {} if start else names, metrics)))
+        else:
+            plain.write(part)
+    reports = Reports() if is_packed else Reports(plain.getvalue(), names, metrics)
+    return TakenOver(reports, packed, digest.digest(), len(places), frozenset(names.values()))
 
 
 def _are_allowed(spec: Spec, rows: Rows) -> NDArray[np.bool_]:

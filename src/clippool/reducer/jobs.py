@@ -39,7 +39,7 @@ from clippool.protocol.names import distinct
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State
-from clippool.protocol.taking_over import taken_over
+from clippool.protocol.taking_over import TakenOver, taken_over
 from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
@@ -184,8 +184,8 @@ class Jobs:
         return await self._decide_first(key_of(closed.summary.id), Proposal(closed, reports or Reports()))
 
     async def _proposal(self, job_id: str, asked: Submission, owner: str | None, nonce: int) -> Proposal:
-        spec, reports, task_code = (
-            await self._take_over(asked) if asked.spec.from_job else (asked.spec, Reports(), {})
+        spec, taken, task_code = (
+            await self._take_over(asked) if asked.spec.from_job else (asked.spec, TakenOver(), {})
         )
         if spec.seed is None:
             spec = replace(spec, seed=self._random.getrandbits(53))
@@ -201,12 +201,9 @@ class Jobs:
             spec = await self._with_baseline(spec, spec.stop.baseline)
         # While older nodes remain, the job takes only the reports that they can pool too.
         stored = StoredSpec.of(spec, min(FORMAT, self._maps.current.known_format))
-        digest = reports.digest() if reports.rows else NO_REPORTS
-        count = len(reports.array) if stored.format >= 4 else 0
-        return Proposal(
-            Entry(job_id, stored, self._clock.wall_ns() // 10**6, nonce, owner, digest, task_code, count),
-            reports,
-        )
+        count, now_ms = taken.shards if stored.format >= 4 else 0, self._clock.wall_ns() // 10**6
+        entry = Entry(job_id, stored, now_ms, nonce, owner, taken.digest, task_code, count)
+        return Proposal(entry, taken.reports, list(taken.packed))
 
     async def _closed(self, job_id: str, field: str) -> Closed:
         found = await self.look(key_of(job_id), "count")
@@ -221,7 +218,7 @@ class Jobs:
         scores = Scores.of_rows(baseline.spec, (await self.counted(closed)).array)
         return await self._offload(partial(with_baseline, spec, baseline, scores))
 
-    async def _take_over(self, asked: Submission) -> tuple[Spec, Reports, dict[str, list[str]]]:
+    async def _take_over(self, asked: Submission) -> tuple[Spec, TakenOver, dict[str, list[str]]]:
         old_id = asked.spec.from_job or ""
         old = await self.look(key_of(old_id), "count")
         if not isinstance(old, Closed):
@@ -232,8 +229,8 @@ class Jobs:
         workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
         spec = spec_taking_over(asked, old.spec, [names[key] for key in workers])
         check_rollouts(spec, old.spec, [counted.array, late.array])
-        reports = await self._offload(partial(taken_over, spec, counted, late))
-        return spec, reports, task_code_of(old, reports)
+        taken = await self._offload(partial(taken_over, spec, counted, late, self._maps.current.known_format))
+        return spec, taken, task_code_of(old, taken.workers)
 
     async def _decide_first(self, key: int, proposal: Proposal, is_in_doubt: bool = False) -> Entry | Closed:
         call = Call(
@@ -241,7 +238,7 @@ class Jobs:
             key,
             lambda version: Submit(version, key, proposal, is_in_doubt),
             in_turn=True,
-            size_s=len(proposal.reports.rows) * TRANSFER_S_PER_BYTE,
+            size_s=proposal.carried_bytes * TRANSFER_S_PER_BYTE,
         )
         made_ms = proposal.value.accepted_ms if isinstance(proposal.value, Entry) else 0
         witnesses = Witnesses(self._peers, key, call, made_ms) if self._refusals.are_likely else None

@@ -23,11 +23,18 @@ from clippool.server.polling import Poller
 from clippool.server.reports import submit_plain
 from clippool.server.routing import Response, Router
 
-MAX_HEAD_BYTES = 2048
+MAX_HEAD_BYTES, MAX_FIELDS = 2048, 64
 CHECK_EVERY_S = 5  # for a connection that is idle, or stuck in a request
 
 _HEAD = re.compile(rb"POST (/v1/reports|/v1/records) HTTP/1\.1((?:\r\n[A-Za-z0-9-]+:[ -~]*)+)")
-_NOT_PLAIN = {"transfer-encoding", "content-encoding", "expect", "upgrade", "proxy-connection"}
+_NOT_PLAIN = {
+    "transfer-encoding",
+    "content-encoding",
+    "expect",
+    "upgrade",
+    "proxy-connection",
+    "sec-websocket-key1",
+}
 
 
 class _Head(NamedTuple):
@@ -49,6 +56,7 @@ def plain_head(head: bytes) -> _Head | None:
     )
     if (
         len(fields) < len(lines)
+        or len(lines) > MAX_FIELDS
         or "host" not in fields
         or not _NOT_PLAIN.isdisjoint(fields)
         or not stays_open

@@ -6,8 +6,8 @@ import threading
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
+from clippool.protocol.packing import pack_slice, unpack_slice
 from clippool.protocol.values import SLICE_BYTES, Closed, Reports, row_dtype
 from clippool.storage.old_rows import have_digest
 
@@ -23,7 +23,6 @@ REPORTS_LEVEL = -5  # the fastest that still finds the repeats
 
 _encode = msgspec.msgpack.encode
 _decode_closed = msgspec.msgpack.Decoder(Closed).decode
-_decode_reports = msgspec.msgpack.Decoder(Reports).decode
 
 
 class _Compressors(threading.local):
@@ -54,19 +53,14 @@ def unpack_closed(packed: bytes) -> Closed:
 
 
 def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
-    """Packs column by column, since most columns are constant and compress at almost no cost.
-
-    A large set is a list of such slices, since one long copy would hold the GIL.
-    """
+    """A large set is a list of slices, since one long copy would hold the GIL."""
     size = row_dtype(reports.metrics).itemsize
-    words, step = np.frombuffer(reports.rows, np.uint64).reshape(-1, size // 8), SLICE_BYTES // size
-    slices = []
-    for at in range(0, len(words) or 1, step):
+    step, slices = SLICE_BYTES // size, []
+    for at in range(0, len(reports.rows) // size or 1, step):
         stamps = reports.stamps[8 * at : 8 * (at + step)] if with_stamps else b""
-        part = Reports(
-            words[at : at + step].T.tobytes(), {} if at else reports.names, reports.metrics, stamps
-        )
-        slices.append(_compress(_encode(part), REPORTS_LEVEL))
+        rows = reports.rows[size * at : size * (at + step)]
+        part = Reports(rows, {} if at else reports.names, reports.metrics, stamps)
+        slices.append(pack_slice(part, lambda data: _compress(data, REPORTS_LEVEL)))
     return slices[0] if len(slices) == 1 else _encode((len(reports.rows), slices))
 
 
@@ -76,20 +70,14 @@ def is_one_slice(packed: bytes) -> bool:
 
 def unpack_reports(packed: bytes) -> Reports:
     if is_one_slice(packed):
-        return _unpack_slice(packed)
+        return unpack_slice(packed)
     size, slices = msgspec.msgpack.decode(packed, type=tuple[int, list[memoryview]])
     rows, names, stamps = io.BytesIO(bytes(size)), dict[int, str](), []
-    for part in map(_unpack_slice, slices):
+    for part in map(unpack_slice, slices):
         rows.write(part.rows)
         names |= part.names
         stamps.append(part.stamps)
     return Reports(rows.getvalue(), names, part.metrics, b"".join(stamps))
-
-
-def _unpack_slice(packed: bytes | memoryview) -> Reports:
-    stored = _decode_reports(zstd.decompress(packed))
-    columns = np.frombuffer(stored.rows, np.uint64).reshape(row_dtype(stored.metrics).itemsize // 8, -1)
-    return Reports(columns.T.tobytes(), stored.names, stored.metrics, stored.stamps)
 
 
 class PackedJob(NamedTuple):

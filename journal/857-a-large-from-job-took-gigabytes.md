@@ -1,0 +1,17 @@
+# A large `from_job` took gigabytes
+
+**Script:** `known-K27-large-from-job`. **Found by** an independent test of the known limits, run by a model.
+
+**How it showed.** Taking over 950,000 reports with 16 metrics, a table of 403 MB, took each reducer to 2.3 to 3.0 GB. A tenth of the small jobs beside it got 503.
+
+**Cause.** The reports travelled whole in the submit and the round, and each frame, log block and register was another copy.
+
+**Fix.** From format 4 on, they are compressed a slice at a time as they are chosen, and stay so until a replica merges each slice into its table.
+The protocol is the same: whoever accepts the job has its reports. The script's reducers now peak at 600 MB, and all 277 small jobs got 200, the slowest in 1.4 s.
+
+**What is left.** The slices still share one frame, so scores that do not compress save less. Sending them ahead of the submit needs a record that
+recovery and the model know of, and was not tried.
+
+A scheduler's announcements had the same cause: 200 specs of any size in one frame. One now ends once its specs fill a slice.
+
+**Test:** `tests/reducer/test_large_take_over.py`.
