@@ -52,6 +52,8 @@ class ArchiveDisk:
     def flip_bit(self, random):
         folder, name = random.choice([(f, name) for f in self.folders.values() for name in sorted(f.files)])
         data = bytearray(folder.files[name])
+        if not data:  # a file that has just been made has no bit to flip
+            return
         data[random.randrange(len(data))] ^= 1 << random.randrange(8)
         folder.replace(name, bytes(data))
 
