@@ -1,4 +1,4 @@
-"""A large `from_job`'s reports travel and are logged packed, and large specs are announced a few at a time."""
+"""A large `from_job` travels and is logged packed, and large specs are announced a few at a time."""
 
 import asyncio
 

@@ -1,4 +1,4 @@
-"""The fast path for posts serves nothing that the general server refuses, and keeps no connection for ever."""
+"""The fast path for posts serves nothing that the general server refuses, and it has time-outs."""
 
 import asyncio
 from unittest.mock import Mock

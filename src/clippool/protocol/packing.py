@@ -1,4 +1,4 @@
-"""Slices of reports, compressed column by column, since most columns are constant and cost almost nothing."""
+"""Slices of reports, compressed by column, since most columns are constant and then cost nothing."""
 
 import sys
 from collections.abc import Callable
