@@ -1,6 +1,7 @@
 """Every byte of a request that is not whole yet counts toward the budget, with or without a token."""
 
 import asyncio
+import gzip
 
 import pytest
 
@@ -20,7 +21,9 @@ async def echo(request):
 def serve(scenario):
     async def run():
         router = Router(Auth({}))
-        router.add([Route("POST", "/echo", None, echo)])
+        router.add(
+            [Route("POST", "/echo", None, echo), Route("GET", "/wait", None, lambda _: asyncio.sleep(600))]
+        )
         async with await asyncio.get_running_loop().create_server(
             Http(router).protocol, "127.0.0.1"
         ) as server:
@@ -61,6 +64,21 @@ def test_a_connection_holds_nothing_once_its_requests_are_served():
             writer.write(WHOLE)
             await reader.readuntil(b"body")
         assert arriving.held_bytes == 0
+        writer.close()
+
+    serve(scenario)
+
+
+def test_a_pipelined_body_counts_as_inflated():
+    body = gzip.compress(bytes(50_000))
+    head = b"POST /echo HTTP/1.1\r\nHost: h\r\nContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n" % len(
+        body
+    )
+
+    async def scenario(arriving, address):
+        _, writer = await asyncio.open_connection(*address)
+        writer.write(b"GET /wait HTTP/1.1\r\nHost: h\r\n\r\n" + (head + body) * 4)
+        await until(lambda: arriving.held_bytes >= 200_000)
         writer.close()
 
     serve(scenario)

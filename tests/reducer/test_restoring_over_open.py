@@ -33,3 +33,20 @@ def test_over_an_open_job(through, is_same):
             assert (await world.call(lambda reducer: reducer.jobs.counted(closed), name)).rows == reports.rows
 
     run(scenario)
+
+
+def test_what_the_open_job_had_saved_besides_becomes_late():
+    async def scenario(world):
+        await submit(world, "job", shards=3)
+        assert await report(world, "job", 2) == []
+        entry = await world.call(lambda reducer: reducer.jobs.find("job"))
+        closed, reports = backed_up()
+        closed = replace(
+            closed, nonce=entry.nonce, accepted_ms=entry.accepted_ms, closed_ms=entry.accepted_ms
+        )
+        assert await world.call(lambda reducer: reducer.jobs.restore(closed, reports)) == closed
+        for name in world.processes:
+            late = await world.call(lambda reducer: reducer.jobs.late(closed), name)
+            assert late.array["shard"].tolist() == [2]
+
+    run(scenario)

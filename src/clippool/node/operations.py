@@ -124,23 +124,24 @@ class Operator:
         if not leaver.draining:
             raise Conflict(f"{name} stays, since another command has undone its drain")
         running = await self.link.reports(nodes)
+        sound = _sound_members(running)
         others = [node for node in nodes if node.ledger and node != leaver]
         spares = [node.name for node in nodes if not node.ledger and not node.draining]
         # etcd takes no new member while it has a dead one. A live one stays until its successor votes.
-        changed = nodes if name in running else _with(nodes, [name], ledger=False)
+        changed = nodes if name in sound else _with(nodes, [name], ledger=False)
         if leaver.ledger and (len(others) < MIN_NODES or (len(others) % 2 == 0 and spares)):
             ready = sorted(set(spares) & running.keys(), key=lambda spare: (spare != successor, spare))
             if not ready:
                 return f"{' or '.join(spares) or 'a new node'} to run, and take {name}'s place in the ledger"
             changed = _with(changed, ready[:1], ledger=True)
-        elif leaver.ledger and (down := _down_if_most(others, running)):
+        elif leaver.ledger and (down := _down_if_most(others, sound)):
             return f"{down} to run, since the ledger would have no quorum without {name}"
         else:
             if not leaver.ledger and admin.member_of(leaver, await self.ledger.list_members()):
                 await asyncio.sleep(PROPAGATION_S)
                 await self._remove_from_etcd([leaver])
             awaited = await self._to_vote([node for node in others if node.name in running])
-            if awaited and (name in running or not leaver.ledger):
+            if awaited and (name in sound or not leaver.ledger):
                 return awaited
             changed = (
                 _with(nodes, [name], ledger=False) if leaver.ledger else [n for n in nodes if n != leaver]
@@ -168,7 +169,8 @@ class Operator:
         running = await self.link.reports(nodes)
         if absent := [node.name for node in wanted if not node.ledger and node.name not in running]:
             raise Unavailable(f"start {', '.join(absent)} first: a node must run before it joins the ledger")
-        if down := _down_if_most(wanted, running):
+        sound = _sound_members(running)
+        if down := _down_if_most(wanted, sound | {node.name for node in wanted if not node.ledger}):
             raise Unavailable(f"start {down} first: most of the ledger's new members must run")
 
         def check_undisturbed(latest: list[Node]) -> list[Node]:
@@ -187,7 +189,7 @@ class Operator:
             return await self._to_vote(wanted)
 
         # etcd takes no new member while it has a dead one. Live ones stay until their successors vote.
-        await self._change_nodes(lambda latest: keeping(_with(latest, names, ledger=True), running))
+        await self._change_nodes(lambda latest: keeping(_with(latest, names, ledger=True), sound))
         await self._drop_unmarked_members()
         await self._until(all_vote)
         await self._change_nodes(lambda latest: keeping(check_undisturbed(latest), ()))
@@ -313,6 +315,11 @@ def find(nodes: list[Node], name: str) -> Node:
 def _with(nodes: list[Node], names: Collection[str], **changes: bool) -> list[Node]:
     chosen = [find(nodes, name) for name in names]
     return [replace(node, **changes) if node in chosen else node for node in nodes]
+
+
+def _sound_members(reports: dict[str, guard.MemberReport]) -> set[str]:
+    """A node may answer while its ledger member cannot run, as on a failed disk."""
+    return {name for name, report in reports.items() if report.led}
 
 
 def _down_if_most(members: list[Node], running: Collection[str]) -> str:

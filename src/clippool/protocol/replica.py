@@ -35,10 +35,10 @@ from clippool.protocol.messages import (
     Reject,
 )
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, partition_of
-from clippool.protocol.register import NO_BALLOT
+from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.state import State
 from clippool.protocol.tables import NEVER, WHOLE
-from clippool.protocol.values import Closed, Decision, Reports, Unreadable
+from clippool.protocol.values import CONFLICTING, Closed, Decision, Reports, Unreadable
 from clippool.protocol.verdicts import Rulings, voiding_note
 
 SCANNED_SLICES = 16  # of a table, in one look for its short reports
@@ -226,10 +226,29 @@ class Replica:
             return
         if not is_closing:  # the log keeps the job's votes until the archive has its result
             self.out.records.append(decide)
+        elif job and job.entry and (restored := job.register.submitted) and restored.value == decide.value:
+            self._keep_uncounted(job, restored)
         self.state.decide(decide, now)
         self.out.decided.append((key, decide.value))
         if job := self.state.jobs.get(key):
             self.touch(job)
+
+    def _keep_uncounted(self, job: JobReplica, restored: Proposal) -> None:
+        """A backup's result closes this open job. What was saved to the job besides becomes late."""
+        closed, own = restored.value, job.table.copy(self.state.names)
+        assert isinstance(closed, Closed)
+        rows, floors = own.array.copy(), np.zeros(job.spec.shards, np.uint32)
+        for redo in result.redone if (result := closed.job.result) else []:
+            for first, last in redo.shards.ranges:
+                floors[first : last + 1] = redo.generation
+        whole = np.dtype((np.void, rows.itemsize))
+        is_late = ~np.isin(rows.view(whole), np.frombuffer(restored.reports.rows, whole))
+        is_late &= rows["generation"] >= floors[rows["shard"]]
+        rows["attempt"] &= CONFLICTING - 1
+        if is_late.any():
+            stamps = np.frombuffer(own.stamps, np.uint64)[is_late].tobytes()
+            late = replace(own, rows=rows[is_late].tobytes(), stamps=stamps)
+            self.keep_late(LateRows.of(job.key, closed.closed_ms, late))
 
     def on_copy(self, copy: Copy, now: float) -> None:
         if self.needs_job(copy.key):

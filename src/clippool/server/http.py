@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from functools import partial
+from itertools import starmap
 from typing import Any, cast
 
 from aiohttp import web
@@ -19,7 +20,7 @@ from clippool.wire.stream import NONCE_HEADER
 
 BODY_TIMEOUT_S = 30
 KEEP_ALIVE_S = 75
-PARSED_BYTES = 2048  # what a pipelined request takes beside its text
+PARSED_BYTES, FIELD_BYTES = 2048, 256  # what a pipelined request, and each header, takes beside its text
 
 logger = logging.getLogger(__name__)
 
@@ -64,14 +65,16 @@ class _Connection(web.RequestHandler):
     def _hold(self, size: int) -> None:
         self._held_bytes = size
         if self.transport:
-            self._arriving.hold(self.abort, size + PARSED_BYTES * len(self._messages))
+            self._arriving.hold(self.abort, size + sum(starmap(_parsed_bytes, self._messages)))
 
     def abort(self) -> None:
+        self._messages.clear()  # a handler that still waits would keep them
         if self.transport:
             self.transport.abort()
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._arriving.release(self.abort)
+        self._messages.clear()
         super().connection_lost(exc)
 
 
@@ -152,6 +155,12 @@ class Http:
         finally:
             self._router.arriving.release(abort)
             parts.clear()  # an error's traceback would keep them until the next collection
+
+
+def _parsed_bytes(head: object, body: object) -> int:
+    """Of a request that waits behind another. aiohttp has parsed its head, and inflated its body."""
+    fields, body_bytes = getattr(head, "raw_headers", ()), getattr(body, "total_bytes", 0)
+    return PARSED_BYTES + FIELD_BYTES * len(fields) + body_bytes
 
 
 def _connection_of(request: web.BaseRequest) -> _Connection:
