@@ -194,6 +194,24 @@ def workers_that_send_plausible_zeros(rng):
     return run.sending(run.worker < broken, x=0.0, precision=np.inf).pool().interval_these_tasks, rates.mean()
 
 
+def uneven_shards_in_far_groups(rng):
+    group, n = np.arange(1500) % 2, rng.choice([rng.integers(1, 30), 100], 1500)
+    rates, fields = np.where(group, 0.03, 0.97), {"group": group, "rollouts_per_shard": 100}
+    return *(Run.of_passes(rng, one, n, rng.integers(300, size=1500)) for one in (rates, 1 - rates)), fields
+
+
+@case
+def a_look_that_must_estimate_its_groups_shares(rng):
+    run, _, fields = uneven_shards_in_far_groups(rng)
+    return run.pool(stop=Goal(rng.uniform(0.05, 0.1)), **fields).interval, run.mean
+
+
+@case
+def a_verdict_that_must_estimate_its_groups_shares(rng):
+    a, b, fields = uneven_shards_in_far_groups(rng)
+    return stop(a, b, **fields).interval, difference(a, b)
+
+
 @case
 def a_lie_in_a_metric_that_tests_no_worker(rng):
     worker, cost = rng.integers(rng.choice([4, 12, 40]), size=400), rng.normal(2, 0.3, 400)

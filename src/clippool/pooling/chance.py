@@ -1,5 +1,6 @@
 """The sampling error of a weighted mean. Shards are treated as a sample of tasks."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,23 @@ def t_975(freedom: Floats) -> Floats:
     """Student's t quantile, to 0.1%."""
     u = 2 / (freedom + 1 + abs(freedom - 1))  # 1 / max(freedom, 1), for a number or an array
     return 1.96 + u * (2.372 + u * (2.823 + u * (2.556 + u * (1.210 + u * 1.785))))
+
+
+def error_of_shares(
+    sum_of: Callable[[Floats], Floats],
+    each: Callable[[Floats], Floats],
+    kept: Floats,
+    size: Floats,
+    terms: Floats,
+    apart: Floats,
+) -> Floats:
+    """What each group adds to a job's variance, over its share squared, because its mean size is a sample's.
+
+    `terms` are each shard's part in the error of its group's mean, which lies `apart` from the job's.
+    """
+    rollouts = sum_of(size * kept) + TINY
+    moved = kept * (size - each(rollouts / (sum_of(kept) + TINY))) * each(apart / rollouts)
+    return np.maximum(sum_of(moved * (moved + 2 * terms)), 0.0)
 
 
 class Reading(NamedTuple):
@@ -71,6 +89,13 @@ class Chance:
         apart = survey.reports.groups.ops.maximum(abs(mean - level), total(weights * np.abs(survey.offset)))
         return (spread + (mean - level) * (mean - level)) / (apart + TINY)
 
+    def _by_shares(self, mean: Mean, kept: Floats, size: Floats | None, terms: Floats) -> Floats:
+        survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
+        size = survey.size if size is None else size
+        if survey.settings.equal_groups or self.is_fixed or most(size) == -most(-size):
+            return 0.0
+        return error_of_shares(groups.sum, groups.each, kept, size, terms, mean.of_group - mean.of_job)
+
     def read(self, kept: Floats, full: Floats, size: Floats | None = None) -> Reading:
         survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
         mean, maximum, sqrt = mean_of(survey, kept, full, size), groups.ops.maximum, groups.ops.sqrt
@@ -100,8 +125,14 @@ class Chance:
             satterthwaite = 1 / (groups.total(portion * portion / freedom) or 1 / groups.total(freedom))
             freedom = groups.with_job(own_freedom, satterthwaite)
             rollout_freedom = groups.with_job(rollout_freedom, groups.total(rollout_freedom))
-            seen, claimed = (groups.with_job(own, groups.total(square * own)) for own in (seen, claimed))
-            tails, unseen = (groups.with_job(own, most(square * own)) for own in (tails, unseen))
+            # A whole job knows its shares, though other tasks would give others. A look only estimates them.
+            of_shares = groups.total(square * self._by_shares(mean, kept, size, terms))
+            in_stderr = of_shares * survey.settings.is_look
+            seen, claimed = (
+                groups.with_job(own, groups.total(square * own) + in_stderr) for own in (seen, claimed)
+            )
+            tails = groups.with_job(tails, most(square * tails) + of_shares - in_stderr)
+            unseen = groups.with_job(unseen, most(square * unseen))
             unknown = groups.with_job(unknown, groups.total(planned * unknown))
         means, variance = survey.centre + groups.with_job(means, mean.of_job), maximum(seen, claimed)
         stderr = sqrt(groups.ops.where(variance <= 1e-26 * means * means, unseen, variance))

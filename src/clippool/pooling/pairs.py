@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from clippool.pooling.chance import t_975
+from clippool.pooling.chance import error_of_shares, t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
@@ -221,6 +221,9 @@ class Pairs:
         hidden = np.square(TIE_ROLLOUTS * step * self._sum(parts / self._sizes) / np.maximum(pairs, 1))
         is_tied = (2 * self._max(in_group) > pairs) & ~is_single
         job_hidden = (square * hidden * (is_tied | (2 * in_job.max(initial=0) > total(pairs)))).max()
+        if not strata.are_equal and len(pairs) > 1:  # other tasks would give the groups other shares
+            by_shares = error_of_shares(self._sum, lambda own: own[group], kept, weights, terms, means - mean)
+            job_hidden += total(square * by_shares)
         variance = np.append(variance + hidden * is_tied, total(of_job) + job_hidden)
         margin = t_975(np.append(freedom, job_freedom)) * np.sqrt(variance + np.append(tails, job_tails))
         counts = np.append(pairs, total(pairs))

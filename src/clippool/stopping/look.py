@@ -227,4 +227,4 @@ def widened(
         math.hypot(z * stderr, max(room * unmet, Z_95 * bias)) - Z_95 * stderr
         for room, bias in zip((mean - ends[0], ends[1] - mean), lies, strict=True)
     )
-    return max(interval[0] - below, ends[0]), min(interval[1] + above, ends[1])
+    return max(interval[0] - below, min(ends[0], mean)), min(interval[1] + above, max(ends[1], mean))
