@@ -329,6 +329,12 @@ class AsyncJobHandle:
                 f"{counted} counted, but only {job.result.rollout_coverage:.2%} of rollouts have a score, "
                 f"and {job.spec.min_coverage:.2%} must"
             )
+            scored = [
+                job.result.rollout_coverage,
+                *(one.rollout_coverage for one in job.result.metrics.values()),
+            ]
+            if min(scored) >= job.spec.min_coverage:
+                why = f"{counted} counted, but every score for its first metric was cut"
         raise Incomplete(f"job {job.id} is incomplete: {why}", job)
 
     async def close(self, expect: int | Shards | None = None) -> None:
