@@ -14,4 +14,8 @@ needed.
 The seeded simulation, with its excuse for moves taken out, then found the same with a fourth slot being added. Such a slot has no history, so its
 newcomer counts as an unsure disk at once.
 
+It also found a slot that changed hands twice before a power cut, with no disk lost. The map kept only the last holder, which was blank, so the one with the
+history could not be asked. From format 4, a slot lists its earlier holders, and they keep their data until it is settled. The model's `EARLIER_NOT_AWAITED`
+shows that they must be asked.
+
 **Test:** `tests/reducer/test_one_bad_disk.py`, `tests/protocol/test_newcomers.py`.

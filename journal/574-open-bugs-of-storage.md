@@ -11,8 +11,4 @@ one, which is why a reducer's own restart does not wait.
 **Late reports that vanish from every replica at once.** A segment's table, or its spare rows, name the jobs whose records are lost. But if
 those files go too, nothing says whose they were, and a `from_job` takes what is left. Refusing every earlier job's `from_job` was weighed and dropped. This takes three bad disks within the seconds that mending needs.
 
-**A slot that changes hands twice before anyone has copied it.** If the other two replicas then restart, the partition asks for `accept-loss`, though
-nothing is lost. The map keeps only the last holder, and the first one's disk with an old copy could be a majority. A fix needs the map to keep earlier
-holders, which is a change of format, and was not tried.
-
 **etcd 3.5 to 3.7** are accepted, but only 3.4 could be installed where the tests ran.

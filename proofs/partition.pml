@@ -400,9 +400,12 @@ inline confirm_report(n) {
 #else
 #define ANSWERS(d) (disk[d].standing != BLANK || !HAS(unsettled, d))
 #endif
+/* One that lost its slot before it settled answers anyway, and the holder before it is asked too. */
+#define WAS_REPLACED(d) ((d) != NOBODY && HAS(unsettled & ~members[latest], d))
+#define EARLIER(n) (WAS_REPLACED(leaver[n]) -> leaver[leaver[n] % NODES] : NOBODY)
 #define HAS_NEWS(n, d) (!HAS(process[n].answered, d) || STANDING(d) == SURE && !HAS(process[n].sure, d))
-#define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n), d) || leaver[n] == (d)) \
-    && ANSWERS(d) && HAS_NEWS(n, d))
+#define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n), d) || leaver[n] == (d) || EARLIER(n) == (d)) \
+    && (ANSWERS(d) || leaver[n] == (d) && WAS_REPLACED(d)) && HAS_NEWS(n, d))
 
 inline copy_register(n, d) {
 #ifndef BUG_PROMISES_NOT_COPIED
@@ -460,7 +463,12 @@ inline pull(n, d) {
 #else
 #define LEAVER_ANSWERED(n) (leaver[n] == NOBODY || HAS(process[n].answered, leaver[n]))
 #endif
-#define ALL_ANSWERED(n) ((SLOTS_OF(n) & ~process[n].answered) == BIT(n) && LEAVER_ANSWERED(n))
+#ifdef BUG_EARLIER_NOT_AWAITED
+#define EARLIER_ANSWERED(n) true
+#else
+#define EARLIER_ANSWERED(n) (EARLIER(n) == NOBODY || HAS(process[n].intact, leaver[n]) || HAS(process[n].answered, EARLIER(n)))
+#endif
+#define ALL_ANSWERED(n) ((SLOTS_OF(n) & ~process[n].answered) == BIT(n) && LEAVER_ANSWERED(n) && EARLIER_ANSWERED(n))
 #ifdef BUG_NO_WAIT_AFTER_TWO_LOSSES
 #define ENOUGH_INTACT(n) true
 #else

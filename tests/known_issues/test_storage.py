@@ -7,10 +7,6 @@ import pytest
 
 from clippool.model.errors import ClippoolError
 from clippool.node import etcd_versions
-from clippool.protocol.layout import next_step
-from clippool.protocol.partitions import PARTITIONS, Placement
-from clippool.protocol.recovery import Disk, Readiness, donors, judge
-from tests.protocol.cluster import A, B, C, first_map
 from tests.reducer.staging import report, restart, run, submit, until
 from tests.reducer.test_late_reports import NODES, spoil, taken_over, with_a_chain
 
@@ -46,18 +42,6 @@ def test_jobs_go_on_when_a_node_restarts_while_another_is_down():
         assert await report(world, "open", 0) == []
 
     run(scenario)
-
-
-@known("the map keeps only a slot's last holder, so the one that has its history is not asked")
-def test_a_slot_that_changes_hands_twice_needs_no_operator_after_a_power_cut():
-    partition_map = first_map().claim("d/0", 1).claim("e/0", 1)
-    for newcomer in "d/0", "e/0":
-        aimed = Placement(partition_map.placement(0).slots, (newcomer, B, C))
-        step = next_step(aimed, newcomer, partition_map.version + 1, {A, B, C}.__contains__)
-        partition_map = partition_map.place(dict.fromkeys(range(PARTITIONS), step))
-    placement, disks = partition_map.placement(0), dict.fromkeys((A, B, C), Disk.UNSURE) | {"d/0": Disk.BLANK}
-    copied = {name: disks[name] for name in donors(placement, "e/0")}
-    assert judge(partition_map, placement, "e/0", Disk.BLANK, copied, 0) == Readiness.VOTE
 
 
 @known("no etcd after 3.4 could be had, so no test has read a log that one wrote")

@@ -1,9 +1,10 @@
 """What a newcomer may conclude from a disk that shows no vote in its slot."""
 
-from clippool.protocol.partitions import PARTITIONS, Placement, Slot
-from clippool.protocol.recovery import judge
+from clippool.protocol.layout import next_step
+from clippool.protocol.partitions import PARTITIONS, Placement, Slot, node_of
+from clippool.protocol.recovery import donors, judge
 from tests.protocol.cluster import A, B, C, first_map
-from tests.protocol.test_recovery import ASK_OPERATOR, BLANK, NEW, SURE, VOTE, WAIT, moved
+from tests.protocol.test_recovery import ASK_OPERATOR, BLANK, NEW, SURE, UNSURE, VOTE, WAIT, moved
 
 
 def verdict(partition_map, copied, remembers_from):
@@ -16,6 +17,30 @@ def test_the_leaver_stands_in_after_a_restart_only_for_a_disk_from_before_the_mo
     assert verdict(restarted, {A: SURE, B: BLANK, C: SURE}, since - 1) == VOTE
     assert verdict(restarted, {A: SURE, B: BLANK, C: SURE}, since) == ASK_OPERATOR
     assert verdict(restarted, {A: SURE, C: SURE}, since - 1) == WAIT
+
+
+def moved_twice(known_format):
+    partition_map = first_map().claim("d/0", 1).claim(NEW, 1)
+    for newcomer in "d/0", NEW:
+        aimed = Placement(partition_map.placement(0).slots, (newcomer, B, C))
+        step = next_step(aimed, newcomer, partition_map.version + 1, {A, B, C}.__contains__, (), known_format)
+        partition_map = partition_map.place(dict.fromkeys(range(PARTITIONS), step))
+    return partition_map
+
+
+def test_a_slot_that_changes_hands_twice_keeps_its_first_holder_and_asks_it():
+    twice, others = moved_twice(4), {"d/0": BLANK, B: UNSURE, C: UNSURE}
+    assert twice.placement(0).kept_since(A) == 0 and twice.holds(node_of(A))
+    assert set(donors(twice.placement(0), NEW)) == {A, *others}
+    assert verdict(twice, others | {A: UNSURE}, 0) == VOTE
+    assert verdict(twice, others, 0) == ASK_OPERATOR
+    assert verdict(twice.give_up([A]), others, 0) == VOTE
+
+
+def test_earlier_holders_are_not_recorded_while_an_older_release_might_drop_their_data():
+    twice = moved_twice(3)
+    assert twice.placement(0).kept_since(A) is None
+    assert verdict(twice, {"d/0": BLANK, B: UNSURE, C: UNSURE}, 0) == ASK_OPERATOR
 
 
 def test_an_added_slot_that_has_not_voted_is_no_lost_disk():

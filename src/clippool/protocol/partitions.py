@@ -37,6 +37,15 @@ class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
     leaver: str = ""  # the previous holder, which keeps its data until the slot is settled
     leaver_since: int = 0
     leaver_settled: bool = True  # if not, the leaver may never have had the slot's history
+    # Then these are the holders before it that may, each with its `since`. They keep their data too.
+    # None if they are not known, as before format 4.
+    earlier: tuple[tuple[str, int], ...] | None = None
+
+    @property
+    def keepers(self) -> dict[str, int]:
+        """The reducers that must keep this slot's data, each with the version at which it got the slot."""
+        leavers = [(self.leaver, self.leaver_since)] if self.leaver else []
+        return dict([(self.reducer, self.since), *leavers, *(self.earlier or ())])
 
 
 class Placement(msgspec.Struct, frozen=True, dict=True):
@@ -57,11 +66,12 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
         return next((slot for slot in self.slots if slot.reducer == reducer), None)
 
     def kept_since(self, reducer: str) -> int | None:
-        """The `since` of the slot whose data this reducer must keep, as its holder or its leaver."""
-        for slot in self.slots:
-            if reducer in (slot.reducer, slot.leaver):
-                return slot.since if reducer == slot.reducer else slot.leaver_since
-        return None
+        """The `since` of the slot whose data this reducer must keep, as its holder or a former one."""
+        return self._keepers.get(reducer)
+
+    @cached_property
+    def _keepers(self) -> dict[str, int]:
+        return {name: since for slot in self.slots for name, since in slot.keepers.items()}
 
 
 class Run(msgspec.Struct, frozen=True):
@@ -116,7 +126,7 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
     def holds(self, node: str) -> bool:
         """Whether any partition still needs a disk of this node."""
         slots = (slot for placement in self.placements for slot in placement.slots)
-        return any(node in (node_of(slot.reducer), node_of(slot.leaver)) for slot in slots)
+        return any(node in map(node_of, slot.keepers) for slot in slots)
 
     def all_know(self, spec: Spec) -> bool:
         """Whether every reducer can run this job."""

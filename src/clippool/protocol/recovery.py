@@ -10,7 +10,7 @@ from enum import IntEnum
 
 import msgspec
 
-from clippool.protocol.partitions import PartitionMap, Placement, Run
+from clippool.protocol.partitions import PartitionMap, Placement, Run, Slot
 
 MAX_REMEMBERED_RUNS = 100
 
@@ -30,10 +30,17 @@ class Readiness(IntEnum):
 
 
 def donors(placement: Placement, reducer: str) -> list[str]:
-    """The reducers to copy from: those of the other slots, and its own slot's previous holder."""
+    """The reducers to copy from: those of the other slots, and its own slot's previous holders."""
     return [
-        name for slot in placement.slots if (name := slot.leaver if slot.reducer == reducer else slot.reducer)
+        name
+        for slot in placement.slots
+        for name in (slot.keepers if slot.reducer == reducer else [slot.reducer])
+        if name != reducer
     ]
+
+
+def _earlier(slot: Slot) -> set[str]:
+    return {name for name, _ in slot.earlier or ()}
 
 
 def missing_donors(
@@ -41,11 +48,11 @@ def missing_donors(
 ) -> list[str]:
     """The donors still to wait for. A blank newcomer is one, since it has yet to get its slot's history."""
     newcomers = {slot.reducer for slot in placement.slots if not slot.settled and slot.since > slot.renewed}
+    optional = set(partition_map.given_up).union(*map(_earlier, placement.slots))
     return [
         name
         for name in donors(placement, reducer)
-        if name not in partition_map.given_up
-        and (name not in copied or (name in newcomers and copied[name] == Disk.BLANK))
+        if name not in optional and (name not in copied or (name in newcomers and copied[name] == Disk.BLANK))
     ]
 
 
@@ -75,8 +82,9 @@ def judge(
         return Readiness.VOTE
     if missing_donors(partition_map, placement, reducer, copied):
         return Readiness.WAIT
-    # The slot's last settled holder was never asked, so its disk and an old one could be a majority.
-    skipped_a_holder = not slot.leaver_settled and copied.get(slot.leaver) == Disk.BLANK
+    # Unless the slot's last settled holder was asked, its disk and an old one could be a majority.
+    asked_all = slot.earlier is not None and _earlier(slot) <= {*copied, *partition_map.given_up}
+    skipped_a_holder = not slot.leaver_settled and copied.get(slot.leaver) == Disk.BLANK and not asked_all
     is_loss_accepted = partition_map.epoch(placement) < partition_map.accept_loss_before
     if (whole == placement.quorum and not skipped_a_holder) or is_loss_accepted:
         return Readiness.VOTE

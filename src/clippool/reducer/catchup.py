@@ -240,8 +240,8 @@ class CatchUp:
         placement = partition_map.placement(partition)
         if own not in (*placement.reducers, *placement.target):
             return []
-        names = [name for slot in placement.slots for name in (slot.reducer, slot.leaver)]
-        return [name for name in names if name not in ("", own, *partition_map.given_up)]
+        names = [name for slot in placement.slots for name in slot.keepers]
+        return [name for name in names if name not in (own, *partition_map.given_up)]
 
     def _running_holders_of(self, partition: int) -> list[str]:
         return [name for name in self._holders_of(partition) if not self._peers.is_lost(name)]
