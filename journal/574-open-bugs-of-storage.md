@@ -11,4 +11,9 @@ one, which is why a reducer's own restart does not wait.
 **Late reports that vanish from every replica at once.** A segment's table, or its spare rows, name the jobs whose records are lost. But if
 those files go too, nothing says whose they were, and a `from_job` takes what is left. Refusing every earlier job's `from_job` was weighed and dropped. This takes three bad disks within the seconds that mending needs.
 
+**A lost disk beside a slot that has changed hands twice,** before anyone had copied it, asks for `accept-loss` though nothing is lost. The holder in between
+is blank, and may have voted and then lost its disk. It would have to tell the newcomer that it never voted. That was designed and not built: a reducer
+that gets a slot back has had two tenures, and its disk speaks only for the last, so a simple rule would hide two lost disks. With no excuse for moves, the
+seeded simulation met this case once in about 300 schedules.
+
 **etcd 3.5 to 3.7** are accepted, but only 3.4 could be installed where the tests ran.
