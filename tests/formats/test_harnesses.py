@@ -120,7 +120,7 @@ def lm_eval_folder(folder, *tasks, with_results=True):
         (folder / f"samples_{task}_{time}.jsonl").write_bytes(fixture(f"lm_eval_{task}.jsonl"))
     if with_results:
         (folder / f"results_{time}.json").write_bytes(fixture("lm_eval_results.json"))
-    return formats.find([str(folder)], [])
+    return formats.find(sorted(map(str, folder.glob("samples_*"))), [])
 
 
 @pytest.mark.parametrize("with_results", [True, False])

@@ -143,7 +143,7 @@ def test_scores_become_one_report_per_shard(read):
         "shard,rollout,score\n0,a,1\n0,b,0\n0,a,1\n0,b,0\n",
         "shard,attempt,epoch,score\n0,1,1,1\n0,1,2,1\n0,0,1,1\n0,0,2,0\n",
         "shard,worker,epoch,score\n0,a,1,1\n0,b,1,1\n0,a,2,0\n0,b,2,1\n",
-        "shard,worker,score\n0,a,1\n0,b,1\n0,a,0\n0,b,0\n",
+        "shard,worker,score\n0,a,1\n0,a,0\n0,b,1\n0,b,0\n",
         '{"shard": 0, "scores": [1, null, 0]}\n{"shard": 0, "scores": [1, 1]}',
     ],
 )
@@ -189,7 +189,9 @@ def test_shards_with_no_row_or_no_group_share_one(read):
 
 
 def test_a_row_with_no_group_is_in_that_of_its_shard(read):
-    assert groups(read("suite,task_id,score\n,a,1\nmath,a,0\nswe,b,1\n,b,1\n")) == {"math": [0], "swe": [1]}
+    text = "suite,task_id,epoch,score\n,a,1,1\nmath,a,2,0\nswe,b,1,1\n,b,2,1\n"
+    assert groups(read(text)) == {"math": [0], "swe": [1]}
+    assert groups(read(text.replace("epoch", "note"), repeats="rollouts")) == {"math": [0], "swe": [1]}
 
 
 def test_any_column_can_name_groups_or_shards(read):

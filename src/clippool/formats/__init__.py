@@ -10,7 +10,7 @@ from dataclasses import replace
 from io import BytesIO
 from typing import Any, BinaryIO
 
-from clippool.formats import delimited, inspect_log, lm_eval, records, unlike
+from clippool.formats import delimited, inspect_log, lm_eval, records, totals, unlike
 from clippool.formats.inspect_metrics import Log
 from clippool.formats.reports import FileReports, build
 from clippool.formats.rules import Rules
@@ -22,6 +22,7 @@ __all__ = ["FileReports", "Rules", "Source", "find", "read", "read_by_job"]
 
 _ZIP_MAGIC = b"PK\x03\x04"
 _TABLE, _INSPECT, _LM_EVAL = "a table", "an Inspect AI log", "lm-eval samples"
+_TOTALS = "lm-eval totals"
 
 
 def read(sources: Sequence[Source], rules: Rules) -> FileReports:
@@ -57,6 +58,12 @@ def _table(sources: Sequence[Source], rules: Rules) -> Table:
         with _naming(source.name), source.open() as file:
             kind, contents[source.name] = _load(file, source, rules)
         kinds.setdefault(kind, source.name)
+        if kind == _TOTALS:
+            del contents[source.name]  # the samples' reader finds them
+    if (name := kinds.pop(_TOTALS, None)) and _LM_EVAL not in kinds:
+        raise Invalid(
+            f"{name}: it has only totals; run lm-eval with --log_samples, and read its samples file"
+        )
     if len(kinds) > 1:
         raise Invalid(
             f"the files differ in kind: {'; '.join(f'{name} has {kind}' for kind, name in kinds.items())}"
@@ -97,14 +104,13 @@ def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | Lo
                 raise Invalid(f"{found.place(1)}: more follows the Inspect AI log; give each log as a file")
             return _INSPECT, first
         if lm_eval.is_sample(first):
-            return _LM_EVAL, lm_eval.load(found, source.path)
+            return _LM_EVAL, lm_eval.load(found, source)
         if lm_eval.is_totals(first):
-            raise Invalid("it has only totals; run lm-eval with --log_samples, and read its samples file")
+            return _TOTALS, first
     if rules.filter_name is not None:
         raise Invalid("--filter and --reducer apply only to lm-eval samples and Inspect AI logs")
-    return _TABLE, unlike.select(
-        records.read(found, rules) if found else delimited.read(text, rules), rules.where
-    )
+    table = totals.without_totals(records.read(found, rules) if found else delimited.read(text, rules))
+    return _TABLE, unlike.select(table, rules.where)
 
 
 def _decode(data: bytes) -> str:

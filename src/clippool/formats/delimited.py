@@ -2,16 +2,16 @@
 
 import csv
 import io
-from itertools import islice
+from collections.abc import Iterator
+from itertools import islice, product
 from typing import NamedTuple
 
-from clippool.formats.headings import Named, check_found, name_columns
+from clippool.formats.headings import Named, check_found, name_columns, two_for_one
 from clippool.formats.rules import Rules
 from clippool.formats.table import Table, raw_column, shown
 from clippool.model.errors import Invalid
 
 _SEPARATORS = ",;\t|"
-_SUMMARY_LABELS = {"total", "totals", "grand total", "average"}
 _MAX_TITLE_LINES = 100
 _MAX_CELL_CHARS = 2**31 - 1  # a column that is not read may hold whole transcripts
 
@@ -38,36 +38,47 @@ def read(text: str, rules: Rules) -> Table:
     notes, width = header.named.notes, len(header.names)
     if any(line.strip() for line in islice(io.StringIO(text, newline=""), header.line - 1)):
         notes.append(f"the header is on line {header.line}, so the lines above it are left out")
-    while lines and (label := _summary_label(cells[-width:], cells[-2 * width : -width])):
-        notes.append(f"left out line {lines.pop()}, the {shown(label)} row")
-        del cells[-width:]
     columns: dict[str, list[str]] = {}
     for at, name in enumerate(header.names):
         if name in columns:
-            raise Invalid(f"line {header.line}: two columns give the {name}; remove or rename one")
+            first = header.cells[header.names.index(name)]
+            raise Invalid(f"line {header.line}: {two_for_one(name, first, header.cells[at])}")
         if name is not None:
             columns[name] = cells[at::width]
         columns[raw_column(header.cells[at], name)] = columns[name] if name else cells[at::width]
     return Table(columns, lambda row: f"line {lines[row]}", metrics=header.named.metrics, notes=notes)
 
 
-def _summary_label(row: list[str], above: list[str]) -> str | None:
-    """What a spreadsheet's closing row starts with, unless that is just a value of its column."""
-    label = next((cell for cell in row if cell), "")
-    return label if label.strip(" :").casefold() in _SUMMARY_LABELS and label not in above else None
-
-
 def _find_header(text: str, rules: Rules) -> _Header:
     """The line and separator that give the most known column names. Lines above it are titles."""
-    candidates = []
-    for number, line in enumerate(islice(io.StringIO(text, newline=""), _MAX_TITLE_LINES), 1):
+    candidates: list[_Header] = []
+    lines = list(islice(io.StringIO(text, newline=""), _MAX_TITLE_LINES))
+    taken: set[tuple[int, str]] = set()
+    for number, line in enumerate(lines, 1):
         for separator in _SEPARATORS if line.strip() else "":
-            cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
-            candidates.append(_Header(number, separator, cells, name_columns(cells, rules)))
+            if (number, separator) not in taken:
+                cells = next(csv.reader([line], delimiter=separator, skipinitialspace=True))
+                candidates.append(header := _Header(number, separator, cells, name_columns(cells, rules)))
+                taken.update(_within_cells(header, lines) if header.named.has_values else ())
     blank = _Header(0, ",", [], name_columns([], rules))
     best = max(candidates, key=lambda header: (header.rank, len(header.cells)), default=blank)
     check_found(best.named, best.cells, rules)
     return best
+
+
+def _within_cells(header: _Header, lines: list[str]) -> Iterator[tuple[int, str]]:
+    """The lines and separators that are only text in this header's rows, such as a table in an answer."""
+    reader = csv.reader(lines[header.line :], delimiter=header.separator, skipinitialspace=True)
+    first = header.line + 1
+    for row in reader:
+        last = header.line + reader.line_num
+        if len(row) == len(header.cells) > 1:
+            yield from ((first, separator) for separator in _SEPARATORS if separator != header.separator)
+        if len(row) == len(header.cells) or last == len(lines):
+            yield from product(range(first + 1, last + 1), _SEPARATORS)
+            if last > first:
+                yield from product([first], _SEPARATORS)
+        first = last + 1
 
 
 def _read_rows(text: str, header: _Header) -> tuple[list[str], list[int]]:

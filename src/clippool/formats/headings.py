@@ -120,6 +120,16 @@ def check_found(named: Named, headings: Collection[str], rules: Rules) -> None:
         raise _no_values(headings)
 
 
+def two_for_one(name: str, first: str, second: str) -> str:
+    option = {"sample": "--shard-by", "shard": "--shard-by", "score": "--metric"}.get(name)
+    choice = f", or choose with {option}" if option and plain(first) != plain(second) else ""
+    return f"two columns give the {name}, {shown(first)} and {shown(second)}; remove or rename one{choice}"
+
+
+def names_tasks(heading: str) -> bool:
+    return plain(heading) in _FALLBACKS["sample"]
+
+
 def _no_values(headings: Iterable[str]) -> Invalid:
     return Invalid(
         f"no column is named estimate or score; found {listed(headings)}. Reports need estimate, n and "

@@ -1,8 +1,10 @@
 """The sample files of lm-evaluation-harness's `--log_samples`. A document is a shard of one rollout."""
 
+import glob
 import json
 import math
 import re
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from statistics import fmean
@@ -11,6 +13,7 @@ from typing import Any, NamedTuple, cast
 from clippool.formats.records import Documents
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.settings import check_one_model
+from clippool.formats.sources import Source
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
@@ -27,6 +30,7 @@ class Task(NamedTuple):
     model: str | None
     time: str = ""
     totals: dict[str, Any] | None = None  # the whole results file
+    in_folder: bool = False
 
 
 class _Document(NamedTuple):
@@ -46,16 +50,37 @@ def is_totals(record: dict[str, Any]) -> bool:
     return type(tasks) is dict and all(type(figures) is dict for figures in tasks.values())
 
 
-def load(records: Documents, path: Path | None) -> Task:
-    named = _FILE_NAME.fullmatch(path.name) if path else None
-    if not path or not named:
+def load(records: Documents, source: Source) -> Task:
+    named = _FILE_NAME.fullmatch(source.path.name) if source.path else None
+    if not source.path or not named:
         return Task("", records, {}, None)
-    try:
-        results = json.loads(path.with_name(f"results_{named['time']}.json").read_bytes())
-        figures = dict(results["results"][named["task"]])
-        return Task(named["task"], records, figures, results.get("model_name"), named["time"], results)
-    except (OSError, ValueError, KeyError, TypeError):
-        return Task(named["task"], records, {}, None, named["time"])
+    task = Task(named["task"], records, {}, None, named["time"], in_folder=source.in_folder)
+    # It is results_TIME.json, or after `--output_path NAME.json`, NAME_TIME.json.
+    for path in sorted(source.path.parent.glob(f"*_{glob.escape(task.time)}.json")):
+        with suppress(OSError, ValueError, KeyError, TypeError):
+            results = json.loads(path.read_bytes())
+            figures = dict(results["results"][task.name])
+            return task._replace(figures=figures, model=results.get("model_name"), totals=results)
+    return task
+
+
+def _check_all_there(tasks: dict[str, Task], rules: Rules, notes: list[str]) -> None:
+    """The harness writes its results first, so one that is killed leaves some tasks with no samples file."""
+    given = {task.name for task in tasks.values()}
+    for task in {task.time: task for task in tasks.values() if task.totals}.values():
+        totals = task.totals or {}
+        groups = {name for name, parts in (totals.get("group_subtasks") or {}).items() if parts}
+        groups.update(totals.get("groups") or ())
+        if absent := [name for name in totals["results"] if name not in given | groups]:
+            cause = f"the results of {task.time} also have tasks whose samples are not here: {listed(absent)}"
+            if task.in_folder and not (rules.shards or rules.job_shards):
+                raise Invalid(f"{cause}. To pool what is there, name its files, or give --shards as planned")
+            notes.append(cause)
+    if bare := [file for file, task in tasks.items() if not task.totals]:
+        notes.append(
+            f"no results file is beside {listed(Path(file).name for file in bare)}, so each metric is taken "
+            "to be a mean, and any gap in doc_id to be missing documents"
+        )
 
 
 def read(tasks: dict[str, Task], rules: Rules) -> Table:
@@ -70,6 +95,7 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
         rules = replace(rules, metrics=names, filter_name=rules.metrics[0].partition(",")[2])
     notes: list[str] = []
     refused: dict[str, str] = {}
+    given = tasks
     if rules.repeats != "rollouts":
         tasks = _latest_runs(tasks, rules, notes)
     documents = [one for file, task in tasks.items() for one in _documents(file, task, rules, refused, notes)]
@@ -91,6 +117,8 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
     if elsewhere:
         notes.append(f"left out the metrics that are of other documents: {listed(elsewhere)}")
         metrics = [name for name in metrics if name not in elsewhere]
+
+    _check_all_there(given, rules, notes)
 
     def place(row: int) -> str:
         one = kept[row]
@@ -232,6 +260,8 @@ def _skipped_value(metric: str, entries: list[Any], figure: Any) -> int | None:
     """
     if metric == "perplexity" or any(type(entry) in (list, dict) for entry in entries):
         raise Invalid("it is a figure of the whole corpus")
+    if figure is None and "median" in metric.casefold():
+        raise Invalid("its name says that it is a median, and no results file shows otherwise")
     scores = [entry for entry in entries if isinstance(entry, int | float) and abs(entry) < 1e50]
     applicable = [score for score in scores if score != _NOT_APPLICABLE]
     if scores and isinstance(figure, int | float):
@@ -278,6 +308,12 @@ def _ids(documents: list[_Document], rules: Rules, has_own_ids: bool) -> dict[st
     ids = [one.sample.get("doc_id") for one in documents]
     tasks = [one.task.name for one in documents]
     hashed = [f"{id}:{one.sample.get('doc_hash')}" for id, one in zip(ids, documents, strict=True)]
+    # In another run of a named task a document may have another hash, as when its choices are shuffled.
+    firsts: dict[tuple[str, str], tuple[str, str]] = {}
+    for at, one in enumerate(documents):
+        file, name = firsts.setdefault((one.task.name, str(ids[at])), (one.file, hashed[at]))
+        if one.task.name and file != one.file:
+            hashed[at] = name
     columns: dict[str, list[Any]] = {"task": tasks, "rollout": hashed}
     columns["sample"] = _field(documents, rules.shard_by) if rules.shard_by else hashed
     if (

@@ -47,11 +47,11 @@ class Groups(NamedTuple):
         }
 
 
-def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
+def number_shards(check: Checker, wanted: Mask, total: int | None, repeats: str | None = None) -> Numbering:
     table, most = check.table, total or limits.MAX_SHARDS
     column = next((name for name in ("shard", "sample") if name in table.columns), None)
     if column and "group" in table.columns and "task" not in table.columns:
-        _fill_blank_groups(check, column)
+        _fill_blank_groups(check, column, repeats)
     if column and "suite" in table.columns:
         _scope_by_suite(check, column)
     scope, scopes = _sorted_labels(check, "task" if "task" in table.columns else "group")
@@ -78,18 +78,41 @@ def number_shards(check: Checker, wanted: Mask, total: int | None) -> Numbering:
     return numbering
 
 
-def _fill_blank_groups(check: Checker, column: str) -> None:
-    """A row that names no group is in that of its shard's other rows, as under a merged cell."""
-    group, groups = check.labels("group")
+def _fill_blank_groups(check: Checker, column: str, repeats: str | None) -> None:
+    """A blank group may stand for that of the task's row above, as under a merged cell, or for no group."""
+    table, (group, groups) = check.table, check.labels("group")
     if "" not in groups:
         return
-    shard, blank = check.labels(column)[0], groups.index("")
-    named = group != blank
-    of_shard = dict(zip(shard[named].tolist(), group[named].tolist(), strict=True))
-    pairs = zip(shard.tolist(), group.tolist(), strict=True)
-    check.table.columns["group"] = [
-        groups[of_shard.get(at, own) if own == blank else own] for at, own in pairs
-    ]
+    blank, names, has_rollouts = (
+        groups.index(""),
+        check.labels(column)[0].tolist(),
+        "rollout" in table.columns,
+    )
+    runs = list(zip(names, check.labels("rollout")[0].tolist(), strict=True))
+    named = np.flatnonzero(group != blank).tolist()
+    cells = [groups[own] for own in group.tolist()]
+    nearest, filled = {names[row]: row for row in reversed(named)}, []
+    for row, name in enumerate(names):
+        if cells[row]:
+            nearest[name] = row
+        elif name in nearest:
+            cells[row] = cells[nearest[name]]
+            filled.append((row, nearest[name]))
+    if has_rollouts:  # no merged cell has one rollout twice, or starts below its rows
+        taken = {(runs[row], cells[row]) for row in named}
+        is_apart = any((runs[row], cells[row]) in taken for row, _ in filled)
+    else:
+        is_apart = all(row < other for row, other in filled)
+    if not filled or (is_apart and not repeats):
+        return
+    cause = f"{table.place(filled[0][0])} has no group, and {table.place(filled[0][1])} has one for its task"
+    if not (has_rollouts or repeats or column == "shard"):
+        raise Invalid(
+            f"{cause}. Fill in the blank cells, or pass --repeats rollouts if such rows are further rollouts "
+            f"of that group, or --repeats apart if they are of {NO_GROUP}"
+        )
+    table.notes.append(f"{cause}, so that is the group of both; {len(filled):,} rows are like that")
+    table.columns["group"] = cells
 
 
 def _scope_by_suite(check: Checker, column: str) -> None:

@@ -5,10 +5,11 @@ import re
 from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache
 from itertools import chain, groupby, zip_longest
 from typing import Any, NamedTuple
 
-from clippool.formats.headings import check_found, name_columns
+from clippool.formats.headings import check_found, name_columns, two_for_one
 from clippool.formats.rules import Rules
 from clippool.formats.table import Table, raw_column, shown
 from clippool.model.errors import Invalid
@@ -67,7 +68,7 @@ def flatten(documents: Documents, rules: Rules) -> Documents:
     alone = len(documents.values) == 1
     for value in documents.values:
         firsts.append(len(records))
-        records += (alone and _from_columns(value, rules)) or _records_in(value, alone)
+        records += _from_columns(value, rules, alone) or _records_in(value, alone, rules)
 
     def place(index: int) -> str:
         at = bisect_right(firsts, index) - 1
@@ -82,22 +83,54 @@ def flatten(documents: Documents, rules: Rules) -> Documents:
     return Documents(records, place)
 
 
-def _from_columns(value: Any, rules: Rules) -> list[dict[str, Any]]:
-    """The records of an object of columns, as data frames write it. Empty for any other value."""
-    if type(value) is not dict or len(value) < 2 or not name_columns(list(value), rules).has_values:
+def _from_columns(value: Any, rules: Rules, is_whole_file: bool) -> list[dict[str, Any]]:
+    """The records of an object of columns, as data frames write it. Empty for any other value.
+
+    A plain value beside the columns, such as the model, is that of every record.
+    """
+    if type(value) is not dict:
         return []
-    columns = list(value.values())
-    if all(type(column) is dict for column in columns):
-        return [{name: cells.get(row) for name, cells in value.items()} for row in columns[0]]
-    if all(type(column) is list and len(column) == len(columns[0]) for column in columns):
-        return [dict(zip(value, cells, strict=True)) for cells in zip(*columns, strict=True)]
-    return []
+    kinds = list(map(type, value.values()))
+    if kinds.count(list) < 2 and (kinds.count(dict) < 2 or not is_whole_file):
+        return []
+    named = dict(zip(_names_of(tuple(value), rules), value.values(), strict=True))
+    lead: Any = named.get("estimate", named.get("score"))
+    ids = named.get("shard", named.get("sample"))
+    columns: dict[str, Any]
+    if type(lead) not in (list, dict) or (
+        type(ids) is not type(lead) and (ids is not None or not is_whole_file)
+    ):
+        return []
+    rows = list(lead) if type(lead) is dict else range(len(lead))
+    if type(lead) is dict:
+        is_frame = set(kinds) == {dict}
+        columns = {
+            key: cells
+            for key, cells in value.items()
+            if type(cells) is dict and (is_frame or cells.keys() & lead.keys())
+        }
+        rows = list(dict.fromkeys(chain.from_iterable(columns.values())))
+        columns = {key: list(map(cells.get, rows)) for key, cells in columns.items()}
+    else:
+        columns = {
+            key: cells for key, cells in value.items() if type(cells) is list and len(cells) == len(rows)
+        }
+        if ids is not None and len(ids) != len(rows):
+            raise Invalid(f"its columns differ in length: {len(ids):,} ids and {len(rows):,} values")
+    if len(columns) < 2:
+        return []
+    return [value | dict(zip(columns, cells, strict=True)) for cells in zip(*columns.values(), strict=True)]
 
 
-def _records_in(value: Any, is_whole_file: bool) -> list[Any]:
+@lru_cache(maxsize=64)
+def _names_of(keys: tuple[str, ...], rules: Rules) -> list[str | None]:
+    return name_columns(keys, rules).names
+
+
+def _records_in(value: Any, is_whole_file: bool, rules: Rules) -> list[Any]:
     if type(value) is list:
         return value
-    if is_whole_file and (nested := _nested_results(value)):
+    if is_whole_file and type(value) is dict and (nested := _nested_results(value, rules)):
         return nested
     if type(value) is not dict or type(value.get("reports")) is not list:
         return [value]
@@ -105,12 +138,32 @@ def _records_in(value: Any, is_whole_file: bool) -> list[Any]:
     return [shared | report if type(report) is dict else report for report in value["reports"]]
 
 
-def _nested_results(value: Any) -> list[Any]:
+def _nested_results(value: dict[str, Any], rules: Rules) -> list[Any]:
     """The rows under `results`, as in Terminal-Bench, or under `results.results`, as in promptfoo."""
-    rows = value
-    while type(rows) is dict and not {"score", "scores", "estimate"} & rows.keys():
+
+    def names_in(rows: Any) -> set[str | None]:
+        is_table = type(rows) is list and all(type(row) is dict for row in rows)
+        return set(_names_of(tuple(dict.fromkeys(chain.from_iterable(rows))), rules)) if is_table else set()
+
+    def is_summed_up(rows: Any) -> bool:
+        """Else they are the details of one task's score, such as its tests."""
+        names = names_in(rows)
+        is_task = {"task_id", "shard"} & value.keys() and not {"sample", "shard"} & names
+        return bool({"score", "estimate"} & names) and not is_task
+
+    rows: Any = value
+    has_own = bool({"score", "estimate"} & names_in([value]))
+    while type(rows) is dict:
         rows = rows.get("results")
-    if type(rows) is not list or not all(type(row) is dict for row in rows):
+    if type(rows) is not list or not names_in(rows) or (has_own and not is_summed_up(rows)):
+        others = (
+            key for key in value if has_own and key not in ("scores", "reports") and is_summed_up(value[key])
+        )
+        if key := next(others, None):
+            raise Invalid(
+                f"it has a score of its own, and records with scores under {shown(key)}. "
+                "Give those records alone, or under 'results'"
+            )
         return []
     shared = {name: cell for name, cell in value.items() if name in _SHARED_FIELDS}
     return [shared | row for row in rows]
@@ -120,7 +173,7 @@ def read(records: Documents, rules: Rules) -> Table:
     values, origins = records.values, None
     keys = list(dict.fromkeys(chain.from_iterable(values)))
     if {"metrics", "score", "scores"}.intersection(keys):
-        values, origins = _with_scores_dotted(list(map(_with_metrics_dotted, values)))
+        values, origins = _with_scores_dotted(_with_metrics_dotted(values), rules)
         keys = list(dict.fromkeys(chain.from_iterable(values)))
     if not keys:
         raise Invalid("there are no reports or scores in it")
@@ -132,6 +185,10 @@ def read(records: Documents, rules: Rules) -> Table:
             columns[raw_column(key, name)] = cells = [record.get(key) for record in values]
         if name:
             if name in columns:
+                for row, (old, new) in enumerate(zip(columns[name], cells, strict=True)):
+                    if old is not None and new is not None and old != new:
+                        where = records.place(origins[row] if origins else row)
+                        raise Invalid(f"{where}: {two_for_one(name, keys[named.names.index(name)], key)}")
                 cells = [new if old is None else old for old, new in zip(columns[name], cells, strict=True)]
             columns[name] = cells
     place = (lambda row: records.place(origins[row])) if origins else records.place
@@ -149,20 +206,37 @@ def _with_own_rollouts(table: Table) -> Table:
     return table
 
 
-def _with_metrics_dotted(record: dict[str, Any]) -> dict[str, Any]:
-    """A report of the HTTP API, with its `metrics` as "cost.estimate" and so on. The headline comes first."""
-    metrics = record.get("metrics")
-    if type(metrics) is not dict or not all(
-        type(one) is dict and "estimate" in one for one in metrics.values()
-    ):
-        return record
-    headline = {name: record.get(name) for name in ("estimate", "precision", "n")}
-    names = sorted(metrics, key=lambda name: metrics[name] != headline)
-    dotted = {f"{name}.{key}": value for name in names for key, value in metrics[name].items()}
-    return {key: value for key, value in record.items() if key not in ("metrics", *headline)} | dotted
+def _with_metrics_dotted(records: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """Reports of the HTTP API, with their `metrics` as "cost.estimate" and so on.
+
+    The headline comes first. It is the metric whose values are the top-level ones of every report.
+    """
+    fields = ("estimate", "precision", "n")
+    having = {
+        at: metrics
+        for at, record in enumerate(records)
+        if type(metrics := record.get("metrics")) is dict
+        and all(type(one) is dict and "estimate" in one for one in metrics.values())
+    }
+
+    def misses(name: str) -> int:
+        tops = ({key: records[at].get(key) for key in fields} for at in having)
+        pairs = zip(having.values(), tops, strict=True)
+        return sum(own[name] != top if name in own else bool(top["n"]) for own, top in pairs)
+
+    names = sorted(dict.fromkeys(chain.from_iterable(having.values())), key=misses)
+    dotted = list(records)
+    for at, metrics in having.items():
+        dotted[at] = {key: value for key, value in records[at].items() if key not in ("metrics", *fields)}
+        for name in names:
+            own = metrics.get(name, dict.fromkeys(fields))
+            dotted[at] |= {f"{name}.{key}": value for key, value in own.items()}
+    return dotted
 
 
-def _with_scores_dotted(records: list[dict[str, Any]]) -> tuple[list[dict[str, Any]], list[int] | None]:
+def _with_scores_dotted(
+    records: list[dict[str, Any]], rules: Rules
+) -> tuple[list[dict[str, Any]], list[int] | None]:
     """Where a score is an object of metrics, as `report_scores` takes it, a record for each rollout."""
 
     def rollouts(record: dict[str, Any]) -> list[Any]:
@@ -174,6 +248,10 @@ def _with_scores_dotted(records: list[dict[str, Any]]) -> tuple[list[dict[str, A
     rows, origins = [], []
     for index, record in enumerate(records):
         rest = {key: value for key, value in record.items() if key not in ("score", "scores")}
+        if "scores" in record and record.get("score") is not None:
+            if not rules.metrics:
+                raise Invalid(two_for_one("score", "score", "scores"))
+            rest["score"] = record["score"]
         for score in rollouts(record):
             if score is not None and type(score) is not dict:
                 raise Invalid(f"some scores are objects of metrics, but {shown(score)} is not")

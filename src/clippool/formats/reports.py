@@ -131,7 +131,9 @@ def build(table: Table, rules: Rules) -> FileReports:
     job, jobs = _read_jobs(check, rules.job)
     wanted = job >= 0
     unlike.check_one_subject(table, wanted)
-    numbering = number_shards(check, wanted, rules.shards)
+    if rules.shard_by is None and not table.is_log:
+        unlike.prefer_ids_of_tasks(check)
+    numbering = number_shards(check, wanted, rules.shards, rules.repeats)
     if not rules.repeats:
         unlike.check_ids_do_not_restart(table, numbering.shard)
     shard, shards = numbering.shard, rules.shards or numbering.shards

@@ -1,7 +1,7 @@
 """The files to read: those named, and those in the folders named."""
 
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from fnmatch import fnmatch
 from functools import cache, partial
@@ -21,6 +21,7 @@ class Source(NamedTuple):
     name: str
     open: Callable[[], AbstractContextManager[BinaryIO]]
     path: Path | None = None
+    in_folder: bool = False  # it was found, not named
 
 
 def find(paths: Sequence[str], notes: list[str]) -> list[Source]:
@@ -30,8 +31,9 @@ def find(paths: Sequence[str], notes: list[str]) -> list[Source]:
         if text == "-":
             sources[None] = Source("standard input", partial(_replay, cache(sys.stdin.buffer.read)))
             continue
-        for path in _in_folder(Path(text), notes) if Path(text).is_dir() else [Path(text)]:
-            sources.setdefault(path.resolve(), Source(str(path), _opener(path), path))
+        is_folder = Path(text).is_dir()
+        for path in _in_folder(Path(text), notes) if is_folder else [Path(text)]:
+            sources.setdefault(path.resolve(), Source(str(path), _opener(path), path, is_folder))
     return list(sources.values())
 
 
@@ -44,14 +46,27 @@ def _opener(path: Path) -> Callable[[], BinaryIO]:
     return (lambda: path.open("rb")) if path.is_file() else partial(_replay, cache(path.read_bytes))
 
 
+def _walk(folder: Path, seen: set[Path], notes: list[str]) -> Iterator[Path]:
+    """Links are followed, and each folder is read once."""
+    seen.add(folder.resolve())
+    for path in sorted(folder.iterdir()):
+        if path.name.startswith("."):
+            continue
+        if path.is_file():
+            yield path
+        elif not path.is_dir():
+            notes.append(f"left out {path}, which is a broken link or no plain file")
+        elif path.resolve() not in seen:
+            yield from _walk(path, seen, notes)
+
+
 def _in_folder(folder: Path, notes: list[str]) -> list[Path]:
-    files = [
-        path
-        for path in sorted(folder.rglob("*"))
-        if path.is_file()
-        and not any(part.startswith(".") for part in path.relative_to(folder).parts)
-        and not any(fnmatch(path.name, pattern) for pattern in _SUMMARIES)
-    ]
+    found = list(_walk(folder, set(folder.resolve().parents), notes))
+    files = [path for path in found if not any(fnmatch(path.name, pattern) for pattern in _SUMMARIES)]
+    times = {path.stem.rpartition("_")[2] for path in files}
+    results = (path for path in found if fnmatch(path.name, _SUMMARIES[0]))
+    if alone := [path.name for path in results if path.stem.rpartition("_")[2] not in times]:
+        notes.append(f"left out the runs that have results and no samples: {listed(alone)}")
     if others := [path.name for path in files if path.suffix.lower() not in _SUFFIXES]:
         notes.append(f"left out the files of other kinds in {folder}: {listed(others)}")
     if len(others) == len(files):

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from clippool.formats.checker import Checker, Floats, Ints, Mask
-from clippool.formats.headings import plain
+from clippool.formats.headings import names_tasks, plain
 from clippool.formats.table import Table, listed, shown, take
 from clippool.model.errors import Invalid
 
@@ -71,6 +71,28 @@ def _how_to_part(heading: str, values: list[str]) -> str:
     )
 
 
+def prefer_ids_of_tasks(check: Checker) -> None:
+    """An id that is new in each epoch names a rollout, as `sample_id` does in Inspect's data frames."""
+    table = check.table
+    if "shard" in table.columns or not {"sample", "rollout"} <= table.columns.keys():
+        return
+    rollout, rollouts = check.labels("rollout")
+    if not 1 < len(rollouts) < len(table) or len(check.labels("sample")[1]) < len(table):
+        return
+    groups = check.labels("group")[0].tolist()
+    for heading, cells in table.by_heading(unread_only=True).items():
+        if names_tasks(heading) and len(set(texts := list(map(_text, cells)))) < len(table):
+            if len(set(zip(texts, rollout.tolist(), groups, strict=True))) < len(table):
+                raise Invalid(
+                    f"each row has an id of its own, and {shown(heading)} repeats within an epoch. Name the "
+                    "column of tasks with --shard-by, and any that tells their suites apart with --group-by"
+                )
+            table.columns["sample"] = texts
+            table.notes.append(f"each epoch has ids of its own, so column {shown(heading)} names the shards")
+            return
+    table.notes.append("no id has two epochs, so each row is a shard; --shard-by names the column of tasks")
+
+
 def check_ids_do_not_restart(table: Table, shard: Ints) -> None:
     """Files that each count from 0 or 1, up to different ends, may be parts of one benchmark."""
     if len(table.starts) < 2 or "sample" not in table.columns or "shard" in table.columns:
@@ -123,10 +145,20 @@ def _check_passes_agree(table: Table, rows: Ints, scores: Floats) -> None:
         return
     changes = scores[rows[:, -1]] - scores[rows[:, :-1]].mean(axis=1)
     changes = changes[~np.isnan(changes)]
-    if abs(changes.sum()) > _CLEAR_DEVIATIONS * np.sqrt(np.square(changes).sum()):
+    if len(changes) < 2:
+        return
+    # Nine tasks or fewer can never pass the first test, so a large change that they agree on counts too.
+    mean, spread = abs(changes.mean()), changes.std(ddof=1) / np.sqrt(len(changes))
+    is_large = 2 * mean >= np.nanmax(scores) - np.nanmin(scores) and mean > _CLEAR_DEVIATIONS * spread
+    if is_large or abs(changes.sum()) > _CLEAR_DEVIATIONS * np.sqrt(np.square(changes).sum()):
         raise Invalid(
             f"every task comes again from {table.place(last)} on, and scores differ there by "
             f"{changes.mean():+.3g}, which is too much for further rollouts of one run. {_OPTIONS}"
+        )
+    if changes.any():
+        table.notes.append(
+            f"every task comes again from {table.place(last)} on, and those rows count as further rollouts; "
+            "if they are reruns, pass --repeats last"
         )
 
 
