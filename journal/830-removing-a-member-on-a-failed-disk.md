@@ -7,3 +7,5 @@
 **Fix.** A member is live only if its etcd follows a leader. `cluster ledger` goes by the same.
 
 **Test:** `tests/node/test_removing_a_failed_member.py`.
+
+`operator-ledger-shrinks-onto-failed-disks`, by the same test, had the same cause: `cluster ledger` counted such members toward the new quorum.

@@ -62,7 +62,9 @@ def maybe_late(job: JobHistory, history: History) -> list[Sent]:
         one["shard"] for one in source.counted_reports if not is_taken(job, one["shard"], one["worker"])
     }
     settled = source.counted - left_out
-    return [s for s in in_time if s.shard not in settled and is_taken(job, s.shard, s.worker)]
+    beaten = {id(sent) for sent in saved_while_open(source) if sent.shard in left_out}  # and so not kept
+    kept = [sent for sent in in_time if sent.shard not in settled and id(sent) not in beaten]
+    return [sent for sent in kept if is_taken(job, sent.shard, sent.worker)]
 
 
 @for_closed_jobs
