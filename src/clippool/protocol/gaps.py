@@ -3,6 +3,7 @@
 Safety does not depend on this. It lets a replica that missed a frame see that its job is complete.
 """
 
+import heapq
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
@@ -18,6 +19,7 @@ from clippool.protocol.values import Unreadable
 CONTENTS_FORMAT = 4  # an earlier release's fingerprint says only which shards have a report
 PULL_AGAIN_S = FAILURE_TIMEOUT_S
 MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
+MAX_WANTED_JOBS = 500  # the same, since one batch of reports can name 50,000 jobs that do not exist
 
 
 class Gaps:
@@ -79,7 +81,9 @@ class Gaps:
         return bool(closed)
 
     def pull_wanted(self, now: float) -> None:
-        wanted = sorted(filter(self._replica.needs_job, self._out.wanted))
+        jobs = self._state.jobs
+        first = heapq.nsmallest(MAX_WANTED_JOBS, self._out.wanted, lambda key: (key not in jobs, key))
+        wanted = sorted(filter(self._replica.needs_job, first))
         self._out.wanted.clear()
         # A replica that has lost its slot may pull too.
         own, placement_of = self._replica.name, self._replica.map.placement_of

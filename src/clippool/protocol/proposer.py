@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from clippool.protocol import costs
 from clippool.protocol.health import PeerHealth
 from clippool.protocol.job import JobReplica
+from clippool.protocol.looks import Reading
 from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
@@ -208,6 +209,11 @@ class Proposer:
                 own.pooled = turn.pooled
                 own.propose_if_pooled(now)
 
+    def on_read(self, job: JobReplica, reading: Reading, may_be_met: bool) -> None:
+        if job.looks:
+            job.looks.on_read(reading, may_be_met)
+            self._out.changed.setdefault(job.key, job)
+
     # Acting
 
     def review(self, now: float) -> None:
@@ -316,6 +322,9 @@ class Proposer:
     def _start_at(self, job: JobReplica, turn: Turn, now: float) -> float:
         self._ended.discard(job.key)
         if not job.is_sealed and not turn.submitted and (due_at := job.due(now)[0]) > now:
+            if job.looks and job.looks.wanted:
+                self.work.to_read.append((job, job.looks.wanted))
+                job.looks.wanted = None
             if job.ending.ended_at is not None:
                 self._ended.add(job.key)
             turn.due_since = math.inf

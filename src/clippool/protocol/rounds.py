@@ -10,6 +10,7 @@ from clippool.model.note import Note
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
 from clippool.protocol.job import JobReplica, Reason, step_for
+from clippool.protocol.looks import Reading
 from clippool.protocol.messages import Accept, Copy, Decide, Message, Prepare, Promise, Reject
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.redo import Holders, decide_redos
@@ -37,6 +38,7 @@ class Work:
     to_pool: list[tuple["Round", Sealed]] = field(default_factory=list)  # for `Proposer.on_pooled`
     # Run the table's `snapshot_in_slices`, then call `on_copied`.
     to_copy: list["Round"] = field(default_factory=list)
+    to_read: list[tuple[JobReplica, Reading]] = field(default_factory=list)  # for `Proposer.on_read`
 
 
 class Round:

@@ -13,6 +13,8 @@ from typing import Any
 from clippool.protocol.fences import Fences
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.intake import take_frames
+from clippool.protocol.job import JobReplica
+from clippool.protocol.looks import Reading
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -70,6 +72,7 @@ class Driver:
         self.on_decided: list[Callable[[int, Decision], None]] = []
         self.on_counted: Callable[[Append, Ack, Reply], None]  # finishes an answer that needs the archive
         self._on_result = on_result
+        self._tasks, self._offload, self._reading_turn = tasks, ports.offload, asyncio.Lock()
         self._peers, self._log, self._now = peers, ports.log, ports.clock.now
         self._loop = asyncio.get_running_loop()
         self._frames: list[tuple[Append, Reply]] = []
@@ -163,6 +166,12 @@ class Driver:
         self.proposer.on_pooled(key, sealed, closed, self._now())
         self.flush_soon()
 
+    async def _read(self, job: JobReplica, reading: Reading) -> None:
+        async with self._reading_turn:
+            if self.replica.state.jobs.get(job.key) is job:
+                self.proposer.on_read(job, reading, await self._offload(reading.may_be_met))
+                self.flush_soon()
+
     def _on_append(self, _sender: str, frame: Append, reply: Reply) -> None:
         if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES:
             reply(Nothing())
@@ -221,6 +230,8 @@ class Driver:
             self._snapshots.when_ready(asker.job.key, partial(self._on_snapshot, asker))
         while proposer.work.to_pool:
             self.pooler.add(*proposer.work.to_pool.pop(0))
+        while proposer.work.to_read:
+            self._tasks.spawn(self._read(*proposer.work.to_read.pop()))
         if proposer.next_wake_at < self._timer_at:
             self._set_timer(proposer.next_wake_at, now)
 

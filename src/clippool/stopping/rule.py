@@ -1,5 +1,6 @@
 """From a job's reports so far: whether its goal is met, and how far into the order to deal."""
 
+import copy
 from collections.abc import Callable, Collection
 from functools import cached_property
 from typing import NamedTuple
@@ -30,6 +31,12 @@ class Rule:
         self.place = np.empty(spec.shards, np.int64)  # each shard's, in the order
         self.place[self.order] = np.arange(spec.shards)
         self._known: dict[tuple[int, bool], tuple[int, bool]] = {}
+
+    def twin(self) -> "Rule":
+        """One that knows what this one does, for another thread."""
+        twin = copy.copy(self)
+        twin._known = dict(self._known)
+        return twin
 
     def advise(self, scores: Scores, lost: Collection[int] = ()) -> Advice:
         """Deal past a look only once stopping there seems unlikely. A `lost` shard will never report."""
