@@ -29,7 +29,7 @@ LARGE = {
     "whole job, restart": "REPORT RESTARTS=1",
     "late claims": f"{ENTRY} ROUNDS=1 RESTARTS=2 LATE_CLAIMS",
     "move, two wiped disks": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 MANY_WIPES NO_PREPARES BARE_QUORUM",
-    "three proposers, withdraw": f"{ENTRY} ROUNDS=3 WITHDRAW",
+    "three proposers, withdraw": f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ",
     "withdraw, restart": f"{ENTRY} WITHDRAW RESTARTS=1",
     "three proposers": f"{ENTRY} ROUNDS=3 RESTARTS=1",
     "submit, two restarts": f"{ENTRY} RESTARTS=2",
@@ -98,7 +98,7 @@ BUGS = {
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
-    "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW", "one_decision"),
+    "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ", "one_decision"),
     "CLOSE_IN_ANY_GENERATION": (f"{REDO} CLOSE NO_READ", "redo_undoes_close"),
 }
 # Left out of the tests.
