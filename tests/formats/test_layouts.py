@@ -145,3 +145,11 @@ def test_a_rerun_replaces_a_document_whose_hash_changed(tmp_path):
     write_lm_eval(tmp_path, {"quiz": [1, 1]}, "2026-01-02T00-00-00.000000", salt="shuffled")
     assert scores(read_paths(tmp_path, repeats="last")) == [1] * 4
     assert scores(read_paths(tmp_path, repeats="rollouts")) == [0.5, 0.5, 1, 1]
+
+
+@pytest.mark.parametrize("other", ["Caf\u00e9", "cafe\u0301", "caf\u00e9."])
+def test_a_group_that_is_typed_in_two_ways_splits_no_task(read, other):
+    text = as_csv("suite,task_id,epoch,score", [("caf\u00e9", "a", 1, 1), (other, "a", 2, 0)])
+    with pytest.raises(Invalid, match="look alike"):
+        read(text)
+    assert read(text, repeats="apart").shards == 2

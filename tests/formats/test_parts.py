@@ -164,3 +164,23 @@ def test_a_token_that_cannot_read_the_job_sends_one_metric(cluster, client, name
     env = cluster.env() | {"CLIPPOOL_TOKEN": cluster.tokens["report"]}
     assert run("report", "--job", name, "--metric", "pass", stdin="shard,pass\n0,1\n", env=env)[0] == 0
     assert job.result(timeout=60).estimate == 1
+
+
+def test_a_file_that_another_replaces_does_not_go_alone(submit, report, tmp_path):
+    [first] = write_lm_eval(tmp_path / "m", {"quiz": [0, 0]})
+    write_lm_eval(tmp_path / "m", {"quiz": [1, 1]}, "2026-01-02T00-00-00.000000")
+    job = submit(tmp_path / "m")
+    code, _, error = report(first)
+    assert code and "in one command" in error and not job.status().progress.counted
+    assert report(tmp_path / "m")[0] == 0
+    assert job.result(timeout=60).estimate == 1
+
+
+def test_scores_that_a_closed_job_did_not_count_are_not_called_saved(client, name, report):
+    job = client.submit(name, shards=2, deadline_s=600)
+    first, second = "shard,epoch,score\n0,1,0\n1,1,1\n", "shard,epoch,score\n0,2,1\n1,2,1\n"
+    assert report(stdin=first)[0] == 0
+    job.wait(60)
+    assert report(stdin=first)[:2] == (0, "saved 2 reports\n")
+    code, _, error = report(stdin=second)
+    assert code and "line 2" in error and "closed with other scores" in error

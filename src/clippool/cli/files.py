@@ -151,7 +151,8 @@ def pool(
         check_value_range(value_range)
     names = tuple(dict.fromkeys(metrics or ()))
     rules = Rules(job, shards, value_range, skip_invalid, names, filter_name, group_by, shard_by)
-    reports = read(_find(files), _choosing(replace(rules, one_model=one_model), where, repeats))
+    sources = _find(files)
+    reports = read(sources, _choosing(replace(rules, one_model=one_model), where, repeats))
     for note in reports.notes:
         _note(note)
     if len(reports.jobs) > 1:
@@ -162,7 +163,7 @@ def pool(
     }
     spec["assignment"] = assignment.value
     if print_spec:
-        spec |= fitting.fields_for_parts(reports)
+        spec |= fitting.fields_for_parts(reports, sources)
         if "min_coverage" in spec:
             _note(f"min_coverage is {spec['min_coverage']:.3g}, since no more of these files has a score")
         render.print_json(spec)
@@ -238,7 +239,9 @@ def report(
     ] = 0,
     whole_shards: Annotated[
         bool,
-        typer.Option("--whole-shards", help="A shard with fewer rollouts than planned has no more to come."),
+        typer.Option(
+            "--whole-shards", help="No other file has more of these shards, whatever the job plans."
+        ),
     ] = False,
     skip_invalid: SkipInvalid = False,
     one_model: OneModel = False,

@@ -1,6 +1,7 @@
 """Sending the reports that `clippool report` has read. Loads the client and numpy."""
 
 import asyncio
+import math
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -13,8 +14,9 @@ from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
 from clippool.formats import FileReports, Rules, Source, fitting
 from clippool.model import limits
-from clippool.model.errors import Forbidden, Invalid, NotFound
-from clippool.model.spec import Spec, check_job_id
+from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
+from clippool.model.job import Job
+from clippool.model.spec import check_job_id
 
 MAX_OPEN_REPORTERS = 64
 
@@ -22,18 +24,18 @@ MAX_OPEN_REPORTERS = 64
 class Part(NamedTuple):
     reports: FileReports
     metrics: list[str]  # sorted; empty for the headline alone, all that a job with no named metrics takes
-    is_fitted: bool  # to its job's spec
+    job: Job | None  # that it was fitted to, as it was then
 
 
-async def specs_of(jobs: list[str]) -> dict[str, Spec]:
+async def _look_up(ids: list[str]) -> dict[str, Job]:
     """Without the jobs that do not exist. Empty if the token may only report."""
-    specs = {}
+    jobs = {}
     async with AsyncClient() as client:
         with suppress(Forbidden):
-            for job in jobs:
+            for id in ids:
                 with suppress(NotFound):
-                    specs[job] = (await client.job(job).status()).spec
-    return specs
+                    jobs[id] = await client.job(id).status()
+    return jobs
 
 
 def parts_of(sources: list[Source], rules: Rules, first_shard: int | None, whole_shards: bool) -> list[Part]:
@@ -42,7 +44,8 @@ def parts_of(sources: list[Source], rules: Rules, first_shard: int | None, whole
     if whole and whole.jobs == [""]:
         raise Invalid("the file has no job column: name the job with --job")
     sent_to = [whole.jobs[at] for at in np.unique(whole.rows["job"])] if whole else [rules.job or ""]
-    specs = asyncio.run(specs_of([check_job_id(job) for job in sent_to]))
+    jobs = asyncio.run(_look_up([check_job_id(job) for job in sent_to]))
+    specs = {id: job.spec for id, job in jobs.items()}
     rules_of = {
         job: fitting.rules_for(specs[job], rules, first_shard is None) if job in specs else rules
         for job in sent_to
@@ -55,6 +58,8 @@ def parts_of(sources: list[Source], rules: Rules, first_shard: int | None, whole
     parts = []
     for reports in found:
         if spec := specs.get(reports.jobs[0]):
+            if not whole_shards:
+                fitting.check_together(sources, spec)
             reports = fitting.fit(reports, spec, first_shard, whole_shards)
             if first_shard is None and not reports.has_own_ids and spec.shards != reports.shards:
                 raise Invalid(  # parts that were each numbered from 0 would be taken for repeats
@@ -75,7 +80,11 @@ def parts_of(sources: list[Source], rules: Rules, first_shard: int | None, whole
                 f"only {reports.metrics[0]!r} is sent: for more, the job must declare them, "
                 "or --metric name them"
             )
-        parts.append(Part(reports.scored_by_first() if len(metrics) < 2 else reports, metrics, bool(spec)))
+        parts.append(
+            Part(
+                reports.scored_by_first() if len(metrics) < 2 else reports, metrics, jobs.get(reports.jobs[0])
+            )
+        )
     return parts
 
 
@@ -86,11 +95,34 @@ async def send(
     reports = part.reports
     saved, unsaved = await _send(reports, part.metrics, worker, first_shard, generation)
     is_all_invalid = not saved and all(one.code == "invalid" for one in unsaved)
-    if is_all_invalid and not (part.is_fitted or part.metrics) and len(reports.metrics) == 1:
+    if is_all_invalid and not (part.job or part.metrics) and len(reports.metrics) == 1:
         # With no sight of the spec, only this refusal shows that the job names its metric.
         named = await _send(reports, reports.metrics, worker, first_shard, generation)
         return named if named[0] else (saved, unsaved)
+    if part.job and part.job.status != "running" and reports.most_rollouts:
+        refused = {one.shard for one in unsaved}
+        others = [one for one in await _counted_otherwise(part, first_shard or 0) if one.shard not in refused]
+        return saved - len(others), unsaved + others
     return saved, unsaved
+
+
+async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
+    """A closed job takes any report of a counted shard for a resend, though it may hold further rollouts."""
+    id, reports = part.reports.jobs[0], part.reports
+    async with AsyncClient() as client:
+        try:
+            counted = {one.shard: one for one in await client.job(id).reports()}
+        except ClippoolError:  # they were sent, and the job's reports may be gone by now
+            return []
+    others = []
+    for shard, values in zip(reports.rows["shard"].tolist(), reports.rows["values"].tolist(), strict=True):
+        if report := counted.get(shard + first_shard):
+            own = report.metrics.get(reports.metrics[0]) if report.metrics and part.metrics else report
+            estimate, precision, n = values[0]
+            if n != (own.n if own else 0) or (own and n and not math.isclose(estimate, own.estimate)):
+                detail = f"job {id} closed with other scores for this shard"
+                others.append(Unsaved(id, report.shard, 0, estimate, precision, n, "closed", detail))
+    return others
 
 
 async def _send(

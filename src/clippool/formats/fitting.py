@@ -15,6 +15,7 @@ from clippool.formats.headings import plain
 from clippool.formats.numbering import Groups, Ids, group_name, short_name
 from clippool.formats.reports import FileReports
 from clippool.formats.rules import Rules
+from clippool.formats.sources import Source
 from clippool.formats.table import listed, shown
 from clippool.model import limits
 from clippool.model.codec import to_json
@@ -24,12 +25,14 @@ from clippool.model.ranges import ids_in, ranges_of
 from clippool.model.spec import DEFAULT_MIN_COVERAGE, Spec
 
 _ADVICE = "`clippool pool --print-spec` gives a spec that fits"
-_PLAN = "rollouts_in_files"  # the key in a job's `params`
+_PLAN = "rollouts_in_files"  # a key in a job's `params`
+_TOGETHER = "files_with_reruns"  # another, for the fingerprints of files that must be sent together
+_MAX_TOGETHER = 1500
 _MAX_PLAN_BYTES = limits.MAX_SPEC_BYTES // 2
 _DOCUMENT = re.compile(r"(.*/)?\d+:(\w{8}|None)")  # as the reader of lm-eval's samples names them
 
 
-def fields_for_parts(reports: FileReports) -> dict[str, Any]:
+def fields_for_parts(reports: FileReports, sources: Sequence[Source] = ()) -> dict[str, Any]:
     """What a job's spec needs besides `spec_fields`, if it is to take these files and end as `pool` does."""
     fields: dict[str, Any] = {}
     rows, sizes = reports.rows, reports.sizes
@@ -40,10 +43,25 @@ def fields_for_parts(reports: FileReports) -> dict[str, Any]:
         }
         plan = {"fewer": fewer} if len(to_json(fewer)) <= _MAX_PLAN_BYTES else {"total": int(sizes.sum())}
         fields["params"] = {_PLAN: plan}
+    if reports.has_reruns and len(sources) > 1:
+        together = sorted({source.fingerprint() for source in sources})[:_MAX_TOGETHER]
+        fields.setdefault("params", {})[_TOGETHER] = together
     least = min(metric_coverages(rows["values"][:, :, 2], rows["unscored"], reports.mentioned))
     if least < DEFAULT_MIN_COVERAGE:
         fields |= {"min_coverage": max(least - 1e-9, 1e-9), "close": "manual"}
     return fields
+
+
+def check_together(sources: Sequence[Source], spec: Spec) -> None:
+    """A job keeps a shard's first report, so a file that a later one replaces in part cannot go alone."""
+    together = spec.params.get(_TOGETHER) if type(spec.params) is dict else None
+    if type(together) is list:
+        given = {source.fingerprint() for source in sources}
+        if 0 < (count := sum(one in given for one in map(str, together))) < len(together):
+            raise Invalid(
+                f"the job's spec is of {len(together):,} files, of which some replace others' scores, and "
+                f"{count:,} of them are here. Give them all in one command, or pass --whole-shards"
+            )
 
 
 def rules_for(spec: Spec, rules: Rules, by_name: bool) -> Rules:

@@ -147,6 +147,7 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
         notes += [f"{name}: {note}" for note in own_notes] if len(logs) > 1 else own_notes
         tasks[task] = log
         history[task].append((name, log))
+    count = len(samples)
     if rules.repeats != "rollouts":
         samples = _latest(samples, notes)
     first = tasks[task_of[next(iter(logs))]]
@@ -159,6 +160,7 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
         return f"{f'{sample.log}, ' if len(logs) > 1 else ''}sample {shown(sample.id)}, epoch {epoch}"
 
     table = Table({}, place, metrics=[asked for asked, _ in metrics], notes=notes)
+    table.has_reruns = len(samples) < count or sum(map(len, history.values())) < len(logs)
     for at, (_, metric) in enumerate(metrics):
         table.columns[table.column("score", at)] = [sample.runs[epoch].get(metric) for sample, epoch in runs]
     _add_ids(table, runs, rules, tasks, metrics[0][1])

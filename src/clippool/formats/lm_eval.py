@@ -126,6 +126,7 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
 
     ids = _ids(kept, rules, has_own_ids=not others and not _is_subset(kept, rules))
     table = Table(ids, place, metrics=metrics, notes=list(dict.fromkeys(notes)))
+    table.has_reruns = len(tasks) < len(given)
     table.by_rollout = rules.shard_by is not None
     for at, metric in enumerate(metrics):
         table.columns[table.column("score", at)] = [one.scores.get(metric) for one in kept]

@@ -142,6 +142,7 @@ def _by_name(check: Checker, column: str, wanted: Mask, scope: Ints, scopes: lis
     if len(scopes) > 1:
         uses = Counter(names)
         if "task" not in check.table.columns and (shared := [name for name in uses if uses[name] > 1]):
+            _check_groups_differ(names, [scopes[at] for at in within])
             check.table.notes.append(f"a name that is in several groups is a shard in each: {listed(shared)}")
         names = [
             f"{scopes[at]}/{name}" if uses[name] > 1 else name for name, at in zip(names, within, strict=True)
@@ -251,11 +252,27 @@ def _mostly_numbers(cells: list[Any]) -> bool:
     return 2 * len(numbers.read_column("shard", probe, ".").unreadable) <= len(probe)
 
 
+def _look(name: str) -> str:
+    return unicodedata.normalize("NFKC", name).casefold().rstrip(".")
+
+
+def _check_groups_differ(names: list[str], groups: list[str]) -> None:
+    """A group that is typed in two ways would split a task's rollouts, and so change the estimate."""
+    looks = {group: _look(group) for group in groups}
+    seen: dict[tuple[str, str], str] = {}
+    for name, group in zip(names, groups, strict=True) if len(set(looks.values())) < len(looks) else ():
+        if (first := seen.setdefault((name, looks[group]), group)) != group:
+            raise Invalid(
+                f"task {shown(name)} is in the groups {first!a} and {group!a}, which look alike. "
+                "Spell them the same, or pass --repeats apart if they are two groups"
+            )
+
+
 def _note_lookalikes(names: list[str], notes: list[str], what: str = "shards") -> None:
     """Warn of ids that look alike. They stay apart, but may be one id typed in two ways."""
     seen: dict[str, str] = {}
     for name in names:
-        first = seen.setdefault(unicodedata.normalize("NFKC", name).casefold().rstrip("."), name)
+        first = seen.setdefault(_look(name), name)
         if first != name:
             notes.append(f"{shown(first)} and {shown(name)} are spelled differently, so they are two {what}")
             return

@@ -43,9 +43,10 @@ class FileReports:
     jobs: list[str]
     worker: Ints
     workers: list[str]
-    shards: int  # as planned, else the highest shard that the file mentions, plus 1
+    shards: int  # as planned, else `mentioned`
     names: list[str] | None  # shard i is names[i]; None if shards have no names
-    mentioned: int  # the shards that have a row, with or without a score
+    mentioned: int  # the highest shard that the file mentions, plus 1
+    has_reruns: bool
     has_tasks: bool  # its shards' names are within tasks, which need not be its groups
     has_own_ids: bool  # False if shards were numbered here, by name or by row
     groups: Groups | None
@@ -171,7 +172,8 @@ def build(table: Table, rules: Rules) -> FileReports:
         shards=shards,
         names=numbering.names,
         has_own_ids=numbering.has_own_ids,
-        mentioned=len(np.unique(shard[wanted & (shard >= 0)])),
+        mentioned=numbering.shards,
+        has_reruns=table.has_reruns,
         has_tasks="task" in table.columns,
         has_loose_rollouts=table.has_scores and not table.origins and not table.is_log,
         ids=cache(partial(ids_of, check, numbering, chosen)),

@@ -111,6 +111,7 @@ def _last_of_each(check: Checker, among: Ints, keys: list[NDArray[Any]], runs: I
     latest = np.repeat(order[starts], np.diff(starts, append=len(order)))
     last = np.sort(order[starts] if runs is None else order[runs[order] == runs[latest]])
     if replaced := len(among) - len(last):
+        table.has_reruns = True
         table.notes.append(f"left out {replaced:,} of the rows, which later rows replace")
     return last
 
@@ -127,6 +128,7 @@ def _one_per_rollout(
     is_same_run = (worker[order] == worker[rival]) & (attempt[order] == attempt[rival])
     if len(unclear := np.flatnonzero(differs & is_same_run)):
         raise unlike.rerun_or_not(check.table, int(order[unclear[0]]), int(rival[unclear[0]]))
+    check.table.has_reruns |= bool((lacking[order] != lacking[rival]).any())
     repeats = int(((order != rival) & (lacking[order] < len(scores))).sum())
     note_repeats(check, "rollout", repeats, order[differs], rival[differs])
     return np.sort(order[starts]), order[differs]
@@ -158,6 +160,7 @@ def note_repeats(check: Checker, what: str, repeats: int, differing: Ints, rival
     if same := repeats - len(differing):
         table.notes.append(f"left out {same:,} of the rows, because a repeated {what} counts once")
     if len(differing):
+        table.has_reruns = True
         table.notes.append(
             f"left out {len(differing):,} of the rows, which differ from another row of the same {what}, as "
             f"{table.place(int(differing[0]))} does from {table.place(int(rivals[0]))}. If a column tells "

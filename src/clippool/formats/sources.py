@@ -1,13 +1,14 @@
 """The files to read: those named, and those in the folders named."""
 
+import hashlib
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from fnmatch import fnmatch
 from functools import cache, partial
-from io import BytesIO
+from io import BufferedReader, BytesIO
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO, NamedTuple, cast
 
 from clippool.formats.table import listed
 from clippool.model.errors import Invalid
@@ -22,6 +23,10 @@ class Source(NamedTuple):
     open: Callable[[], AbstractContextManager[BinaryIO]]
     path: Path | None = None
     in_folder: bool = False  # it was found, not named
+
+    def fingerprint(self) -> str:
+        with self.open() as file:
+            return hashlib.file_digest(cast(BufferedReader, file), "sha256").hexdigest()[:10]
 
 
 def find(paths: Sequence[str], notes: list[str]) -> list[Source]:
