@@ -11,6 +11,7 @@ from contextlib import suppress
 
 from clippool.model.cluster import Node, Tls
 from clippool.protocol.layout import reducers_of
+from clippool.server.descriptors import PEER_SHARE, is_past
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.sockets import end_if_unacknowledged, tls_context
 
@@ -121,6 +122,8 @@ class _Link(Framed):
         self._timer = asyncio.get_running_loop().call_later(HELLO_TIMEOUT_S, self.transport.abort)
         if self._dialled:
             self._say_hello(self._dialled)
+        elif is_past(PEER_SHARE, transport):
+            self.transport.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._timer.cancel()

@@ -12,13 +12,17 @@ import signal
 import subprocess
 import sys
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import TypeVar
 
 from clippool import __version__
+from clippool.model.errors import Unavailable
 from clippool.protocol.costs import Heavy
 
 NICENESS = 5  # it yields to reducers, but still gets a quarter of a busy core
+MOST_KILLABLE = "1000"  # so a machine that runs out of memory kills it, and not a reducer
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -30,8 +34,11 @@ def offload(work: Callable[[], T], /) -> Awaitable[T]:
 
 
 def _in_process(work: Callable[[], T]) -> T:
-    """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL."""
-    command = [sys.executable, "-P", __file__, __version__]
+    """Large bytes go from their object straight into the pipe, with no copy that would hold the GIL.
+
+    Work that got its process killed might do the same to the reducer, so the caller must try again.
+    """
+    command, child = [sys.executable, "-P", __file__, __version__], None
     try:
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
             if child.stdin and child.stdout:
@@ -40,6 +47,8 @@ def _in_process(work: Callable[[], T]) -> T:
                 done: T = pickle.load(child.stdout)
                 return done
     except (OSError, EOFError, pickle.UnpicklingError) as error:
+        if child and child.returncode < 0:
+            raise Unavailable(f"the process that pools was killed by signal {-child.returncode}") from None
         logger.warning("a helper process failed, so its work runs in the reducer: %r", error)
     return work()
 
@@ -49,4 +58,9 @@ if __name__ == "__main__":
         sys.exit("another release was installed after this reducer started")
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     os.nice(NICENESS)
-    pickle.dump(pickle.load(sys.stdin.buffer)(), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
+    with suppress(OSError):
+        Path("/proc/self/oom_score_adj").write_text(MOST_KILLABLE)
+    try:
+        pickle.dump(pickle.load(sys.stdin.buffer)(), sys.stdout.buffer, pickle.HIGHEST_PROTOCOL)
+    except MemoryError:
+        signal.raise_signal(signal.SIGKILL)

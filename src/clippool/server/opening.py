@@ -10,6 +10,7 @@ from typing import cast
 from clippool.model.errors import ClippoolError, Forbidden
 from clippool.reducer.process import Reducer
 from clippool.server.auth import credential_in
+from clippool.server.descriptors import CLIENT_SHARE, is_past
 from clippool.server.polling import Poller, receiver_of
 from clippool.server.posts import MAX_HEAD_BYTES, Posts, in_http, plain_head
 from clippool.server.routing import Router, problem
@@ -50,7 +51,10 @@ class _Opening(asyncio.Protocol):
         self._socket = cast(asyncio.Transport, transport)
         loop = asyncio.get_running_loop()
         self._timer = loop.call_later(OPENING_TIMEOUT_S, self._socket.abort)
-        if self._port.tls:
+        if is_past(CLIENT_SHARE, transport):
+            self._port.router.arriving.dropped += 1
+            self._socket.abort()
+        elif self._port.tls:
             self._handshake = asyncio.create_task(self._start_tls(self._port.tls))
             loop.call_soon(loop.call_soon, self._pass_on_early)  # once TLS has begun, and before it reads
         else:
