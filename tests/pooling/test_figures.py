@@ -144,3 +144,24 @@ def test_verify_checks_what_it_can_of_a_result_of_0_5(field):
 def test_a_goal_that_is_tried_again_without_some_workers_counts_the_answer_seen():
     old, _ = Run.of_passes(np.random.default_rng(0), 0.5, 20, np.arange(200) % 8).closed(stop=Goal(0.1))
     assert earlier_results(structs.replace(old.spec, from_job="job", without_workers=["w0"]), old) == 1
+
+
+@pytest.mark.parametrize(("ends", "level"), [((-1, 1), 0), ((0, 2), 1), ((-100, 5), 0)])
+def test_scores_that_saturate_at_0_or_1_inside_a_wider_range_count(ends, level):
+    rng, is_quiet = np.random.default_rng(0), np.arange(20) % 10 == 0
+    x, precision = np.where(is_quiet, level + 5e-6, rng.uniform(0.5, 0.8, 20)), np.where(is_quiet, 2e12, 1500)
+    result = pool(x, precision, 20, workers=np.arange(20), value_range=ends)
+    assert not result.suspect_workers and holds(result.interval, x.mean())
+
+
+@pytest.mark.parametrize("equal_groups", [False, True])
+def test_suites_that_one_worker_each_ran_give_a_verdict_only_if_they_agree(equal_groups):
+    rng, suite = np.random.default_rng(0), np.arange(600) // 200
+    rates = np.array([0.25, 0.45, 0.55])[suite] + rng.uniform(-0.2, 0.2, 600)
+    a, same, better = (Run.of_passes(rng, rates + gain, 20, suite) for gain in (0, 0, 0.2))
+    found = compare(a, better, group=suite, equal_groups=equal_groups)
+    assert 0.15 < found.interval[0] < found.interval[1] < 0.25 and "missing" not in found.widened
+    broken = compare(
+        a, same.sending(suite == 2, x=0.0, precision=np.inf), group=suite, equal_groups=equal_groups
+    )
+    assert holds(broken.interval, 0) and holds(broken.by_group["g2"].interval, 0)

@@ -109,8 +109,11 @@ class Pairs:
         rooms: list[tuple[Floats, Floats]] = []
         for reading, beliefs in self._readings():
             own = np.array([reading.difference - reading.margin, reading.difference + reading.margin])
-            own = np.where(reading.pairs > 0, own, mean)
-            ends, rooms = _hull(ends, own), [*rooms, (own, self._room(reading, beliefs, own))]
+            # A group that only this reading disbelieves, as one that one worker ran, differs as the rest do.
+            is_like = (reading.pairs == 0) & (likelier.pairs > 0) & (reading.pairs[-1] > 0)
+            own = np.where(is_like, own[:, -1:], np.where(reading.pairs > 0, own, mean))
+            room = rooms[0][1] if is_like.any() else self._room(reading, beliefs, own)
+            ends, rooms = _hull(ends, own), [*rooms, (own, room)]
             other = _farther(mean, other, np.where(reading.pairs >= MIN_PAIRS, reading.difference, mean))
         for side, own in zip(self.sides, self.at, strict=True):
             if (found := self._judge_workers(side, own)) is not None:

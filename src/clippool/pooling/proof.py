@@ -51,7 +51,8 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
     x, n, claim, worker = reports.x[at], reports.n[at], survey.claim[at], reports.worker[at]
     luck = LUCK.take(np.minimum(n, 4).astype(int))
     # A score that is nearly at an end of its scale may have a spread as tiny as its distance from there.
-    errors = np.abs([x - end for end in reports.scale_ends]) * np.sqrt(reports.precision[at])
+    # So may one that is nearly 0 or 1, where scores also saturate within a wider range.
+    errors = np.abs([x - end for end in {*reports.scale_ends, 0.0, 1.0}]) * np.sqrt(reports.precision[at])
     is_odd = ((errors < 0.99) | (errors > OWN_DEVIATIONS * np.sqrt(n * luck))).all(axis=0)
     excess = is_odd * claim / luck
     claims_made = reports.worker_sum(survey.has_claim | is_single)
