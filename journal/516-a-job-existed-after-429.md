@@ -12,8 +12,8 @@ replica is away would break the promise of a 429.
 
 With three proposers, the model showed that a proposer must not withdraw a value that it proposed after a prepare, since that rests on its own promise.
 
-**What is left.** Fences are in memory and go by wall clocks. So a second fault can still let the earlier submit through: another replica restarts
-or stays down when the first returns, or the first's clock is ahead by more than the time between the two calls. A request that is still on its way to a node cannot be
+**What is left.** Fences are in memory, and go by wall clocks. A replica that restarts fences every id up to its peers' latest refusal. But a second
+fault can still let the earlier submit through: the others lose their fences together, or one is down when the first returns, so that the value may have been chosen, or the first's clock is ahead by more than the time between the two calls. A request that is still on its way to a node cannot be
 told from a repeat after `Retry-After`.
 
 **Test.** `tests/reducer/test_refused_ids.py`, and the model's `WITHDRAW`.

@@ -52,6 +52,19 @@ def test_the_stranded_submit_is_withdrawn_for_good_and_its_id_is_free(restarts):
     run(scenario)
 
 
+def test_the_fence_outlasts_a_restart_of_a_replica_that_confirmed_the_refusal():
+    async def scenario(world):
+        job_id = await stranded_and_refused(world, "n0/0")
+        world.kill("n2/0", is_noticed=True)
+        world.boot(world.machines["n2"])
+        await asyncio.sleep(5)
+        world.cuts.clear()
+        await asyncio.sleep(2 * INSIST_AFTER_S)
+        assert isinstance(await find(world, job_id), NotFound)
+
+    run(scenario)
+
+
 def test_a_proposal_that_can_be_neither_won_nor_withdrawn_is_finished_in_the_end():
     async def scenario(world):
         job_id = await stranded_and_refused(world, "n0/0")

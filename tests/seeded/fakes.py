@@ -17,12 +17,12 @@ MAX_LATE_S = 3.0
 LONG_CALLS = "Extension", "Recover", "Donation"
 
 _KINDS = {kind.__struct_config__.tag: kind.__name__ for kind in get_args(Sent)}
-_decode_outside = msgspec.msgpack.Decoder(tuple[int, int, msgspec.Raw]).decode
+_decode_outside = msgspec.msgpack.Decoder(tuple[int, int, list[msgspec.Raw]]).decode
 
 
 def kind_of(frame):
-    """The name of its message's class. The tag follows the one byte that starts a short array."""
-    return _KINDS[memoryview(_decode_outside(frame)[2])[1]]
+    """The name of its message's class. Its tag takes one byte."""
+    return _KINDS[memoryview(_decode_outside(frame)[2][0])[0]]
 
 
 @dataclass

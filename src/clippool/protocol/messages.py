@@ -347,6 +347,7 @@ class Heartbeat(Message, tag=26):
     cpus: bytes = b""  # for each core of its machine, 1 if it may run there
     unheard: list[str] | None = None  # the reducers that it is not in touch with. None before release 0.6.0
     broken_links: int = 0  # how many of those others have long been in touch with
+    refused_ms: int = 0  # its latest fence of a refused id
 
 
 class GetMap(Message, tag=27):

@@ -23,10 +23,16 @@ SLOTS = 2**19  # ids share them, so that any number of refusals takes 4 MB
 class RefusedIds:
     def __init__(self, replica: Replica) -> None:
         self._replica, self._refused_ms = replica, np.zeros(SLOTS, np.int64)
+        self.latest_ms = self._of_all_ms = 0
 
     def fence(self, key: int, refused_ms: int) -> None:
         if self._replica.map.known_format >= FENCING_FORMAT:
             self._refused_ms[key % SLOTS] = max(self._refused_ms.item(key % SLOTS), refused_ms)
+            self.latest_ms = max(self.latest_ms, refused_ms)
+
+    def fence_all(self, refused_ms: int) -> None:
+        """After a restart, in place of the fences that it may have had."""
+        self._of_all_ms, self.latest_ms = max(self._of_all_ms, refused_ms), max(self.latest_ms, refused_ms)
 
     def answer_to(self, request: Submit | Prepare | Accept) -> Fenced | None:
         """None unless the request is for a proposal that is fenced off."""
@@ -35,9 +41,8 @@ class RefusedIds:
         else:
             value = request.value if isinstance(request, Accept) else request.proposal.value
         key, replica = request.key, self._replica
-        if not isinstance(value, Entry) or value.accepted_ms >= (
-            refused_ms := self._refused_ms.item(key % SLOTS)
-        ):
+        refused_ms = max(self._refused_ms.item(key % SLOTS), self._of_all_ms)
+        if not isinstance(value, Entry) or value.accepted_ms >= refused_ms:
             return None
         if (
             key in replica.state.jobs
