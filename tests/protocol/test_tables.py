@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 import clippool.protocol
+from clippool.model.shardset import ShardSet
 from clippool.protocol.names import Names
 from clippool.protocol.tables import FIRST_CELLS, Tables, merged
 from clippool.protocol.values import CONFLICTING, Reports, row_dtype
@@ -88,7 +89,7 @@ def test_jobs_never_get_each_others_reports_as_cells_are_reused_and_the_array_gr
         held[key] = table_of(runs, tables, key, shards), obvious(runs)
         if rng.random() < 0.5:
             table, _ = held.pop(rng.choice(list(held)))
-            table.redo([(0, SHARDS // 2)], 0)
+            table.redo(ShardSet([(0, SHARDS // 2)]), 0)
             tables.close(table)
     assert all(table.snapshot(Names(NAMES))[0].rows == rows for table, rows in held.values())
 

@@ -11,6 +11,7 @@ class RedoRequest(msgspec.Struct, frozen=True):
     request: str
     shards: list[tuple[int, int]] = []
     workers: list[str] = []
+    packed: bytes = b""  # in place of many `shards`. See `protocol.redone`
 
 
 class Note(msgspec.Struct, frozen=True, omit_defaults=True):

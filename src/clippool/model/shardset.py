@@ -6,6 +6,7 @@ from itertools import chain
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    import numpy as np
     from numpy.typing import NDArray
 
 FEW_SHARDS = 64  # a loop over so few is quicker than the calls to numpy
@@ -25,7 +26,7 @@ class ShardSet(Set[int]):
         self._edges: Any = None  # the ranges as an array of (first, last); a large set may have only this
 
     @classmethod
-    def _of_edges(cls, edges: "NDArray[Any]") -> "ShardSet":
+    def of_edges(cls, edges: "NDArray[Any]") -> "ShardSet":
         made = cls()
         made._ranges, made._edges = None, edges
         return made
@@ -35,6 +36,16 @@ class ShardSet(Set[int]):
         if self._ranges is None:
             self._ranges = self._edges.tolist()
         return self._ranges
+
+    @property
+    def edges(self) -> "NDArray[np.int64]":
+        """`ranges` as an array of (first, last)."""
+        import numpy as np
+
+        if self._edges is None:
+            return np.fromiter(chain.from_iterable(self.ranges), np.int64).reshape(-1, 2)
+        edges: NDArray[np.int64] = self._edges
+        return edges
 
     @property
     def range_count(self) -> int:
@@ -75,7 +86,7 @@ class ShardSet(Set[int]):
         gaps = (shards[1:] - shards[:-1] != 1).nonzero()[0]
         edges = np.empty((len(gaps) + 1, 2), np.int64)
         edges[0, 0], edges[:-1, 1], edges[1:, 0], edges[-1, 1] = first, shards[gaps], shards[1:][gaps], last
-        return cls._of_edges(edges)
+        return cls.of_edges(edges)
 
     def complement(self, shards: int) -> "ShardSet":
         """The ids from 0 to `shards` - 1 that are not in this set."""
@@ -84,7 +95,7 @@ class ShardSet(Set[int]):
 
             edges = np.concatenate([[-1], self._edges.ravel(), [shards]]).reshape(-1, 2)
             edges += 1, -1
-            return self._of_edges(edges.compress(edges[:, 0] <= edges[:, 1], axis=0))
+            return self.of_edges(edges.compress(edges[:, 0] <= edges[:, 1], axis=0))
         starts = [0, *(last + 1 for _, last in self.ranges)]
         ends = [*(first - 1 for first, _ in self.ranges), shards - 1]
         return ShardSet([first, last] for first, last in zip(starts, ends, strict=True) if first <= last)

@@ -6,7 +6,7 @@ from clippool.protocol import values
 from clippool.protocol.comparing import holds, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
 from clippool.protocol.late import LateRows, by_job
-from clippool.protocol.messages import Decide, Donation, Recover
+from clippool.protocol.messages import Decide, Donation, Recover, encode
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
@@ -45,6 +45,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
             have = recover.have.get(key, b"")
             donation.copies.append(copy := job.copy(state.names, now, but=have, part=part, whole=is_last))
             size += sum(FAILURE_BYTES + len(one.error) + len(one.worker) for one in copy.note.failures)
+            size += len(encode(copy.redos)) if copy.redos else 0
             if job.entry:
                 compared = min(part.stop, job.spec.shards) - part.start
                 size += (

@@ -18,6 +18,7 @@ from clippool.protocol.messages import Copy, encode
 from clippool.protocol.names import Names
 from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
+from clippool.protocol.redone import shards_of
 from clippool.protocol.register import Register
 from clippool.protocol.setbacks import Setbacks, Step
 from clippool.protocol.tables import WHOLE, Table
@@ -75,7 +76,7 @@ class JobReplica:
             self._next_step()
             if one.request:
                 self.notes.redos.pop(one.request, None)
-                self.table.redo(one.shards, now)
+                self.table.redo(shards_of(one), now)
         if self.table.generation > before:
             self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
             self.setbacks.clear()

@@ -16,6 +16,7 @@ from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job import headline_column
 from clippool.protocol.names import distinct
+from clippool.protocol.redone import shards_of
 from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
 from clippool.protocol.verdicts import redone_for_verdicts
 from clippool.stopping import Scores, pool_to_goal
@@ -42,7 +43,7 @@ def iso_time(at_ms: int) -> str:
 
 def redone(redos: list[RedoDecision]) -> list[Redone]:
     asked_for = [redo for redo in redos if redo.request]
-    return [Redone(at + 1, ShardSet(map(list, r.shards)), r.workers) for at, r in enumerate(asked_for)]
+    return [Redone(at + 1, shards_of(r), r.workers) for at, r in enumerate(asked_for)]
 
 
 def pool_reports(spec: Spec, reports: Reports) -> Result:

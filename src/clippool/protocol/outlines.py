@@ -14,11 +14,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.shardset import ShardSet
 from clippool.model.spec import Metric, Spec
 from clippool.protocol._place import take_late
 from clippool.protocol.messages import Append
-from clippool.protocol.painting import paint
 from clippool.protocol.partitions import PARTITION_SHIFT
+from clippool.protocol.redone import paint
 from clippool.protocol.values import Closed
 
 MAX_BYTES, BYTES_EACH = 48 * 2**20, 600
@@ -69,7 +70,7 @@ def _floors_of(redone: list[_Redone], shards: int) -> bytes:
         return b""
     floors = np.zeros(shards + 1, np.uint32)
     for one in redone:
-        paint(floors, one.shards, one.generation)
+        paint(floors, ShardSet(one.shards), one.generation)
     starts = np.flatnonzero(np.diff(floors, prepend=-1))
     return np.array([starts, floors[starts]], np.uint32).tobytes()
 

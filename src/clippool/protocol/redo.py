@@ -6,12 +6,11 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from clippool.model.note import RedoRequest
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import key_of
 from clippool.protocol.job import JobReplica
 from clippool.protocol.names import Names, distinct
-from clippool.protocol.painting import paint
+from clippool.protocol.redone import fields_of, paint, shards_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.tables import Table
 from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
@@ -54,17 +53,18 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
     is_unsure, count = None, job.table.count
     decisions, work = list[RedoDecision](), 0
     for _, request in sorted(job.notes.redos.items()):
-        first, end = _span(request, job.spec.shards)
+        named = shards_of(request)
+        first, end = (0, job.spec.shards) if request.workers or not named else _span(named)
         void = np.zeros(end - first, bool)
         if request.workers:
             is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
             keys = np.array([key_of(name) if name else 0 for name in request.workers], np.uint64)
             void = left & (np.isin(worker, keys) if is_exact else np.isin(worker, keys) | is_unsure)
-        paint(void, [(low - first, high - first) for low, high in request.shards], True)
+        paint(void, named, True, first)
         lost = worker[first:end].compress(void & left[first:end])
         left[first:end] &= ~void
         count -= len(lost)
-        ranges = [(low, high) for low, high in ShardSet.of_sorted(first + void.nonzero()[0]).ranges]
+        ranges, packed = fields_of(shards := ShardSet.of_sorted(first + void.nonzero()[0]), known_format)
         decisions.append(
             RedoDecision(
                 request.request,
@@ -72,9 +72,10 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
                 sorted(names.by_key[key] for key in distinct(lost).tolist()),
                 without=request.workers if is_batch else [],
                 kept=count if is_exact else None,
+                packed=packed,
             )
         )
-        work += REDO_WORK + end - first + RANGE_WORK * (len(ranges) + len(request.workers))
+        work += REDO_WORK + end - first + RANGE_WORK * (shards.range_count + len(request.workers))
         if work >= MAX_BATCH_WORK or not is_batch:
             break
     decision = replace(decisions[0], then=decisions[1:])
@@ -83,11 +84,9 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
     return Proposal(decision, job.table.copy(names, carried))
 
 
-def _span(request: RedoRequest, shards: int) -> tuple[int, int]:
-    """From where to where it can make shards void."""
-    if request.workers or not request.shards:
-        return 0, shards
-    return min(low for low, _ in request.shards), max(high for _, high in request.shards) + 1
+def _span(shards: ShardSet) -> tuple[int, int]:
+    edges = shards.edges
+    return int(edges.min()), int(edges.max()) + 1
 
 
 def _unsure_winners(table: Table, worker: NDArray[np.uint64], promised: list[Holders]) -> NDArray[np.bool_]:

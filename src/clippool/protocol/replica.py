@@ -35,6 +35,7 @@ from clippool.protocol.messages import (
     Reject,
 )
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, partition_of
+from clippool.protocol.redone import paint
 from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.state import State
 from clippool.protocol.tables import NEVER, WHOLE
@@ -239,8 +240,7 @@ class Replica:
         assert isinstance(closed, Closed)
         rows, floors = own.array.copy(), np.zeros(job.spec.shards, np.uint32)
         for redo in result.redone if (result := closed.job.result) else []:
-            for first, last in redo.shards.ranges:
-                floors[first : last + 1] = redo.generation
+            paint(floors, redo.shards, redo.generation)
         whole = np.dtype((np.void, rows.itemsize))
         is_late = ~np.isin(rows.view(whole), np.frombuffer(restored.reports.rows, whole))
         is_late &= rows["generation"] >= floors[rows["shard"]]
@@ -300,7 +300,8 @@ class Replica:
                 return JobState(0)
             table = job.table
             entry = job.entry if look.detail == "entry" else None
-            state = JobState(job.step, entry, job.redos[:], table.count, now - job.opened_at)
+            redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
+            state = JobState(job.step, entry, redos, table.count, now - job.opened_at)
             state.is_sealed = job.is_sealed
             if look.detail in ("progress", "reports"):
                 state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)

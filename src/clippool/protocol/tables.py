@@ -17,11 +17,12 @@ from numpy.typing import NDArray
 
 from clippool.model.coverage import are_short
 from clippool.model.rows import Rows
+from clippool.model.shardset import ShardSet
 from clippool.protocol import values
 from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
-from clippool.protocol.painting import paint
+from clippool.protocol.redone import paint
 from clippool.protocol.rivals import Cells, resolve
 from clippool.protocol.values import Reports, row_dtype
 
@@ -363,12 +364,12 @@ class Table:
         if self.handle in self.tables._with_duplicates:
             self.tables._settle()
 
-    def redo(self, ranges: list[tuple[int, int]], now: float) -> None:
+    def redo(self, shards: ShardSet, now: float) -> None:
         tables = self.tables
         self._settle()
         self.generation += 1
-        paint(self._own(tables._floors), ranges, self.generation)
-        paint(seen := self._own(tables._seen), ranges, False)
+        paint(self._own(tables._floors), shards, self.generation)
+        paint(seen := self._own(tables._seen), shards, False)
         tables._edit += 1
         tables.gate(self.key)["generation"] = self.generation
         tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit

@@ -78,6 +78,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     then: "list[RedoDecision]" = []  # decided with it. Each takes a step of its own, which has no register
     without: list[str] = []  # the workers that the request named. The job is dealt to them no more
     kept: int | None = None  # how many reports the job has left. None before format 4
+    packed: bytes = b""  # in place of many `shards`. See `redone`
 
 
 class _WithSpec(msgspec.Struct):

@@ -37,6 +37,7 @@ from clippool.protocol.messages import (
 )
 from clippool.protocol.names import distinct
 from clippool.protocol.outcome import redone, task_code_of
+from clippool.protocol.redone import fields_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State
 from clippool.protocol.taking_over import TakenOver, taken_over
@@ -333,8 +334,8 @@ class Jobs:
         key, total = key_of(job_id), (await self.find(job_id)).spec.shards
         if not shards and not workers:
             raise Invalid("redo needs shards or workers")
-        ranges = [(first, last) for first, last in shard_set(shards, total, "shards").ranges]
-        asked = RedoRequest(request or f"{self._random.getrandbits(64):x}", ranges, list(workers))
+        ranges, packed = fields_of(shard_set(shards, total, "shards"), self._maps.current.known_format)
+        asked = RedoRequest(request or f"{self._random.getrandbits(64):x}", ranges, list(workers), packed)
 
         async def poll() -> Closed | list[JobState]:
             await asyncio.sleep(RETRY_S)

@@ -21,6 +21,7 @@ from clippool.protocol.job import headline_column
 from clippool.protocol.messages import JobState
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running
+from clippool.protocol.redone import paint
 from clippool.protocol.values import Closed, Entry, Reports
 from clippool.reducer.jobs import check_shard
 from clippool.reducer.looking import reports_in
@@ -107,8 +108,8 @@ def _peek(job_id: str, spec: Spec, reports: Reports, age_s: float, taken_over: i
 
 def _are_redone(spec: Spec, redos: list[Redone]) -> NDArray[np.bool_]:
     are_redone = np.zeros(spec.shards, bool)
-    for first, last in (pair for redo in redos for pair in redo.shards.ranges):
-        are_redone[first : last + 1] = True
+    for redo in redos:
+        paint(are_redone, redo.shards, True)
     return are_redone
 
 
