@@ -31,6 +31,10 @@ def read_paths(*paths, **rules):
         + as_csv("task_id,score", [*TASKS[4:], ("Total", 3)]),
         as_csv("task_id,score", [*TASKS[:4], ("Subtotal", 3), *TASKS[4:], ("Subtotal", 3), ("Sum", 6)]),
         as_csv("task_id,score", [*TASKS, ("Sum", 6)]),
+        as_csv(",task_id,score", [*((at, *row) for at, row in enumerate(TASKS)), ("Total", "t0t1t2", 6)]),
+        as_csv("task_id,score", [("Overall", 0.75), *TASKS]),
+        as_csv("task_id,score", [*TASKS, ("Total", 3), ("Total", 3)]),
+        as_csv("note,task_id,score", [*(("x", *row) for row in TASKS), ("Sum", None, 6)]),
         as_csv("task_id,score", [*TASKS, ("Mean", 0.8), ("Std", 0.46), ("Count", 8)]),
         json.dumps([{"task_id": task, "score": score} for task, score in [*TASKS, ("Total", 6)]]),
     ],
@@ -43,6 +47,18 @@ def test_a_row_that_sums_up_the_others_is_no_task(read, text):
 def test_a_task_may_be_named_like_a_summary(read, last):
     rows = [("add", 1), ("neg", 1), ("mean", 1), ("total", 0), ("abs", 0), ("max", 0), ("sum", 1)]
     assert read(as_csv("task_id,score", rows + last)).shards == 7
+
+
+@pytest.mark.parametrize("header", ["suite,task_id,score", "suite,note,score"])
+def test_a_group_may_be_named_like_a_summary(read, header):
+    rows = [
+        ("easy", "a", 0.2),
+        ("hard", "b", 0.4),
+        ("average", "c", 0.3),
+        ("easy", "d", 1),
+        ("average", "e", 0),
+    ]
+    assert read(as_csv(header, rows)).shards == 5
 
 
 @pytest.mark.parametrize("answer", ["Here:\n| Group | N | Score |\n| a | 3 | 4 |", "| Group | N | Score |"])

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from clippool import formats
+from clippool.formats import fitting
 from clippool.model.errors import Invalid
 from clippool.model.spec import Spec
 from tests.commands import as_csv, as_json, run
@@ -36,8 +37,6 @@ def by_shard(reports):
 
 @pytest.mark.parametrize("seed", range(150))
 def test_a_random_split_gives_the_reports_of_the_whole_or_is_refused(tmp_path, seed):
-    from clippool.formats import fitting
-
     draw = random.Random(seed)
     column, label = draw.choice([("task_id", "t{}"), ("task_id", "{}"), ("shard", "{}"), ("shard", "t{}")])
     is_uneven, models = draw.random() < 0.5, draw.choice(["A", "AB"])

@@ -8,7 +8,7 @@ import pytest
 from inspect_ai import Epochs, Task
 from inspect_ai.dataset import Sample
 from inspect_ai.log import ProvenanceData, invalidate_samples, write_eval_log
-from inspect_ai.model import ModelOutput
+from inspect_ai.model import ModelOutput, get_model
 from inspect_ai.scorer import Score, accuracy, aggregate, includes, match, mean, metric, scorer
 from inspect_ai.solver import solver
 
@@ -216,3 +216,21 @@ def two_keys():
 def test_a_figure_that_is_no_mean_gets_a_note(options, fields, figure):
     inspect_ai.eval(task(**fields), **options)
     assert any("own figure" in note and f", {figure}," in note for note in read(options["log_dir"]).notes)
+
+
+def test_a_model_that_is_given_as_an_object_is_known_by_its_arguments(options, client, name):
+    failing.add(3)
+    first, second = (options | {"model": get_model(MODEL, model_path=step)} for step in ("1000", "9000"))
+    clippool.inspect.run(task(), name, client=client, **first)
+    with pytest.raises(clippool.Conflict, match="other settings"):
+        clippool.inspect.run(task(), name, client=client, **second)
+
+
+def test_a_job_with_a_goal_is_resumed_too(options, client, name):
+    failing.add(12)
+    spec = {"stop": {"half_width": 0.01}, "metrics": {"match": {"value_range": [0, 1]}}}
+    for _ in range(2):
+        job = clippool.inspect.run(
+            task(epochs=2, fail_on_error=False), name, client=client, spec=spec, **options
+        )
+    assert job.result(timeout=60).rollout_coverage == 1

@@ -1,4 +1,4 @@
-"""Rows that sum up the others, as a spreadsheet's `Total` does. A task may have such a name too."""
+"""Rows that sum up the others, as a spreadsheet's `Total` does. A task or group may have such a name too."""
 
 import re
 from typing import Any
@@ -9,11 +9,13 @@ from clippool.formats import numbers
 from clippool.formats.checker import Floats, Mask
 from clippool.formats.table import Table, shown, take
 
-_SURE = re.compile(r"(grand )?totals?|average")
-_LIKELY = re.compile(r"(.+ )?((sub-?)?totals?|sum|average|avg|mean)( .+)?|overall|all")
+_PLAIN = re.compile(r"(grand )?totals?|average")  # as a closing row, it needs no proof
+_TOTAL = re.compile(r"(\S+ )?(sub-?)?totals?( \S+)?|sum")
+_LABEL = re.compile(rf"{_TOTAL.pattern}|(overall )?(average|avg|mean)( score| accuracy)?|overall|all")
 _BESIDE = re.compile(r"median|count|n|min(imum)?|max(imum)?|std|st(d\.? ?)?dev|stderr|se|sd|variance")
 _MAX_LABEL_CHARS = 40
 _MAX_CHECKED_ROWS = 2000
+_MIN_OTHER_ROWS = 3
 
 
 def _word(cell: Any) -> str:
@@ -21,89 +23,85 @@ def _word(cell: Any) -> str:
 
 
 def without_totals(table: Table) -> Table:
-    """Without a closing total, and without labelled rows that hold the sum or mean of those above."""
-    if len(table) < 2 or table.origins:
+    """Without a closing total, and without labelled rows whose figures show that they are summaries."""
+    if len(table) < 2 or table.origins or not (labels := _labels(table)):
         return table
-    labels = _labels(table)
-    closing = _closing_rows(table)
-    if not labels and not closing:
-        return table
-    left_out = _summing_rows(table, labels)
-    is_plain = any(_SURE.fullmatch(_word(label)) for label in closing.values())
-    if is_plain or left_out.keys() & closing.keys():
-        left_out |= closing
-    table.notes += [
-        f"left out {table.place(row)}, the {shown(left_out[row])} row" for row in sorted(left_out)
-    ]
-    if (last := len(table) - 1) in closing and last in labels and last not in left_out:
+    names = [name for name in table.columns if name.rpartition(" ")[2] in ("score", "estimate", "n")]
+    mark = numbers.decimal_mark(table.columns[name] for name in names)
+    values = {name: numbers.read_column(name, table.columns[name], mark).values for name in names}
+    rows = _summing_rows(table, labels, values) | _rows_out_of_scale(labels, values)
+    end = len(table)
+    while end - 1 in labels and end > 1:
+        end -= 1
+    closing = range(end, len(table))
+    sure = (row for row in closing if row in rows or _is_plain(labels, row))
+    rows.update(range(next(sure, len(table)), len(table)))
+    table.notes += [f"left out {table.place(row)}, the {shown(labels[row])} row" for row in sorted(rows)]
+    if closing and (last := closing[-1]) not in rows and _LABEL.fullmatch(_word(labels[last])):
         table.notes.append(f"{table.place(last)}, {shown(labels[last])}, is no total, so it counts as a task")
-    return take(table, [row for row in range(len(table)) if row not in left_out]) if left_out else table
+    return take(table, [row for row in range(len(table)) if row not in rows]) if rows else table
 
 
-def _label_columns(table: Table) -> list[list[Any]]:
-    first = list(table.by_heading().values())[:1]
-    return [table.columns[name] for name in ("shard", "sample", "group") if name in table.columns] + first
+def _is_plain(labels: dict[int, str], row: int) -> bool:
+    return bool(_PLAIN.fullmatch(_word(labels[row]))) and labels[row] not in map(
+        labels.get, (row - 1, row + 1)
+    )
 
 
 def _labels(table: Table) -> dict[int, str]:
-    labels: dict[int, str] = {}
-    for cells in {id(cells): cells for cells in _label_columns(table)}.values():
+    """By row. A summary has its label in place of a task's name, or beside a blank one."""
+
+    def find(cells: list[Any]) -> dict[int, str]:
         texts = {cell for cell in cells if type(cell) is str}
-        if found := {text for text in texts if _LIKELY.fullmatch(_word(text))}:
-            labels |= {row: cell for row, cell in enumerate(cells) if type(cell) is str and cell in found}
-    for cells in table.by_heading().values():
-        if _LIKELY.fullmatch(_word(cells[-1])):
-            labels.setdefault(len(table) - 1, cells[-1])
+        found = {text for text in texts if _LABEL.fullmatch(word := _word(text)) or _BESIDE.fullmatch(word)}
+        return (
+            {row: cell for row, cell in enumerate(cells) if type(cell) is str and cell in found}
+            if found
+            else {}
+        )
+
+    ids = table.columns.get("shard", table.columns.get("sample"))
+    labels = find(ids) if ids else {}
+    if not ids or "" in ids or None in ids:
+        for cells in table.by_heading().values():
+            found = {row: cell for row, cell in find(cells).items() if not ids or ids[row] in ("", None)}
+            if not ids:  # a value of its column, such as a difficulty of "average", comes often
+                uses = list(found.values()) if len(found) <= _MAX_CHECKED_ROWS else []
+                found = {
+                    row: cell
+                    for row, cell in found.items()
+                    if uses.count(cell) == 1 or "total" in _word(cell)
+                }
+            labels = found | labels
+    first = next(iter(table.by_heading().values()), [None])
+    if _TOTAL.fullmatch(_word(first[-1])) and first.count(first[-1]) == 1:
+        labels[len(table) - 1] = first[-1]  # a data frame's sum has all names run together in their place
+    if (rollouts := table.columns.get("rollout")) and labels:  # a task's rows have an epoch that others have
+        usual = {str(cell) for row, cell in enumerate(rollouts) if row not in labels} - {"", "None"}
+        labels = {
+            row: label
+            for row, label in labels.items()
+            if str(rollouts[row]) not in usual or "total" in _word(label)
+        }
     return labels if len(labels) <= _MAX_CHECKED_ROWS else {}
 
 
-def _closing_rows(table: Table) -> dict[int, str]:
-    """The last rows that each have a summary's label, unless that is just a value of its column."""
-    closing, columns = {}, list(table.by_heading().values())
-    for row in range(len(table) - 1, 0, -1):
-        first = next((cells for cells in columns if cells[row]), columns[0])
-        found = [
-            cells[row]
-            for cells in (first, *_label_columns(table))
-            if any(kind.fullmatch(_word(cells[row])) for kind in (_LIKELY, _BESIDE))
-            and cells[row] != cells[row - 1]
-        ]
-        if not found:
-            break
-        closing[row] = found[0]
-    # A task just above the summary may be named "max" or "sum".
-    for row in sorted(closing):
-        if _SURE.fullmatch(_word(closing[row])) or row == len(table) - 1 or _is_unlike_above(table, row):
-            break
-        del closing[row]
-    return closing
-
-
-def _is_unlike_above(table: Table, row: int) -> bool:
-    cells = table.columns["score" if table.has_scores else "estimate"]
-    return cells[row] not in cells[:row]
-
-
-def _summing_rows(table: Table, labels: dict[int, str]) -> dict[int, str]:
+def _summing_rows(table: Table, labels: dict[int, str], values: dict[str, Floats]) -> set[int]:
     """Of the rows since the last summary, or of all. A figure that a task has too proves nothing alone."""
-    names = [name for name in table.columns if name.rpartition(" ")[2] in ("score", "estimate", "n")]
-    mark = numbers.decimal_mark(table.columns[name] for name in names)
-    values = [numbers.read_column(name, table.columns[name], mark).values for name in names]
     is_data: Mask = np.ones(len(table), bool)
-    fitting, proven, start, end = {}, set(), 0, 0
-    for row in sorted(labels):
+    fitting, proven, start, end = set(), set(), 0, 0
+    for row in sorted(row for row in labels if _LABEL.fullmatch(_word(labels[row]))):
         start = start if row == end else end  # summaries in a row are of the same rows
-        for name, column in zip(names, values, strict=True):
+        for name, column in values.items():
             spans = (column[first:row][is_data[first:row]] for first in {start, 0})
             for above in (span[~np.isnan(span)] for span in spans):
                 if len(above) > 1 and _sums_up(column[row], str(table.columns[name][row]), above):
-                    fitting[row] = labels[row]
+                    fitting.add(row)
                     if column[row] not in above:
                         proven.add(labels[row])
         if row in fitting:
             is_data[row], end = False, row + 1
-    is_total = re.compile(r".*total.*").fullmatch
-    return {row: one for row, one in fitting.items() if one in proven or (proven and is_total(_word(one)))}
+    return {row for row in fitting if labels[row] in proven or (proven and "total" in _word(labels[row]))}
 
 
 def _sums_up(value: float, text: str, above: Floats) -> bool:
@@ -111,3 +109,19 @@ def _sums_up(value: float, text: str, above: Floats) -> bool:
     digits = len(found[1]) if (found := re.search(r"[.,](\d+)\s*$", text)) else 9
     figures = (above.sum(), above.mean())
     return any(abs(value - one) <= 0.51 * 10.0**-digits + 1e-9 * abs(one) for one in figures)
+
+
+def _rows_out_of_scale(labels: dict[int, str], values: dict[str, Floats]) -> set[int]:
+    """Wherever they are: those that neither pass nor fail as all tasks do, or are over 1 as none is."""
+    if (scores := values.get("score")) is None:
+        return set()
+    others = np.delete(scores, list(labels))
+    others = others[~np.isnan(others)]
+    if len(others) < _MIN_OTHER_ROWS or others.min() < 0 or others.max() > 1:
+        return set()
+    is_pass_fail = np.isin(others, (0, 1)).all()
+    return {
+        row
+        for row, label in labels.items()
+        if _LABEL.fullmatch(_word(label)) and (scores[row] > 1 or (is_pass_fail and 0 < scores[row] < 1))
+    }
