@@ -105,6 +105,9 @@ def test_a_plain_value_may_stand_beside_columns(read, form):
 def test_an_overall_score_hides_no_records(read):
     rows = [{"task_id": task, "score": score} for task, score in TASKS]
     assert read(json.dumps({"score": 6, "results": rows})).shards == 8
+    runs = [{"score": 3, "results": rows[:4]}, {"score": 3, "results": rows[4:]}]
+    assert read(json.dumps(runs)).shards == read("\n".join(map(json.dumps, runs))).shards == 8
+    assert read(json.dumps({"score": 6, "results": {"task_id": list("abc"), "score": [1, 0, 1]}})).shards == 3
     with pytest.raises(Invalid, match="under 'samples'"):
         read(json.dumps({"score": 6, "samples": rows}))
     assert scores(read(json.dumps({"task_id": "t", "score": 1, "results": [{"score": 0}]}))) == [1]

@@ -50,8 +50,9 @@ class Groups(NamedTuple):
 def number_shards(check: Checker, wanted: Mask, total: int | None, repeats: str | None = None) -> Numbering:
     table, most = check.table, total or limits.MAX_SHARDS
     column = next((name for name in ("shard", "sample") if name in table.columns), None)
-    if column and "group" in table.columns and "task" not in table.columns:
-        _fill_blank_groups(check, column, repeats)
+    for kind in ("group", "suite"):
+        if column and kind in table.columns and "task" not in table.columns:
+            _fill_blank_groups(check, kind, column, repeats)
     if column and "suite" in table.columns:
         _scope_by_suite(check, column)
     scope, scopes = _sorted_labels(check, "task" if "task" in table.columns else "group")
@@ -78,9 +79,9 @@ def number_shards(check: Checker, wanted: Mask, total: int | None, repeats: str 
     return numbering
 
 
-def _fill_blank_groups(check: Checker, column: str, repeats: str | None) -> None:
+def _fill_blank_groups(check: Checker, kind: str, column: str, repeats: str | None) -> None:
     """A blank group may stand for that of the task's row above, as under a merged cell, or for no group."""
-    table, (group, groups) = check.table, check.labels("group")
+    table, (group, groups) = check.table, check.labels(kind)
     if "" not in groups:
         return
     blank, names, has_rollouts = (
@@ -112,7 +113,7 @@ def _fill_blank_groups(check: Checker, column: str, repeats: str | None) -> None
             f"of that group, or --repeats apart if they are of {NO_GROUP}"
         )
     table.notes.append(f"{cause}, so that is the group of both; {len(filled):,} rows are like that")
-    table.columns["group"] = cells
+    table.columns[kind] = cells
 
 
 def _scope_by_suite(check: Checker, column: str) -> None:

@@ -107,7 +107,7 @@ def _from_columns(value: Any, rules: Rules, is_whole_file: bool) -> list[dict[st
         columns = {
             key: cells
             for key, cells in value.items()
-            if type(cells) is dict and (is_frame or cells.keys() & lead.keys())
+            if type(cells) is dict and (is_frame or cells is ids or cells.keys() == lead.keys())
         }
         rows = list(dict.fromkeys(chain.from_iterable(columns.values())))
         columns = {key: list(map(cells.get, rows)) for key, cells in columns.items()}
@@ -129,13 +129,25 @@ def _names_of(keys: tuple[str, ...], rules: Rules) -> list[str | None]:
 
 def _records_in(value: Any, is_whole_file: bool, rules: Rules) -> list[Any]:
     if type(value) is list:
-        return value
+        return [record for one in value for record in _runs_records(one, rules) or [one]]
+    if nested := not is_whole_file and _runs_records(value, rules):
+        return nested
     if is_whole_file and type(value) is dict and (nested := _nested_results(value, rules)):
         return nested
     if type(value) is not dict or type(value.get("reports")) is not list:
         return [value]
     shared = {name: value[name] for name in ("worker", "job") if name in value}
     return [shared | report if type(report) is dict else report for report in value["reports"]]
+
+
+def _runs_records(value: Any, rules: Rules) -> list[Any]:
+    """If this is one of several runs in a file, and not a task, the records of its tasks."""
+    if type(value) is not dict or "results" not in value or {"task_id", "shard"} & value.keys():
+        return []
+    rows = _nested_results({key: value[key] for key in (*_SHARED_FIELDS, "results") if key in value}, rules)
+    headings = list(rows[0]) if rows else []
+    is_of_tasks = {"task_id", "sample_id", "doc_id", "instance_id", "shard"}.intersection(headings)
+    return rows if is_of_tasks and name_columns(headings, rules).has_values else []
 
 
 def _nested_results(value: dict[str, Any], rules: Rules) -> list[Any]:
@@ -154,7 +166,8 @@ def _nested_results(value: dict[str, Any], rules: Rules) -> list[Any]:
     rows: Any = value
     has_own = bool({"score", "estimate"} & names_in([value]))
     while type(rows) is dict:
-        rows = rows.get("results")
+        inner = rows.get("results")
+        rows = _from_columns(inner, rules, is_whole_file=False) or inner
     if type(rows) is not list or not names_in(rows) or (has_own and not is_summed_up(rows)):
         others = (
             key for key in value if has_own and key not in ("scores", "reports") and is_summed_up(value[key])
