@@ -183,3 +183,23 @@ def test_scores_that_a_closed_job_did_not_count_are_not_called_saved(client, nam
     assert report(stdin=first)[:2] == (0, "saved 2 reports\n")
     code, _, error = report(stdin=second)
     assert code and "line 2" in error and "closed with other scores" in error
+
+
+def test_a_part_whose_two_id_columns_both_fit_the_jobs_names_is_refused(submit, report, tmp_path):
+    rows = [(suite, shard, 2 - shard, shard) for suite in ("math", "swe") for shard in range(3)]
+    (path := tmp_path / "scores.csv").write_text(as_csv("suite,shard,task_id,score", rows))
+    submit(path)
+    part = as_csv("suite,shard,task_id,score", rows[:3])
+    assert "--shard-by" in report(stdin=part)[2]
+    assert report("--shard-by", "shard", stdin=part)[0] == 0
+
+
+def test_a_task_without_the_jobs_first_metric_is_sent_alone(submit, report, tmp_path):
+    first, second = write_lm_eval(tmp_path / "m", {"a": [1, 1, 0, 1], "b": [0, 0, 1, 0]})
+    second.write_text(second.read_text().replace('"acc"', '"match"'))
+    job = submit(tmp_path / "m")
+    assert [report(part)[0] for part in (second, first)] == [0, 0]
+    assert {name: one.estimate for name, one in job.result(timeout=60).metrics.items()} == {
+        "acc": 0.75,
+        "match": 0.25,
+    }

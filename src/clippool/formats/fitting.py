@@ -140,10 +140,15 @@ def _by_name(reports: FileReports, spec: Spec) -> FileReports:
     names = spec.shard_names or []
     number, ids = {name: shard for shard, name in enumerate(names)}, reports.ids()
     found = _look_up(ids.names, ids, number) if ids.names else np.array([-1])
-    if reports.has_own_ids and (found < 0).any():
+    if reports.has_own_ids and not np.array_equal(found, reports.rows["shard"]):
         # A `shard` column may hold names that are numbers, as where each suite counts from 0.
         as_names = _look_up(list(map(str, reports.rows["shard"].tolist())), ids, number)
         if (as_names >= 0).all() and not all(map(str.isdecimal, names)):
+            if (found >= 0).all() and (found != as_names).any():
+                raise Invalid(
+                    "its shard column and its task column both fit the job's shard_names, but differ. "
+                    "Say which the job has with --shard-by"
+                )
             _check_not_numbers(reports, spec, ids, as_names)
             return _renumbered(reports, as_names, spec)
         is_document = bool(ids.names and _DOCUMENT.fullmatch(short_name(ids.names[0])))

@@ -75,7 +75,7 @@ def _labels(table: Table) -> dict[int, str]:
             labels = found | labels
     first = next(iter(table.by_heading().values()), [None])
     if _TOTAL.fullmatch(_word(first[-1])) and first.count(first[-1]) == 1:
-        labels[len(table) - 1] = first[-1]  # a data frame's sum has all names run together in their place
+        labels[len(table) - 1] = str(first[-1])  # a data frame's sum has all names run together
     if (rollouts := table.columns.get("rollout")) and labels:  # a task's rows have an epoch that others have
         usual = {str(cell) for row, cell in enumerate(rollouts) if row not in labels} - {"", "None"}
         labels = {
