@@ -8,7 +8,7 @@ import socket
 import sys
 import threading
 import weakref
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -31,6 +31,8 @@ clients: "WeakValueDictionary[int, ClientInProcess]" = WeakValueDictionary()
 reporters: "dict[int, ReporterInProcess]" = {}  # open ones, which must outlive the caller's last reference
 
 _children: Children | None = None
+_settings: dict[int, tuple[Access, float]] = {}  # of the clients that children have a line to, by number
+_stand_ins: dict[int, "ClientInProcess"] = {}  # for those of them that have since been closed or dropped
 _has_exit_hook = False
 
 
@@ -49,7 +51,7 @@ class ClientInProcess:
         self._has_reached = self._is_closed = False
         self._heir: ReporterInProcess | None = None  # answers for the reporters that forked children open
         # In a forked child, an inherited client of the same cluster has the way to the parent.
-        same = (one._line for one in list(clients.values()) if one._access == self._access)
+        same = (one._line for one in reversed(list(clients.values())) if one._access == self._access)
         self._line: Line | None = next(filter(None, same), None)
         self._number = next(numbers)
         self._start()
@@ -86,10 +88,12 @@ class ReporterInProcess:
             if self._started is None:
                 self._is_late = is_exiting()
                 flush_at_exit()
+                nearest = self._client._line  # its own may lead to a process further up
+                if nearest and not (self._line and self._line[0] is nearest[0]):
+                    self._line = nearest
                 if self._line and not is_intact(self._line[0]):
                     self._line = None
-                if not self._line:
-                    flush_when_terminated(_flush_all)
+                flush_when_terminated(_flush_unanswered_for)
                 self._loop = background().loop
                 sender = self._client._start()._new_sender(*self._arguments)
                 sender.outbox.parent = self._line and ToParent(*self._line)
@@ -136,10 +140,19 @@ def flush_at_exit() -> None:
     global _has_exit_hook
     if not _has_exit_hook:
         # Unlike atexit, this also runs when a multiprocessing child ends. Below 0, it follows the children.
-        from multiprocessing.util import Finalize
+        from multiprocessing.util import Finalize, register_after_fork
 
         Finalize(None, _at_exit, exitpriority=-1)
+        register_after_fork(_at_exit, _renew_exit_hook)
         _has_exit_hook = True
+
+
+def _renew_exit_hook(_: object) -> None:
+    """A fork server's child drops its hooks as it starts, which is after it has imported the main module."""
+    from multiprocessing.util import Finalize
+
+    if _has_exit_hook:
+        Finalize(None, _at_exit, exitpriority=-1)
 
 
 def _at_exit() -> None:
@@ -153,9 +166,13 @@ def _at_exit() -> None:
             reporter._sender.undelivered(math.inf, str(error))  # which logs them
 
 
-async def _flush_all(timeout_s: float | None) -> None:
+async def _flush_unanswered_for(timeout_s: float) -> None:
+    await _flush_all(timeout_s, lambda sender: not (sender.outbox.parent and sender.outbox.parent.is_there))
+
+
+async def _flush_all(timeout_s: float | None, is_wanted: Callable[[Sender], bool] = lambda _: True) -> None:
     _take_over_all()
-    senders = [reporter._started for reporter in list(reporters.values()) if reporter._started]
+    senders = [one._started for one in list(reporters.values()) if one._started and is_wanted(one._started)]
     await asyncio.gather(*(flush_for_exit(sender, timeout_s) for sender in senders), return_exceptions=True)
 
 
@@ -168,10 +185,13 @@ async def flush_for_exit(sender: Sender, timeout_s: float | None = None) -> None
 
 
 def _sender_of(owner: Owner, *, may_open: bool) -> Sender | None:
-    """None once the client has closed, after which children answer for themselves."""
     reporter = None if owner.reporter is None else reporters.get(owner.reporter)
     if reporter is None or reporter._sender.outbox.closed:
         client = clients.get(owner.client)
+        if (client is None or client._is_closed) and may_open:  # children may outlive it
+            if owner.client not in _stand_ins:
+                _stand_ins[owner.client] = ClientInProcess(*_settings[owner.client])
+            client = _stand_ins[owner.client]
         if client is None or client._is_closed or not (client._heir or may_open):
             return None
         reporter = client._heir = client._heir or ReporterInProcess(client, None, None, None, None, None)
@@ -198,7 +218,11 @@ def _count_saved(owner: Owner, count: int) -> None:
 def _before_fork() -> None:
     global _children
     with _lock:
-        if _children is None and any(one._started and not one._is_closed for one in list(clients.values())):
+        still_open = {
+            n: (one._access, one._timeout) for n, one in list(clients.items()) if not one._is_closed
+        }
+        _settings.update(still_open)
+        if _children is None and still_open:
             _children = Children(background().loop, _take_over, _count_saved)
             flush_at_exit()
 
@@ -211,16 +235,17 @@ def _forget_parent() -> None:
     for number, reporter in reporters.items():
         keep_untouched(reporter._started)
         reporter._started = None
-        if children:
+        if children and not reporter._client._is_closed:
             reporter._line = children.line, Owner(reporter._client._number, number)
     reporters.clear()
+    _stand_ins.clear()
     for number, client in list(clients.items()):
+        if children and not client._is_closed:
+            client._line = children.line, Owner(number, None)
         if client._started:
             keep_untouched(client._started)
             client._has_reached = client._started._channel.reached
             client._started, client._heir, client._is_closed = None, None, False
-            if children:
-                client._line = children.line, Owner(number, None)
 
 
 if hasattr(os, "register_at_fork"):

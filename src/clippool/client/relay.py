@@ -7,6 +7,7 @@ All children share one socket, on which a datagram arrives whole or not at all.
 """
 
 import asyncio
+import ctypes
 import logging
 import os
 import socket
@@ -81,6 +82,14 @@ class ToParent:
             except OSError:  # the parent has ended
                 return
 
+    @property
+    def is_there(self) -> bool:
+        try:
+            self._line.send(msgspec.msgpack.encode(_News("told", self._owner, None, "", b"")))
+        except OSError:  # it has ended, or is stalled
+            return False
+        return True
+
     def _send(self, news: bytes, may_wait: bool) -> None:
         try:
             self._line.send(news)
@@ -110,6 +119,11 @@ class Children:
             end.setblocking(False)
             with suppress(OSError):
                 end.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+        # `socket.recv` gives up the GIL, and beside a busy thread gets it back only 200 times a second.
+        self._receive = ctypes.PyDLL(None).recv
+        self._receive.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
+        self._receive.restype = ctypes.c_ssize_t
+        self._buffer = ctypes.create_string_buffer(4 * MAX_RECORDS_BYTES)
         self._newer: _Open = {}
         self._older: _Open = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -125,9 +139,10 @@ class Children:
         self._age()
 
     def _read(self) -> None:
-        with suppress(BlockingIOError):
-            for _ in range(MAX_READS):
-                self._note(_decode(self._reading.recv(4 * MAX_RECORDS_BYTES)))
+        for _ in range(MAX_READS):
+            if (size := self._receive(self._reading.fileno(), self._buffer, len(self._buffer), 0)) < 0:
+                break
+            self._note(_decode(memoryview(self._buffer)[:size]))
         if self._newer and not self._timer:
             self._timer = self._loop.call_later(TAKE_OVER_S, self._tick)
 

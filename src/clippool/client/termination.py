@@ -65,12 +65,16 @@ _ending: _Ending | None = None
 
 
 def flush_when_terminated(flush: Flush) -> None:
-    """Only in a daemonic child of `multiprocessing`, and only if SIGTERM would otherwise just kill it."""
+    """Only in a daemonic child of `multiprocessing`, and only if SIGTERM would otherwise just kill it.
+
+    A spawned child imports the main module before it knows whether it is daemonic.
+    """
     global _ending
     multiprocessing = sys.modules.get("multiprocessing")
+    process = multiprocessing and multiprocessing.current_process()
     if (
-        multiprocessing
-        and multiprocessing.current_process().daemon
+        process
+        and (process.daemon or getattr(process, "_inheriting", False))
         and threading.current_thread() is threading.main_thread()
         and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL
     ):

@@ -1,0 +1,81 @@
+"""A pool's reports arrive, whatever became of the client or the process that it was started from."""
+
+import asyncio
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from clippool.client import relay
+from tests.client.fake_node import on_fakes
+from tests.client.test_every_report_ends import START
+from tests.client.test_reporter import run_python
+
+# A child's thread never gets to send, so only its parent or its last flush can.
+WORK = """
+def work(shard):
+    sys.setswitchinterval(60)
+    clippool.Client(sys.argv[1], "secret").reporter().report_many("j", [shard], 0.5, 10, 20)
+"""
+AFTER_A_CLOSED_CLIENT = """
+client.close()
+with clippool.Client(sys.argv[1], "secret"), forking.Pool(2) as pool:
+    pool.map(work, range(20))
+"""
+CLOSED_MEANWHILE = """
+with forking.Pool(2) as pool:
+    client.close()
+    pool.map(work, range(20))
+"""
+AFTER_THE_FIRST_PROCESS = """
+if os.fork():
+    os._exit(0)
+with forking.Pool(2) as pool:
+    pool.map(work, range(20))
+client.close()
+"""
+AT_IMPORT = """
+import concurrent.futures, multiprocessing, sys, clippool
+reporter = clippool.Client(sys.argv[1], "secret").reporter()
+def work(shard):
+    sys.setswitchinterval(60)
+    reporter.report("j", shard, 0.5, 10, 20)
+if __name__ == "__main__":
+    context = multiprocessing.get_context(sys.argv[2])
+    with context.Pool(2) as pool:
+        pool.map(work, range(10))
+    with concurrent.futures.ProcessPoolExecutor(2, context) as pool:
+        list(pool.map(work, range(10, 20)))
+"""
+
+
+@pytest.mark.parametrize(
+    "program",
+    [AFTER_A_CLOSED_CLIENT, CLOSED_MEANWHILE, AFTER_THE_FIRST_PROCESS],
+    ids=["after a closed client", "closed meanwhile", "after the first process"],
+)
+@on_fakes(1)
+async def test_forked_workers(nodes, program):
+    done = await run_python(START + WORK + program, nodes[0].url)
+    assert (done.stderr, set(nodes[0].shards)) == ("", set(range(20)))
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+@on_fakes(1)
+async def test_a_reporter_that_is_opened_at_import(nodes, tmp_path, method):
+    (path := tmp_path / "main.py").write_text(AT_IMPORT)
+    command = [sys.executable, path, nodes[0].url, method]
+    done = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True, timeout=120)
+    assert (done.stderr, set(nodes[0].shards)) == ("", set(range(20)))
+
+
+def test_a_parent_reads_its_childrens_news_without_giving_up_the_gil(monkeypatch):
+    """Beside a thread that computes, each `socket.recv` would cost 5 ms."""
+    loop, taken = asyncio.new_event_loop(), []
+    children = relay.Children(loop, lambda *news: taken.append(news[-1]), None)
+    relay.ToParent(children.line, relay.Owner(0, None)).tell("taken", None, "j", b"news")
+    monkeypatch.setattr(socket.socket, "recv", None)
+    children.take_over_all()
+    loop.close()
+    assert taken == [b"news"]
