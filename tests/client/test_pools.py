@@ -12,27 +12,31 @@ from tests.client.fake_node import on_fakes
 from tests.client.test_every_report_ends import START
 from tests.client.test_reporter import run_python
 
-# A child's thread never gets to send, so only its parent or its last flush can.
+# A child's thread never gets to send, so only its parent can.
 WORK = """
-def work(shard):
+def work():
+    sending = clippool.Client(sys.argv[1], "secret").reporter()
     sys.setswitchinterval(60)
-    clippool.Client(sys.argv[1], "secret").reporter().report_many("j", [shard], 0.5, 10, 20)
+    sending.report_many("j", range(20), 0.5, 10, 20)
+    os.kill(os.getpid(), signal.SIGKILL)
+def run_child(meanwhile=lambda: None):
+    go = forking.Event()
+    (child := forking.Process(target=lambda: go.wait() and work())).start()
+    meanwhile()
+    go.set()
+    child.join()
 """
 AFTER_A_CLOSED_CLIENT = """
 client.close()
-with clippool.Client(sys.argv[1], "secret"), forking.Pool(2) as pool:
-    pool.map(work, range(20))
+with clippool.Client(sys.argv[1], "secret"):
+    run_child()
+os._exit(0)
 """
-CLOSED_MEANWHILE = """
-with forking.Pool(2) as pool:
-    client.close()
-    pool.map(work, range(20))
-"""
+CLOSED_MEANWHILE = "run_child(client.close)"
 AFTER_THE_FIRST_PROCESS = """
 if os.fork():
     os._exit(0)
-with forking.Pool(2) as pool:
-    pool.map(work, range(20))
+run_child()
 client.close()
 """
 AT_IMPORT = """
