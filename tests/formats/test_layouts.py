@@ -166,9 +166,15 @@ def test_a_rerun_replaces_a_document_whose_hash_changed(tmp_path):
     assert scores(read_paths(tmp_path, repeats="rollouts")) == [0.5, 0.5, 1, 1]
 
 
-@pytest.mark.parametrize("other", ["Caf\u00e9", "cafe\u0301", "caf\u00e9."])
+@pytest.mark.parametrize("other", ["Caf\u00e9", "caf\u00e9."])
 def test_a_group_that_is_typed_in_two_ways_splits_no_task(read, other):
     text = as_csv("suite,task_id,epoch,score", [("caf\u00e9", "a", 1, 1), (other, "a", 2, 0)])
     with pytest.raises(Invalid, match="look alike"):
         read(text)
     assert read(text, repeats="apart").shards == 2
+
+
+def test_an_accent_is_the_same_however_it_is_composed(read):
+    rows = [(name, name, epoch, epoch) for epoch, name in enumerate(["caf\u00e9", "cafe\u0301"])]
+    reports = read(as_csv("suite,task_id,epoch,score", rows))
+    assert (reports.groups.names, scores(reports)) == (["caf\u00e9"], [0.5])

@@ -1,5 +1,6 @@
 """Typed columns from a table's cells, with the cause that makes each bad row invalid."""
 
+import unicodedata
 from collections.abc import Callable
 from itertools import pairwise
 
@@ -60,12 +61,18 @@ class Checker:
         return np.where(fits, values, -1).astype(np.int64)
 
     def labels(self, name: str) -> tuple[Ints, list[str]]:
-        """Each row's index into the column's distinct texts."""
+        """Each row's index into the column's distinct texts. An accent is the same however it is composed."""
         if name not in self.table.columns:
             return np.zeros(len(self.table), np.int64), [""]
         texts = ["" if cell is None else str(cell).strip() for cell in self.table.columns[name]]
         index = {text: at for at, text in enumerate(dict.fromkeys(texts))}
-        return np.fromiter(map(index.__getitem__, texts), np.int64, len(texts)), list(index)
+        distinct = list(index)
+        if not all(map(str.isascii, distinct)):
+            firsts: dict[str, tuple[int, str]] = {}
+            for text in distinct:
+                index[text] = firsts.setdefault(unicodedata.normalize("NFC", text), (len(firsts), text))[0]
+            distinct = [text for _, text in firsts.values()]
+        return np.fromiter(map(index.__getitem__, texts), np.int64, len(texts)), distinct
 
     def complaint(self, among: Mask) -> str | None:
         count = int((among & ~self.valid).sum())
