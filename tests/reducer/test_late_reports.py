@@ -13,7 +13,7 @@ from clippool.protocol.messages import Extension, Heartbeat
 from clippool.protocol.values import CONFLICTING
 from clippool.reducer.pacer import Pacer
 from clippool.storage.segment import MARK_BYTES
-from tests.reducer.staging import restart, run, submit, until
+from tests.reducer.staging import finish, restart, run, submit, until
 from tests.reducer.test_catching_up import drop_frames, pause, resume
 
 KEY, NODES = key_of("old"), ("n0", "n1", "n2")
@@ -221,3 +221,52 @@ def test_a_missed_late_report_is_copied_though_more_keep_coming(monkeypatch):
         assert 1 in await held_by(world, "n0")
 
     run(scenario)
+
+
+def test_every_replica_learns_when_a_report_that_was_sent_again_first_came(monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        with monkeypatch.context() as patch:
+            drop_frames(patch, "n0/0", unless=Heartbeat)
+            assert await send(world, "early", 1) == ["closed"]
+        await asyncio.sleep(0.1)
+        assert await send(world, "later", 1) + await send(world, "early", 1) == ["closed"] * 2
+        await asyncio.sleep(15)
+        late = await world.call(lambda reducer: reducer.ports.archive.late(KEY), "n0/0")
+        assert late.array["worker"].tolist() == [key_of("early"), key_of("later")]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_last_copy", [False, True])
+def test_a_move_keeps_a_silent_leaver_just_if_it_may_have_the_last_copy(is_last_copy, monkeypatch):
+    async def scenario(world):
+        rotten, other, leaver = world.map.placement_of(KEY).reducers
+        for number in range(40):  # so that the damaged reducer takes over some jobs too
+            await finish(world, f"job-{number}")
+        await close_with_shard_0(world)
+        assert await send(world, "slow", 1, name=rotten) == ["closed"]
+        await asyncio.sleep(1)
+        with monkeypatch.context() as patch:
+            if is_last_copy:
+                drop_frames(patch, other, unless=Heartbeat)
+            assert await send(world, "slow", 2, name=rotten) == ["closed"]
+            await asyncio.sleep(1)
+            pause(world, leaver)
+            folder = world.machines[rotten[:-2]].disks[rotten].archive.folders["late"]
+            folder.replace("00000000.data", folder.files["00000000.data"][:-1] + b"?")
+            await world.call(
+                lambda reducer: reducer.ports.archive._read(lambda: reducer.ports.archive._late.read(KEY)),
+                rotten,
+            )
+        await asyncio.sleep(20)
+        assert world.map.holds(leaver[:-2]) == is_last_copy
+        if is_last_copy:
+            assert f"--without {leaver[:-2]}" in world.waiting()[rotten]
+        else:
+            assert world.waiting().keys() == {leaver}
+        resume(world, leaver)
+        await asyncio.sleep(20)
+        assert not world.waiting() and len(await taken_over(world)) == 3
+
+    run(scenario, nodes=4, replace_after_s=3)

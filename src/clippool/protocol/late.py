@@ -41,7 +41,7 @@ class Grouped:
         order = jobs.argsort(kind="stable") if wanted is None else (jobs == np.uint64(wanted)).nonzero()[0]
         jobs, self.metrics = jobs.take(order), batches[0].metrics
         self.rows = _taken(b"".join([one.rows for one in batches]), order, self.metrics)
-        self.stamps = _stamps(batches).take(order)
+        self.stamps = stamps_of(batches).take(order)
         self.starts = np.append(True, jobs[1:] != jobs[:-1])[: len(jobs)].nonzero()[0]  # of each job's rows
         self.keys = jobs.take(self.starts)
         times = np.frombuffer(b"".join([one.closed_ms for one in batches]), np.uint64)
@@ -84,7 +84,7 @@ def ranked(parts: Sequence[Reports]) -> Reports:
     """One job's late rows without exact repeats: by shard, then the lowest attempt, then the earliest."""
     if not (parts := [part for part in parts if part.rows]):
         return Reports()
-    packed, metrics, stamps = b"".join([part.rows for part in parts]), parts[0].metrics, _stamps(parts)
+    packed, metrics, stamps = b"".join([part.rows for part in parts]), parts[0].metrics, stamps_of(parts)
     rows = np.frombuffer(packed, row_dtype(metrics))
     if len(rows) > 1:
         order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), rows["shard"]))
@@ -101,7 +101,7 @@ def ranked(parts: Sequence[Reports]) -> Reports:
     return Reports(rows.tobytes(), names, metrics, stamps.tobytes() if stamps.any() else b"")
 
 
-def _stamps(parts: Sequence[Reports | LateRows]) -> NDArray[np.uint64]:
+def stamps_of(parts: Sequence[Reports | LateRows]) -> NDArray[np.uint64]:
     """Rows with no stamps count as the earliest."""
     stamps = [one.stamps or bytes(len(one.rows) // row_dtype(one.metrics).itemsize * 8) for one in parts]
     return np.frombuffer(b"".join(stamps), np.uint64)

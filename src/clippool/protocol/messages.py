@@ -348,6 +348,7 @@ class Heartbeat(Message, tag=26):
     unheard: list[str] | None = None  # the reducers that it is not in touch with. None before release 0.6.0
     broken_links: int = 0  # how many of those others have long been in touch with
     refused_ms: int = 0  # its latest fence of a refused id
+    doubts_late: bool = False  # damage may have cost it late reports, so leavers must keep theirs
 
 
 class GetMap(Message, tag=27):

@@ -169,7 +169,7 @@ class Answers:
             answer = Fetched(ranked([await self._archive.late(key) or Reports(), *late]))
         except Unreadable:
             answer = Fetched(None, is_lost=True)
-        return None if self._archive.doubts_late else answer
+        return None if self._archive.doubts_late_of(key) else answer
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:
         search, epochs = find.search, self._replica.epochs

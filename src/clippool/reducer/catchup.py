@@ -10,6 +10,7 @@ up with enough siblings to make a quorum with itself. One that is away or slow i
 
 import asyncio
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from clippool.model.cluster import Tuning
@@ -69,6 +70,7 @@ class CatchUp:
         self._cut_off_from: set[str] = set()
         self._sweeps_wanted, self._sweeps_done = 1, 0
         self._sweep_at = -math.inf
+        self.on_late_doubt: Callable[[], None] = lambda: None
         # Set once the disk has been judged. A claim needs a write, and a full or failed disk can still give.
         self.unclaimed_run_id = 0
         self._archive.note_expired(self.expired_before_ms())
@@ -93,6 +95,12 @@ class CatchUp:
             return True
         since = self._now() - MAX_BEHIND_S
         return any(self._whole_at(placement) < since for placement, _ in self._replica.held())
+
+    def awaited_for_late(self) -> str | None:
+        """A silent reducer that may have late reports which damage took from this one."""
+        partitions = self._archive.partitions() if self._archive.doubts_late else []
+        holders = {name for partition in partitions for name in self._holders_of(partition)}
+        return min(filter(self._peers.is_lost, holders), default=None)
 
     def _whole_at(self, placement: Placement) -> float:
         """It has the jobs that closed before then, or all of them that any running replica can give."""
@@ -294,7 +302,10 @@ class CatchUp:
     async def _answer_repair(self, body: bytes) -> bytes:
         if not self.donates_as():
             raise Unavailable("this reducer is starting")
-        return await self.repair.answer(body)
+        answer = await self.repair.answer(body)
+        if self._archive.doubts_late and not self._peers.heartbeats[self._peers.name].doubts_late:
+            self.on_late_doubt()  # the asker may be a newcomer, which must hear of it before it settles
+        return answer
 
     async def _answer_news(self, body: bytes) -> bytes:
         self._require_claim()

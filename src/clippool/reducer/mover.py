@@ -5,6 +5,7 @@ import logging
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.protocol.layout import next_step, plan, reducers_of, replicas_for, settle
+from clippool.protocol.messages import Heartbeat
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, node_of
 from clippool.protocol.recovery import DiskHistory
 from clippool.reducer.archiver import Archiver
@@ -96,10 +97,19 @@ class Mover:
         """The map with this reducer's new slots settled, once it votes in them and has their reports."""
         replica, changes = self._replica, dict[int, Placement]()
         for placement, partitions in latest.grouped if not self._catch_up.lacks_copies else ():
-            if (slot := placement.slot_of(self._name)) and not slot.settled:
+            if (
+                (slot := placement.slot_of(self._name))
+                and not slot.settled
+                and not self._has_doubter(placement)
+            ):
                 settled, tenure = settle(placement, self._name), latest.tenure(slot)
                 changes |= {p: settled for p in partitions if replica.recovered.get(p) == tenure}
         return latest.place(changes) if changes else None
+
+    def _has_doubter(self, placement: Placement) -> bool:
+        """Whether a replica may have lost late reports. The leaver may then have their last copy."""
+        names = set(placement.reducers).difference(self._replica.map.given_up)
+        return any(self._peers.heartbeats.get(name, Heartbeat()).doubts_late for name in names)
 
     async def _drop_moved(self) -> None:
         grouped = [pair for pair in self._replica.map.grouped if pair[0].kept_since(self._name) is None]

@@ -82,6 +82,7 @@ class Reducer:
         self._answers = Answers(driver, self.admission, peers, ports)
         Rivals(driver, self._answers.counted, tasks, ports.clock.now)
         self._catch_up = catch_up = CatchUp(driver, archiver, peers, ports, tasks, tuning)
+        catch_up.on_late_doubt = lambda: self._beat(0, to_everyone=True)
         self._rejoin = Rejoin(
             driver, history, supervision_id, archiver, catch_up, maps, peers, ports, tasks, self._on_recovered
         )
@@ -289,6 +290,7 @@ class Reducer:
             archived=self.ports.archive.added,
             is_busy=self.admission.is_surge or self.admission.capacity.busy > BUSY_SHARE,
             cpus=self.ports.processor.cpus,
+            doubts_late=self.ports.archive.doubts_late,
             refused_ms=self.driver.refused_ids.latest_ms,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

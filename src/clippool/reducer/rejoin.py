@@ -260,7 +260,10 @@ class Rejoin:
         copied = {name: answer.disks[0] for name, answer in probed.items()}
         absent = missing_donors(self._replica.map, placement, self._replica.name, copied) or ["its peers"]
         reason = f"{' and '.join(absent)} to send the reports of its open jobs"
-        if self._peers.is_live(absent[0]) or not (node := node_of(absent[0])):
+        return self.with_advice(reason, absent[0])
+
+    def with_advice(self, reason: str, awaited: str) -> str:
+        if self._peers.is_live(awaited) or not (node := node_of(awaited)):
             return reason
         is_staying = any(one.name == node and not one.draining for one in self._maps.membership.nodes)
         verb = f"recover DIR --without {node}" if is_staying else "accept-loss"

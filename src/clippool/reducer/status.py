@@ -95,6 +95,8 @@ class Status:
             return reason
         if self._log.oldest_segment < self._archiver.first_sound_segment:
             return "its damaged log to be rewritten"
+        if awaited := self._catch_up.awaited_for_late():
+            return self._rejoin.with_advice(f"{awaited} to send late reports that are damaged here", awaited)
         if self._catch_up.lacks_copies:
             return LACK_OF_ROOM if self._replica.spared else "copies of the reports of closed jobs"
         return self._waiting_to_leave(self._replica.name)

@@ -6,7 +6,7 @@ to fetch again. If the archive may have lost track of a job, it calls `on_damage
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -21,7 +21,7 @@ from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
-from clippool.storage.late import Chain, LateReports
+from clippool.storage.late import Chain, Doubts, LateReports
 from clippool.storage.old_rows import have_digest
 from clippool.storage.results import Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
@@ -194,19 +194,30 @@ class Archive:
         """Whether damage may have cost late reports that other replicas have."""
         return self._late.is_in_doubt
 
-    async def survey_late(self) -> int:
+    def doubts_late_of(self, key: int) -> bool:
+        return self._late.doubts(key)
+
+    def doubted_late(self) -> frozenset[int]:
+        """The jobs whose late reports are in doubt for damage of their own."""
+        return self._late.all_doubts().keys
+
+    async def note_merged_late(self, tags: Mapping[int, int]) -> None:
+        """Whole copies of these jobs' late reports were absorbed, which had these digests at their donor."""
+        await self._write(lambda: self._late.note_merged(tags))
+
+    async def survey_late(self) -> Doubts:
         """Find the damaged late reports. Returns what `settle_late` needs."""
         for partition in self._late.digests.partitions() if self._may_hide_holes else ():
             keys = self._late.digests.entries(partition)[0].tolist()
             for at in range(0, len(keys), CHECKED_CHAINS):
                 await self._read(partial(self._read_chains, keys[at : at + CHECKED_CHAINS]))
         self._may_hide_holes = False
-        return self._late.doubts
+        return self._late.all_doubts()
 
     def _read_chains(self, keys: Sequence[int]) -> list[Chain | None]:
         return list(self._late.read_many(keys))
 
-    async def settle_late(self, doubts: int) -> None:
+    async def settle_late(self, doubts: Doubts) -> None:
         """Call once every other replica's late reports have been copied since `survey_late`."""
         await self._write(lambda: self._late.settle(doubts))
 
@@ -214,8 +225,8 @@ class Archive:
         """The jobs whose late reports are known to be damaged, and when each closed."""
         return self._late.broken()
 
-    async def note_lost_late(self, jobs: Sequence[tuple[int, int]]) -> None:
-        """`jobs` is from another archive's `broken_late`."""
+    async def note_lost_late(self, jobs: Sequence[tuple[int, int, int]]) -> None:
+        """`jobs` is another archive's `broken_late`, each with its digest there."""
         kept = [job for job in jobs if job[1] >= self._expired_before_ms]
         await self._write(lambda: self._late.note_lost(kept))
 

@@ -1,24 +1,27 @@
 """Reports that came after their job closed.
 
 They trickle in, so they are appended as they come, and sorted when they are read. Each record has a job's
-new rows, and the place of its previous record. The tag is a digest of all its rows so far, repeats
-included, so two replicas whose tags agree hold the same. Where they differ, `merge` drops the repeats.
+new rows, and the place of its previous record. The tag is a digest of all its rows so far, with
+their stamps and repeats, so two replicas whose tags agree hold the same. Where they differ, `merge` drops
+the repeats.
 
-Damage may hide any job's newest records. So it puts the whole store in doubt, until that has been compared
-with every other replica. A chain with a hole stays broken until a whole copy is merged into it.
+A chain with a hole stays broken until a whole copy is merged into it. That copy may lack rows that the hole
+had, so the job stays in doubt until a copy with the same tag is found, or every other replica has given
+its own. Damage that is found at a start may hide any job's records, and puts them all in doubt.
 """
 
 import heapq
 import logging
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from clippool.protocol.late import Grouped, LateOfJob, LateRows, grouped, ranked
+from clippool.model.rows import Rows
+from clippool.protocol.late import Grouped, LateOfJob, LateRows, grouped, ranked, stamps_of
 from clippool.protocol.values import Reports
-from clippool.storage.index import Index, row_hashes
+from clippool.storage.index import Index, Keys, mixed, row_hashes
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore
 
@@ -49,12 +52,23 @@ class Chain(NamedTuple):
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(ChainLink).decode
 
 
+class Doubts(NamedTuple):
+    of_all: bool
+    keys: frozenset[int]
+
+
+def _hashes(rows: Rows, stamps: Keys) -> Keys:
+    hashes: Keys = mixed(row_hashes(rows) ^ stamps)
+    return hashes
+
+
 class LateReports:
     def __init__(self, store: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._on_corrupt = store, on_corrupt
         self.expired_before_ms = 0
         self._broken: dict[int, int] = {}  # by key, when the job closed
-        self.doubts, self._doubts_settled = int(not store.intact), 0
+        self._doubts_all = not store.intact
+        self._doubted: dict[int, int] = {}  # by key, the tag that its chain had with the hole
         self.digests = Index(shares_values=True)
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
         for partition in self.digests.partitions():
@@ -65,13 +79,26 @@ class LateReports:
 
     @property
     def is_in_doubt(self) -> bool:
-        return self._doubts_settled < self.doubts
+        return self._doubts_all or bool(self._doubted)
 
-    def settle(self, doubts: int) -> None:
-        """Call once all other replicas have been copied from, with `doubts` as it was before that."""
-        if doubts == self.doubts:
+    def doubts(self, key: int) -> bool:
+        return self._doubts_all or key in self._doubted
+
+    def all_doubts(self) -> Doubts:
+        return Doubts(self._doubts_all, frozenset(self._doubted.copy()))
+
+    def settle(self, doubts: Doubts) -> None:
+        """Call once all other replicas have been copied from, with the doubts that there were before that."""
+        self._doubts_all &= not doubts.of_all
+        for key in doubts.keys:
+            self._doubted.pop(key, None)
+        if not self.is_in_doubt and not self.store.intact:
             self.store.set_intact(True)
-        self._doubts_settled = max(doubts, self._doubts_settled)
+
+    def note_merged(self, tags: Mapping[int, int]) -> None:
+        """Whole chains with these tags have been merged. One with the tag of a broken chain had all of it."""
+        same = (key for key, tag in tags.items() if self._doubted.get(key) == tag and key not in self._broken)
+        self.settle(Doubts(False, frozenset(same)))
 
     def broken(self) -> dict[int, int]:
         broken = self._broken.copy().items()
@@ -123,7 +150,7 @@ class LateReports:
         elif key not in self._broken:
             logger.error("the late reports of job %016x are damaged, and will be copied again", key)
             self._broken[key] = closed_ms
-            self.doubts += 1
+            self._doubted.setdefault(key, self.digests.get(key) or 0)
             self._on_corrupt()
         return Chain(key, closed_ms, ranked(parts[::-1]), not place)
 
@@ -136,7 +163,7 @@ class LateReports:
         for group in grouped(batches):
             if len(group.rows):
                 digests = self.digests.get_many(group.keys) + np.add.reduceat(
-                    row_hashes(group.rows), group.starts
+                    _hashes(group.rows, group.stamps), group.starts
                 )
                 self._append(
                     map(
@@ -170,11 +197,13 @@ class LateReports:
     def merge(self, offered: Sequence[LateOfJob]) -> None:
         """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
         or mends it."""
-        records, held = [], self.read_many([key for key, _, _ in offered])
+        records, held = list[Record](), self.read_many([key for key, _, _ in offered])
         for (key, closed_ms, reports), found in zip(offered, held, strict=True):
             both = ranked([found.reports, reports] if found else [reports])
-            digest = int(row_hashes(both.array).sum())
+            digest = int(_hashes(both.array, stamps_of([both])).sum())
             if digest != (self.digests.get(key) or 0) or (found and not found.is_whole):
+                if found and not found.is_whole:
+                    self._doubted[key] = self.digests.get(key) or 0
                 link = ChainLink(0, both.rows, both.names, both.metrics, both.stamps)
                 records.append(Record(key, closed_ms, digest, _encode(link)))
         if self.is_in_doubt and self.store.intact:  # one replica's copy hides the hole, but may not fill it
@@ -182,13 +211,14 @@ class LateReports:
         self._append(records)
         for record in records:
             self._broken.pop(record.key, None)
+        self.note_merged({record.key: record.tag for record in records})
 
-    def note_lost(self, jobs: Sequence[tuple[int, int]]) -> None:
+    def note_lost(self, jobs: Sequence[tuple[int, int, int]]) -> None:
         """Another replica had late reports of these jobs, and cannot read them. Having none is no answer."""
         link = _encode(ChainLink(NOWHERE, b"", {}, 1))
-        unknown = [(key, closed_ms) for key, closed_ms in jobs if not self.store.index.get(key)]
-        self._append(Record(key, closed_ms, NOWHERE, link) for key, closed_ms in unknown)
-        for key, _ in unknown:
+        unknown = [job for job in jobs if not self.store.index.get(job[0])]
+        self._append(Record(*job, link) for job in unknown)
+        for key, _, _ in unknown:
             self.read(key)
 
     def _append(self, records: Iterable[Record]) -> None:

@@ -84,7 +84,7 @@ class FetchedItems(msgspec.Struct):
     done: int  # how many of the keys this answers
     has_more_later: bool  # some that it lacks are still on their way to its archive
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
-    broken: list[tuple[int, int]] = []  # late reports that it had, and cannot read: a key, and that time
+    broken: list[tuple[int, int, int]] = []  # late reports that it cannot read: a key, that time, a digest
 
 
 class AskNews(msgspec.Struct):
@@ -190,7 +190,7 @@ class Repair:
         large = [(key, closed_ms, len(packed)) for key, closed_ms, packed in items if len(packed) > most]
         items = [item for item in items if len(item[2]) <= most]
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
-        told = [(key, broken[key]) for key in sorted(lacking & broken.keys())]
+        told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
         return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large, told))
 
     def _compare(self, request: Compare) -> Differing:
@@ -319,12 +319,18 @@ class Repair:
 
     async def copy_late(self, donor: str, partitions: Sequence[int]) -> None:
         copied = self._late_copied.setdefault(donor, set())
-        async for chunks, _ in self._missing(donor, "late", partitions):
-            await self._copy(donor, "late", chunks.tolist())
-        wanted = set(partitions)
-        await self._copy(
-            donor, "late", sorted(k for k in self._archive.broken_late() if k >> PARTITION_SHIFT in wanted)
-        )
+        wanted, index = set(partitions), self._archive.index("late")
+        suspects = {*self._archive.doubted_late(), *self._archive.broken_late()}
+        # The donor's digests. It lists only those that differ from ours.
+        tags = {key: index.get(key) or 0 for key in suspects if key >> PARTITION_SHIFT in wanted}
+        async for keys, digests in self._missing(donor, "late", partitions):
+            listed = dict(zip(keys.tolist(), digests.tolist(), strict=True))
+            tags |= {key: listed[key] for key in listed.keys() & tags.keys()}
+            await self._copy(donor, "late", [key for key in listed if key not in tags])
+        if tags:
+            refused = set(await self._copy(donor, "late", sorted(tags)))
+            with _unless_disk_fails():
+                await self._archive.note_merged_late({key: tags[key] for key in tags.keys() - refused})
         copied.update(partitions)
 
     async def mend_late(self, holders_of: Holders) -> int:
@@ -342,7 +348,7 @@ class Repair:
                 await self._archive.settle_late(doubts)
                 if lost := len(self._archive.broken_late()):
                     logger.error("no replica has a good copy of the late reports of %d closed jobs", lost)
-        return silent
+        return silent if self._archive.doubts_late else 0
 
     def forget_late_copies(self) -> None:
         """Make the next `copy_reports` compare all late reports. Any thread may call it."""
