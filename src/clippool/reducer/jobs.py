@@ -20,6 +20,7 @@ from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal
 from clippool.model.takeover import check_rollouts, spec_taking_over
+from clippool.protocol.admission import RETRY_AFTER_S
 from clippool.protocol.closing import check_expected
 from clippool.protocol.judging import out_of_range
 from clippool.protocol.late import ranked
@@ -245,11 +246,15 @@ class Jobs:
         witnesses = Witnesses(self._peers, key, call, made_ms) if self._refusals.are_likely else None
         answers = [first := await call.answer()]
         if isinstance(first, Fenced):
+            is_in_doubt |= call.may_have_acted or bool(call.poll.awaited)
             # Only a refusal that seems to lie in the future surely came before this call, by another clock.
             if not made_ms or first.refused_ms <= max(made_ms, self._clock.wall_ns() // 10**6):
+                if made_ms and self._refusals.are_likely and not is_in_doubt:
+                    raise Overloaded(
+                        "jobs are being refused, as another submit of this id was", RETRY_AFTER_S
+                    )
                 raise Unavailable("a submit of this id was refused meanwhile", 0)
             renewed = replace(proposal, value=replace(proposal.value, accepted_ms=first.refused_ms))
-            is_in_doubt |= call.may_have_acted or bool(call.poll.awaited)
             return await self._decide_first(key, renewed, is_in_doubt)
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
             self._refusals.note()
