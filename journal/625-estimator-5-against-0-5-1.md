@@ -8,7 +8,7 @@ Each benchmark ran under both, on the same jobs. Calibration and stopping had a 
 | `calibration liars`, 4,220 cells of 20 jobs | Median error and width are unchanged. Two cells that covered 95% cover one job less |
 | `calibration bound`, 1,200 hostile jobs | None moved past the bound |
 | `compare`, 21 set-ups of 400 pairs | None covers less, and widths are within 1% |
-| `stopping.py`, 400 jobs a case | No case misses more. Savings fall by 1.5 points at most: 85.0 to 83.5% with 50 groups, and 12.6 to 11.2% with liars and no change |
+| `stopping.py`, 400 jobs a case | No case misses more. Savings fall by 2 points at most: 85.0 to 83.5% with 50 groups, and 12.6 to 10.7% with quick liars and no change |
 
 The last four ran before journals 623 and 624, and the search of the bound also before the test of stuck workers. Those changed no estimate but by believing more tiny spreads.
 

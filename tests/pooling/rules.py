@@ -162,9 +162,20 @@ def each_metric_stands_alone(rng):
 
     job.settings["metrics"]["seconds"] = {"judge": True}
     judged = job.pool(assignment="random")
-    convicted = slow & (np.bincount(job.workers)[job.workers] > 1)
-    for own in job.settings.get("groups", {}).values():  # only a group's other workers can outvote one
-        if slow[own].mean() > 0.45 or (~slow[own]).sum() < 3:
-            convicted &= ~np.isin(job.workers, job.workers[own])
-    assert set(judged.suspect_workers) >= set(map(str, job.workers[convicted]))
-    assert set(flagged(judged, "downweighted")) >= set(np.flatnonzero(convicted))
+    # The deal is random only within a group, so a group's own workers may be slow because its tasks are.
+    groups, is_cut = list(job.settings.get("groups", {}).values()), np.zeros(k, bool)
+    is_cut[flagged(judged, "downweighted")] = True
+    is_theirs, several = np.zeros(k, bool), np.bincount(job.workers)[job.workers] > 1
+    for own in groups:
+        is_theirs[own] = slow[own].mean() > 0.45 or (~slow[own]).sum() < 3
+    for worker in np.unique(job.workers[slow & several]):
+        if str(worker) in judged.suspect_workers:
+            assert is_cut[job.workers == worker].all()
+        else:
+            assert is_theirs[job.workers == worker].mean() >= 1 / 3
+    # Such a worker is a doubt: the interval holds the mean with it, and that of the quick machines.
+    if (slow & ~is_cut).any():
+        seconds = judged.metrics["seconds"]
+        assert holds(seconds, plain_mean(job, "seconds", ~is_cut) or seconds.estimate)
+        assert holds(seconds, job.x["seconds"][~slow].mean())
+        assert set(flagged(seconds, "undecided")) >= set(np.flatnonzero(slow & several & ~is_cut))

@@ -1,6 +1,6 @@
-"""The estimator against a slow, obvious reading of its steps 1, 3, 4 and 6, one report at a time.
+"""The estimator against a slow, obvious reading of its steps 1 and 3 to 6, one report at a time.
 
-Its jobs were dealt at random, and no group excuses anyone.
+Its jobs were dealt at random, so only groups can excuse a worker.
 It takes the layout and the absurd reports as the estimator found them.
 """
 
@@ -13,7 +13,7 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from clippool.pooling import counted, estimator
+from clippool.pooling import counted
 from clippool.pooling.survey import layouts
 from tests.pooling.hostile import brittle_case, hostile_case
 
@@ -30,7 +30,7 @@ class Obvious:
     def __init__(self, case, cap, quota, workers_vote, absurd):
         self.settings, self.cap, self.workers_vote, self.absurd = case.settings, cap, workers_vote, absurd
         self.x, precisions, ns, names = zip(*case.reports, strict=True)
-        self.k = len(self.x)
+        self.k, self.quota = len(self.x), quota
         self.groups = list(case.settings.get("groups", {"": range(self.k)}).values())
         self.workers = defaultdict(list)
         for shard in (shard for group in self.groups for shard in group):
@@ -108,7 +108,41 @@ class Obvious:
                 trust = min(trust, fade(self.nearest(own), self.level(len(own)), 1.3))
             for shard in set(own) - self.absurd:
                 kept[shard] = trust * fade(self.d[shard], fence, 2)
+        if len(self.groups) > 1 and any(kept[shard] < 1 for shard in set(range(self.k)) - self.absurd):
+            excused, wider = (
+                [own for own in self.workers.values() if self.is_excused(own, kept, fence)],
+                self.wider(),
+            )
+            for shard in {shard for own in excused for shard in own} - self.absurd:
+                kept[shard] = fade(self.d[shard], wider, 2)
         return kept
+
+    def median_distance(self, group):
+        return top([self.d[shard] for shard in group], len(group) // 2 + 1)
+
+    def is_excused(self, own, kept, fence):
+        def pull(shard):
+            return math.copysign(min(self.believable[shard], fence), self.x[shard] - self.centre)
+
+        lean = explained = usual = 0
+        for shard in own:
+            group = next(group for group in self.groups if shard in group)
+            others = [pull(one) for one in group if one not in own and one not in self.absurd]
+            is_sole = len(others) < 3 and len(group) >= 2 * len(others) + 3
+            is_noisy = len(others) >= 8 and np.abs(others).mean() > max(
+                abs(pull(shard)) / 2, 1.55 * self.typical
+            )
+            lost = 0 if shard in self.absurd else 1 - kept[shard]
+            lean += lost * pull(shard)
+            explained += lost * (pull(shard) if is_sole or is_noisy else sum(others) / max(len(others), 1))
+            middle = self.median_distance(group)
+            usual += len(group) >= 20 and middle > 1.55 * self.typical and self.d[shard] <= 3 * middle
+        return (lean and explained / lean >= 0.5) or (self.quota == math.inf and 2 * usual > len(own))
+
+    def wider(self):
+        farthest = [max(self.believable[shard] for shard in own) for own in self.workers.values()]
+        common = max(top(self.d, 3 + self.k // 100), *map(self.median_distance, self.groups))
+        return max(self.fence(), 2.5 * top(farthest, 3), 2.5 * min(top(farthest, 2), 3 * common))
 
     def mean(self, kept):
         means, shares = [], []
@@ -122,8 +156,7 @@ class Obvious:
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_the_obvious_pooler_agrees(seed, monkeypatch):
-    monkeypatch.setattr(estimator, "in_groups", lambda judge, lost: False)
+def test_the_obvious_pooler_agrees(seed):
     rng, real, fits, with_cuts = np.random.default_rng(seed), counted.fit, [], 0
 
     def fitting(*arguments):
