@@ -69,10 +69,7 @@ class _Plan:
         planned = set(map(str, self.header["eval"]["dataset"].pop("sample_ids")))
         self.samples = {str(sample.id): sample for sample in task.dataset if str(sample.id) in planned}
         self.model = log.eval.model
-        self.fingerprints = {
-            "samples": _fingerprint_of_samples(self.samples),
-            "settings": _fingerprint(_settings(self.header | {"plan": log.plan.model_dump(mode="json")})),
-        }
+        self.settings = _fingerprint(_settings(self.header | {"plan": log.plan.model_dump(mode="json")}))
         self.epochs = log.eval.config.epochs or 1
         self.is_mean = (log.eval.config.epochs_reducer or ["mean"])[0] == "mean"
         if _converts_epochs(task, options):
@@ -89,9 +86,19 @@ class _Plan:
         self.number_of = {name: shard for shard, name in enumerate(self.reports.names or ())}
         shards = number_shards(Checker(table), np.ones(len(table), bool), None).shard
         self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
+        self._fingerprints: dict[int, str] = {}
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
         for id, shard in self.shard_of.items():
             self.members[shard].append(id)
+
+    def fingerprint_of_samples(self, known: Any = None) -> str:
+        """ "SHARDS:HASH", of as many shards as `known` is. A job that carries on another may have more."""
+        count = str(known).partition(":")[0]
+        shards = int(count) if count.isdecimal() else len(self.members)
+        if shards not in self._fingerprints:
+            samples = {id: self.samples[id] for ids in self.members[:shards] for id in ids}
+            self._fingerprints[shards] = f"{shards}:{_fingerprint_of_samples(samples)}"
+        return self._fingerprints[shards]
 
     def rollouts(self, shard: int) -> int:
         return len(self.members[shard]) * self.epochs
@@ -114,14 +121,18 @@ class _Plan:
     def params(self, known: Any) -> dict[str, Any]:
         """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
         if type(known) is not dict or known.get("model") != self.model:
-            return {"model": self.model, **self.fingerprints}
-        for key, own in self.fingerprints.items():
+            return {"model": self.model, "samples": self.fingerprint_of_samples(), "settings": self.settings}
+        fingerprints = {
+            "samples": self.fingerprint_of_samples(known.get("samples")),
+            "settings": self.settings,
+        }
+        for key, own in fingerprints.items():
             if known.get(key, own) != own:
                 raise Conflict(
                     f"the job differs in params: it was run with {_DIFFERENCES[key]}. Use a new id, or if "
                     f"that changes no score, pass spec={ {'params': {key: known[key]}} }"
                 )
-        return {"model": self.model} | {key: known[key] for key in self.fingerprints if key in known}
+        return {"model": self.model} | {key: known[key] for key in fingerprints if key in known}
 
 
 def _fingerprint(value: Any) -> str:
@@ -372,13 +383,13 @@ class ShardFunction:
     def spec(self, model: str) -> dict[str, Any]:
         """The fields of a job for this model, all but `task`."""
         plan = self._plan(model)
-        fields = plan.spec() | {"params": {"model": model, "samples": plan.fingerprints["samples"]}}
+        fields = plan.spec() | {"params": {"model": model, "samples": plan.fingerprint_of_samples()}}
         del fields["own_scores"]  # workers report them, and may be faulty
         return fields
 
     def __call__(self, shard: Shard) -> Iterable[Score]:
         plan = self._plan(model := shard.params["model"])
-        if shard.params.get("samples") not in (None, plan.fingerprints["samples"]):
+        if (known := shard.params.get("samples")) and known != plan.fingerprint_of_samples(known):
             raise RuntimeError(f"this worker has {_DIFFERENCES['samples']}")
         log = _evaluate(self._task(), plan, [shard.index], self._options | {"model": model})
         errors = [log["error"]["message"]] if "error" in log else []

@@ -178,3 +178,36 @@ def test_an_accent_is_the_same_however_it_is_composed(read):
     rows = [(name, name, epoch, epoch) for epoch, name in enumerate(["caf\u00e9", "cafe\u0301"])]
     reports = read(as_csv("suite,task_id,epoch,score", rows))
     assert (reports.groups.names, scores(reports)) == (["caf\u00e9"], [0.5])
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        {"name": "t", "times": [1, 2]},
+        {"prompt": [{"role": "system"}, {"role": "user"}], "model": "m"},
+        {"prompt": [{"role": "user"}], "model": "m"},
+    ],
+)
+def test_a_tasks_record_with_two_lists_is_no_table(read, more):
+    assert scores(read(json.dumps({"scores": [1, 0]} | more))) == [0.5]
+
+
+@pytest.mark.parametrize("key", ["results", "rubric"])
+@pytest.mark.parametrize("id", ["instance_id", "sample_id", "id"])
+def test_a_tasks_own_score_counts_and_not_those_of_its_tests(read, id, key):
+    files = [json.dumps({id: task, "score": one, key: [{"id": "a", "score": 0.5}]}) for task, one in TASKS]
+    assert scores(read(files)) == [score for _, score in TASKS]
+
+
+def test_a_closing_average_is_no_task_whatever_is_beside_it(read):
+    rows = [(task, epoch, score) for task, score in TASKS for epoch in (1, 2, 3)]
+    assert read(as_csv("task_id,epoch,score", [*rows, ("Average", 2, 0.75)])).shards == 8
+    assert (
+        read(as_csv("suite,task_id,score", [*(("s", *row) for row in TASKS), ("Average", "-", 0.75)])).shards
+        == 8
+    )
+
+
+@pytest.mark.parametrize("first", [[("abs", 0.2), ("add", 0.9), ("all", 0.6)], [("sum", 0.25)]])
+def test_a_task_is_no_summary_for_its_name_and_a_chance_figure(read, first):
+    assert read(as_csv("task_id,score", first + TASKS)).shards == len(first + TASKS)

@@ -74,3 +74,30 @@ def test_long_names_of_groups_stay_apart(read):
 def test_records_that_where_leaves_out_are_not_missing(read):
     records = [{"model": model, "scores": [1, 0]} for model in "BBAA"]
     assert read(json.dumps(records), where=(("model", "A"),)).shards == 2
+
+
+@pytest.mark.parametrize("header", ["sample_id,id", "sample_id,task_id", "prompt,name"])
+@pytest.mark.parametrize("label", ["{run}{task}e{epoch}", "{run}{task}"])
+def test_an_id_or_prompt_that_is_new_in_a_rerun_does_not_hide_it(read, header, label):
+    rows = [
+        (label.format(run=run, task=task, epoch=epoch), f"t{task}", epoch, run)
+        for run, tasks in enumerate([4, 2])
+        for task in range(tasks)
+        for epoch in (1, 2)
+    ]
+    text, column = as_csv(f"{header},epoch,score", rows), header.partition(",")[2]
+    assert means(read(text, shard_by=column, repeats="last")) == {(0, 2), (1, 2)}
+    with pytest.raises(Invalid, match="same rollout"):
+        read(text, shard_by=column)
+
+
+@pytest.mark.parametrize("own", ["{draw}", "{task}-{epoch}-{draw}"])
+def test_a_rollout_may_have_an_epoch_and_an_id(read, own):
+    records = [
+        {"task_id": task, "rollout_id": own.format(task=task, epoch=epoch, draw=draw), "epoch": epoch}
+        | {"score": epoch % 2, "worker": "host", "worker_id": task}
+        for task in "ab"
+        for epoch in (1, 2)
+        for draw in range(2 if own == "{draw}" else 1)
+    ]
+    assert means(read(json.dumps(records))) == {(0.5, len(records) / 2)}

@@ -234,3 +234,9 @@ def test_a_job_with_a_goal_is_resumed_too(options, client, name):
             task(epochs=2, fail_on_error=False), name, client=client, spec=spec, **options
         )
     assert job.result(timeout=60).rollout_coverage == 1
+
+
+def test_a_job_that_carries_on_another_may_have_more_samples(options, client, name):
+    clippool.inspect.run(task(), name, client=client, limit=4, **options).wait(60)
+    job = clippool.inspect.run(task(), f"{name}-more", client=client, spec={"from_job": name}, **options)
+    assert (job.result(timeout=60).estimate, len(calls)) == (0.75, 8)

@@ -52,6 +52,7 @@ def _name_of(sources: Sequence[Source]) -> str:
 
 
 def _table(sources: Sequence[Source], rules: Rules) -> Table:
+    rules = replace(rules, is_one_file=len(sources) == 1)
     kinds: dict[str, str] = {}
     contents: dict[str, Any] = {}
     for source in sources:

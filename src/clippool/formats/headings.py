@@ -25,6 +25,7 @@ _SPELLINGS = {
 }
 _STANDARD = {spelling: name for name, others in _SPELLINGS.items() for spelling in (name, *others)}
 _TASK_WORDS = ("instance", "problem", "question", "example", "item", "prompt", "case", "task")
+_TASK_IDS = ("taskid", "docid", *(f"{word}id" for word in _TASK_WORDS), "taskname", "testidx")
 # A file may have several of these. The first that it has counts, unless it has a column from above.
 _FALLBACKS = {
     "sample": [*(f"{word}id" for word in _TASK_WORDS), "taskname", "testidx", "id", *_TASK_WORDS],
@@ -52,30 +53,40 @@ def name_columns(headings: Sequence[str], rules: Rules) -> Named:
     words = [plain(heading) for heading in headings]
     names = [_STANDARD.get(word) for word in words]
     metrics = _name_metrics(headings, names, rules)
-    notes, chosen = [], (rules.shard_by, rules.group_by)
+    notes, chosen = [], [plain(asked) for asked in (rules.shard_by, rules.group_by) if asked is not None]
+    if names.count("rollout") == 2 and words.count("epoch") == 1:
+        names = [
+            "draw" if old == "rollout" and word != "epoch" else old
+            for word, old in zip(words, names, strict=True)
+        ]
+    if rules.shard_by is not None:
+        names = [None if old in ("shard", "sample") else old for old in names]
+        names = [
+            "sample" if word == plain(rules.shard_by) else old for word, old in zip(words, names, strict=True)
+        ]
+
+    def first_free(spellings: Iterable[str], taken: Collection[str] = ()) -> int | None:
+        free = (at for word in spellings for at, old in enumerate(names) if old is None and words[at] == word)
+        return next((at for at in free if words[at] not in taken), None)
+
     for name, spellings in _FALLBACKS.items():
-        free = [at for word in spellings for at, old in enumerate(names) if old is None and words[at] == word]
-        if name == "sample":
-            free = [at for at in free if words[at] not in map(plain, filter(None, chosen))]
-        if not free or name in names:
+        if name in names or (name == "sample" and ("shard" in names or rules.shard_by is not None)):
             continue
-        if name == "sample" and ("shard" in names or rules.shard_by is not None):
-            names[free[0]] = "id" if words[free[0]] == "id" else "item"
-            continue
-        names[free[0]] = name
-        if name == "sample":
-            notes.append(f"column {shown(headings[free[0]])} names the shards; --shard-by chooses another")
-    # The columns that these options displace still tell tasks apart: within a shard, and across suites.
-    for name, asked, displaced in (
-        ("sample", rules.shard_by, {"shard": None, "sample": "item"}),
-        ("group", rules.group_by, {"group": "suite"}),
-    ):
-        if asked is not None:
-            names = [displaced.get(old or "", old) for old in names]
-            names = [name if word == plain(asked) else old for word, old in zip(words, names, strict=True)]
-    for name in ("item", "suite"):
-        if names.count(name) > 1:
-            names = [None if old == name else old for old in names]
+        if (at := first_free(spellings, chosen if name == "sample" else ())) is not None:
+            names[at] = name
+            if name == "sample":
+                notes.append(f"column {shown(headings[at])} names the shards; --shard-by chooses another")
+    # A shard that is no task may hold several.
+    is_task = "sample" in names and (rules.shard_by is None or names_tasks(rules.shard_by, surely=True))
+    at = first_free([*_TASK_IDS, "id", "sampleid", "sample", *_TASK_WORDS], chosen)
+    if at is not None and not is_task:
+        names[at] = "item" if words[at] in _TASK_IDS else "id"
+    if rules.group_by is not None:  # the file's own suites still keep their tasks apart
+        other = "suite" if names.count("group") == 1 else None
+        names = [other if old == "group" else old for old in names]
+        names = [
+            "group" if word == plain(rules.group_by) else old for word, old in zip(words, names, strict=True)
+        ]
     return Named(names, metrics, notes)
 
 
@@ -126,8 +137,9 @@ def two_for_one(name: str, first: str, second: str) -> str:
     return f"two columns give the {name}, {shown(first)} and {shown(second)}; remove or rename one{choice}"
 
 
-def names_tasks(heading: str) -> bool:
-    return plain(heading) in _FALLBACKS["sample"]
+def names_tasks(heading: str, surely: bool = False) -> bool:
+    """`id`, `sample_id` and `prompt` may also name a run, a row or a text."""
+    return plain(heading) in (_TASK_IDS if surely else (*_TASK_IDS, *_FALLBACKS["sample"]))
 
 
 def _no_values(headings: Iterable[str]) -> Invalid:

@@ -9,7 +9,7 @@ from functools import lru_cache
 from itertools import chain, groupby, zip_longest
 from typing import Any, NamedTuple
 
-from clippool.formats.headings import check_found, name_columns, two_for_one
+from clippool.formats.headings import check_found, name_columns, names_tasks, plain, two_for_one
 from clippool.formats.rules import Rules
 from clippool.formats.table import Table, raw_column, shown
 from clippool.model.errors import Invalid
@@ -95,31 +95,42 @@ def _from_columns(value: Any, rules: Rules, is_whole_file: bool) -> list[dict[st
         return []
     named = dict(zip(_names_of(tuple(value), rules), value.values(), strict=True))
     lead: Any = named.get("estimate", named.get("score"))
-    ids = named.get("shard", named.get("sample"))
-    columns: dict[str, Any]
-    if type(lead) not in (list, dict) or (
-        type(ids) is not type(lead) and (ids is not None or not is_whole_file)
-    ):
+    if type(lead) not in (list, dict):
         return []
-    rows = list(lead) if type(lead) is dict else range(len(lead))
+    size = len(lead)
+    columns = {
+        key: cells
+        for key, cells in value.items()
+        if type(cells) is type(lead) and (type(lead) is dict or len(cells) == size)
+    }
+    key_of = dict(zip(_names_of(tuple(value), rules), value, strict=True))
+    id_key = key_of.get("shard", key_of.get("sample"))
+    if not (is_whole_file and len(columns) == len(value)):  # else it is a plain data frame
+        if id_key is None:  # then it is one task's record, unless all else says whose scores they are
+            is_listed = type(lead) is list and plain(key_of.get("estimate") or key_of["score"]) != "scores"
+            if not (is_whole_file and is_listed and value.keys() - columns.keys() <= set(_SHARED_FIELDS)):
+                return []
+        elif not _is_column_of_ids(id_key, value[id_key], lead, is_whole_file):
+            return []
     if type(lead) is dict:
-        is_frame = set(kinds) == {dict}
-        columns = {
-            key: cells
-            for key, cells in value.items()
-            if type(cells) is dict and (is_frame or cells is ids or cells.keys() == lead.keys())
-        }
+        columns = {key: cells for key, cells in columns.items() if cells.keys() & lead.keys() or not cells}
         rows = list(dict.fromkeys(chain.from_iterable(columns.values())))
         columns = {key: list(map(cells.get, rows)) for key, cells in columns.items()}
-    else:
-        columns = {
-            key: cells for key, cells in value.items() if type(cells) is list and len(cells) == len(rows)
-        }
-        if ids is not None and len(ids) != len(rows):
-            raise Invalid(f"its columns differ in length: {len(ids):,} ids and {len(rows):,} values")
-    if len(columns) < 2:
-        return []
     return [value | dict(zip(columns, cells, strict=True)) for cells in zip(*columns.values(), strict=True)]
+
+
+def _is_column_of_ids(key: str, ids: Any, scores: Any, is_whole_file: bool) -> bool:
+    """Else it is one task's name or prompt, which may be a list of messages or tokens."""
+    if type(ids) is not type(scores) or {list, dict} & set(
+        map(type, ids.values() if type(ids) is dict else ids)
+    ):
+        return False
+    is_id = plain(key).endswith(("id", "shard"))
+    if type(ids) is dict:
+        return is_whole_file and ids.keys() >= scores.keys()
+    if is_id and len(ids) != len(scores):
+        raise Invalid(f"its columns differ in length: {len(ids):,} ids and {len(scores):,} values")
+    return len(ids) == len(scores) and (is_id or is_whole_file)
 
 
 @lru_cache(maxsize=64)
@@ -142,12 +153,14 @@ def _records_in(value: Any, is_whole_file: bool, rules: Rules) -> list[Any]:
 
 def _runs_records(value: Any, rules: Rules) -> list[Any]:
     """If this is one of several runs in a file, and not a task, the records of its tasks."""
-    if type(value) is not dict or "results" not in value or {"task_id", "shard"} & value.keys():
+    if type(value) is not dict or "results" not in value or _has_task_id(value):
         return []
     rows = _nested_results({key: value[key] for key in (*_SHARED_FIELDS, "results") if key in value}, rules)
-    headings = list(rows[0]) if rows else []
-    is_of_tasks = {"task_id", "sample_id", "doc_id", "instance_id", "shard"}.intersection(headings)
-    return rows if is_of_tasks and name_columns(headings, rules).has_values else []
+    return rows if rows and _has_task_id(rows[0]) and name_columns(list(rows[0]), rules).has_values else []
+
+
+def _has_task_id(record: dict[str, Any]) -> bool:
+    return any(names_tasks(key, surely=True) or plain(key) in ("shard", "sampleid") for key in record)
 
 
 def _nested_results(value: dict[str, Any], rules: Rules) -> list[Any]:
@@ -159,9 +172,16 @@ def _nested_results(value: dict[str, Any], rules: Rules) -> list[Any]:
 
     def is_summed_up(rows: Any) -> bool:
         """Else they are the details of one task's score, such as its tests."""
-        names = names_in(rows)
-        is_task = {"task_id", "shard"} & value.keys() and not {"sample", "shard"} & names
-        return bool({"score", "estimate"} & names) and not is_task
+        if not {"score", "estimate"} & names_in(rows) or _has_task_id(value):
+            return False
+        if rules.is_one_file or any(map(names_tasks, rows[0].keys() - {"id"})):
+            return True
+        if "sample" in names_in([value]) or "name" in value:
+            return False
+        raise Invalid(
+            "it has a score of its own and a list of scored records, and nothing shows which are tasks. "
+            "Give a task_id to the whole, or to each record"
+        )
 
     rows: Any = value
     has_own = bool({"score", "estimate"} & names_in([value]))
@@ -175,7 +195,7 @@ def _nested_results(value: dict[str, Any], rules: Rules) -> list[Any]:
         if key := next(others, None):
             raise Invalid(
                 f"it has a score of its own, and records with scores under {shown(key)}. "
-                "Give those records alone, or under 'results'"
+                "Give those records alone or under 'results', or if it is one task, give it a task_id"
             )
         return []
     shared = {name: cell for name, cell in value.items() if name in _SHARED_FIELDS}
@@ -199,7 +219,7 @@ def read(records: Documents, rules: Rules) -> Table:
         if name:
             if name in columns:
                 for row, (old, new) in enumerate(zip(columns[name], cells, strict=True)):
-                    if old is not None and new is not None and old != new:
+                    if old is not None and new is not None and old != new and name != "worker":
                         where = records.place(origins[row] if origins else row)
                         raise Invalid(f"{where}: {two_for_one(name, keys[named.names.index(name)], key)}")
                 cells = [new if old is None else old for old, new in zip(columns[name], cells, strict=True)]

@@ -25,6 +25,7 @@ class Rules:
     repeats: Literal["last", "rollouts", "apart"] | None = None  # what a task's further rows are
     later_ranges: tuple[tuple[str, tuple[float, float] | None], ...] = ()  # of the other metrics, by name
     one_model: bool = False  # logs are of one model, though their settings for it differ
+    is_one_file: bool = True
     # Of the job that the files are sent to:
     job_shards: int | None = None
     job_names: frozenset[str] = frozenset()

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from clippool.formats import unlike
 from clippool.formats.checker import Checker, Floats, Ints, Mask
 from clippool.formats.rules import Rules
-from clippool.formats.table import shown
+from clippool.formats.table import EXTRA_IDS, shown
 from clippool.model.errors import Invalid
 from clippool.model.report import summarize, why_invalid
 from clippool.model.rows import Rows, are_valid
@@ -93,15 +93,31 @@ def _runs(check: Checker, among: Ints, rows: Rows, worker: Ints) -> Ints | None:
 
 def _rollout_ids(check: Checker) -> list[Ints]:
     """A shard may hold several tasks, which each count their own. A row with a blank id is one of a kind."""
-    rollout, texts = check.labels("rollout")
+    table, (rollout, texts) = check.table, check.labels("rollout")
     unnamed = np.array([not text for text in texts])[rollout]
     keys = [np.where(unnamed, -1 - np.arange(len(rollout)), rollout)]
-    for column in ("sample", "item", "id"):
-        if column in check.table.columns:
-            task, tasks = check.labels(column)
-            if column != "id" or len(tasks) < len(task):  # else it is the row's id
+    owner = "shard" if "shard" in table.columns else "sample"
+    for column in ("sample", *EXTRA_IDS):
+        if column in table.columns and column != owner and not table.is_log:
+            shard, task = check.labels(owner)[0], check.labels(column)[0]
+            if not _marks_reruns(shard, task, rollout, is_task_id=column in ("sample", "item")):
                 keys.append(task)
     return keys
+
+
+def _marks_reruns(shard: Ints, task: Ints, rollout: Ints, is_task_id: bool) -> bool:
+    """Whether a column may be new in a rerun, as a row's id or a mended prompt is, and so tells no tasks."""
+    rows = np.arange(len(shard))
+    order, starts = group(rows, [shard, task])
+    if rollout.max() > 0 and len(starts) == len(group(rows, [shard, task, rollout])[1]):
+        return True  # no value of it has two epochs
+    firsts = np.sort(order[starts])
+    is_further = np.ones(len(firsts), bool)
+    is_further[np.unique(shard[firsts], return_index=True)[1]] = False
+    is_appended = (
+        is_further.any() and shard.max() > 0 and firsts[is_further].min() > firsts[~is_further].max()
+    )
+    return bool(is_appended and not is_task_id)
 
 
 def _last_of_each(check: Checker, among: Ints, keys: list[NDArray[Any]], runs: Ints | None) -> Ints:

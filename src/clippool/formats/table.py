@@ -11,6 +11,8 @@ from clippool.model.errors import Invalid
 
 SPREADS = ("precision", "stderr", "variance")
 VALUES = ("estimate", *SPREADS, "n", "score")  # each metric has its own
+# What may tell apart the rows of one shard and epoch: a task's id, another id or text, a rollout's own id.
+EXTRA_IDS = ("item", "id", "draw")
 
 _MAX_SHOWN_CHARS = 60
 _MAX_SHOWN_NAMES = 12
@@ -62,7 +64,7 @@ def take(table: Table, rows: list[int]) -> Table:
 
 def raw_column(heading: str, name: str | None) -> str:
     """The name under which a table also keeps a column as the file has it, to tell unlike rows apart."""
-    return f"[{heading}]" if name in (None, "item", "id") else f"({heading})"  # those two give no figure
+    return f"[{heading}]" if name in (None, *EXTRA_IDS) else f"({heading})"
 
 
 def _is_raw(name: str, marks: str) -> bool:

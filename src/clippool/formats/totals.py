@@ -1,6 +1,7 @@
 """Rows that sum up the others, as a spreadsheet's `Total` does. A task or group may have such a name too."""
 
 import re
+from collections import Counter
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ _BESIDE = re.compile(r"median|count|n|min(imum)?|max(imum)?|std|st(d\.? ?)?dev|s
 _MAX_LABEL_CHARS = 40
 _MAX_CHECKED_ROWS = 2000
 _MIN_OTHER_ROWS = 3
+_MIN_AVERAGED_ROWS = 4
 
 
 def _word(cell: Any) -> str:
@@ -66,22 +68,21 @@ def _labels(table: Table) -> dict[int, str]:
         for cells in table.by_heading().values():
             found = {row: cell for row, cell in find(cells).items() if not ids or ids[row] in ("", None)}
             if not ids:  # a value of its column, such as a difficulty of "average", comes often
-                uses = list(found.values()) if len(found) <= _MAX_CHECKED_ROWS else []
+                uses = Counter(found.values())
                 found = {
-                    row: cell
-                    for row, cell in found.items()
-                    if uses.count(cell) == 1 or "total" in _word(cell)
+                    row: cell for row, cell in found.items() if uses[cell] == 1 or "total" in _word(cell)
                 }
             labels = found | labels
     first = next(iter(table.by_heading().values()), [None])
-    if _TOTAL.fullmatch(_word(first[-1])) and first.count(first[-1]) == 1:
+    if any(kind.fullmatch(_word(first[-1])) for kind in (_TOTAL, _PLAIN)) and first.count(first[-1]) == 1:
         labels[len(table) - 1] = str(first[-1])  # a data frame's sum has all names run together
     if (rollouts := table.columns.get("rollout")) and labels:  # a task's rows have an epoch that others have
         usual = {str(cell) for row, cell in enumerate(rollouts) if row not in labels} - {"", "None"}
+        uses = Counter(labels.values())
         labels = {
             row: label
             for row, label in labels.items()
-            if str(rollouts[row]) not in usual or "total" in _word(label)
+            if str(rollouts[row]) not in usual or "total" in _word(label) or uses[label] == 1
         }
     return labels if len(labels) <= _MAX_CHECKED_ROWS else {}
 
@@ -97,11 +98,19 @@ def _summing_rows(table: Table, labels: dict[int, str], values: dict[str, Floats
             for above in (span[~np.isnan(span)] for span in spans):
                 if len(above) > 1 and _sums_up(column[row], str(table.columns[name][row]), above):
                     fitting.add(row)
-                    if column[row] not in above:
+                    # By chance, a task's score is often about the mean of a few others.
+                    is_clear = (
+                        row == len(table) - 1 or column[row] > above.max() or _is_exact(column[row], above)
+                    )
+                    if is_clear and column[row] not in above:
                         proven.add(labels[row])
         if row in fitting:
             is_data[row], end = False, row + 1
     return {row for row in fitting if labels[row] in proven or (proven and "total" in _word(labels[row]))}
+
+
+def _is_exact(value: float, above: Floats) -> bool:
+    return len(above) >= _MIN_AVERAGED_ROWS and abs(value - above.mean()) <= 0.0051 * above.std()
 
 
 def _sums_up(value: float, text: str, above: Floats) -> bool:
@@ -119,9 +128,16 @@ def _rows_out_of_scale(labels: dict[int, str], values: dict[str, Floats]) -> set
     others = others[~np.isnan(others)]
     if len(others) < _MIN_OTHER_ROWS or others.min() < 0 or others.max() > 1:
         return set()
-    is_pass_fail = np.isin(others, (0, 1)).all()
+    is_pass_fail, uses = np.isin(others, (0, 1)).all(), Counter(labels.values())
+
+    def is_rate(row: int) -> bool:
+        """One task may have partial credit. A rate is that of all, or one of several, or comes last."""
+        is_last = all(later in labels for later in range(row, len(scores)))
+        return uses[labels[row]] > 1 or is_last or abs(scores[row] - others.mean()) <= 0.0051
+
     return {
         row
         for row, label in labels.items()
-        if _LABEL.fullmatch(_word(label)) and (scores[row] > 1 or (is_pass_fail and 0 < scores[row] < 1))
+        if _LABEL.fullmatch(_word(label))
+        and (scores[row] > 1 or (is_pass_fail and 0 < scores[row] < 1 and is_rate(row)))
     }
