@@ -13,6 +13,10 @@ async def cannot_read(*_):
     raise OSError("disk I/O error")
 
 
+async def takes(*_):
+    pass
+
+
 async def cannot_write():
     raise Unavailable("the archive cannot be written")
 
@@ -24,7 +28,7 @@ async def cannot_write():
 def test_a_failed_disk_is_never_answered_as_having_nothing_or_as_done(request_, answer):
     reducer = SimpleNamespace(
         replica=SimpleNamespace(has_claimed=True),
-        ports=SimpleNamespace(archive=SimpleNamespace(export_jobs=cannot_read)),
+        ports=SimpleNamespace(archive=SimpleNamespace(export_jobs=cannot_read, absorb=takes, put=takes)),
         archiver=SimpleNamespace(archive=cannot_write),
     )
     assert asyncio.run(_answer(reducer, request_)) == answer
