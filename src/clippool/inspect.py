@@ -48,7 +48,7 @@ SHARD_RETRIES = 2
 _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
 _DIFFERENCES = {
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
-    "settings": "other settings for the model, or other arguments for the task",
+    "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
 }
 
 
@@ -163,7 +163,8 @@ def _settings(header: Log) -> list[Any]:
     return [
         telling(inspect_tasks.model_of(header)[1]),
         telling(header["eval"].get("task_args") or {}),
-        {key: value for key, value in setup.items() if not key.endswith(("_limit", "solver_args"))},
+        {key: value for key, value in setup.items() if not key.endswith("_limit")},
+        [[one["name"], one.get("options")] for one in header["eval"].get("scorers") or []],
     ]
 
 

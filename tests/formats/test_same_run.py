@@ -10,7 +10,7 @@ from inspect_ai.dataset import Sample
 from inspect_ai.log import ProvenanceData, invalidate_samples, write_eval_log
 from inspect_ai.model import ModelOutput, get_model
 from inspect_ai.scorer import Score, accuracy, aggregate, includes, match, mean, metric, scorer
-from inspect_ai.solver import solver
+from inspect_ai.solver import solver, system_message
 
 import clippool.inspect
 from clippool import formats
@@ -240,3 +240,18 @@ def test_a_job_that_carries_on_another_may_have_more_samples(options, client, na
     clippool.inspect.run(task(), name, client=client, limit=4, **options).wait(60)
     job = clippool.inspect.run(task(), f"{name}-more", client=client, spec={"from_job": name}, **options)
     assert (job.result(timeout=60).estimate, len(calls)) == (0.75, 8)
+
+
+def test_another_prompt_is_mixed_in_neither_live_nor_from_logs(options, client, name):
+    def prompted(text):
+        return task(solver=lambda: [system_message(text), says_yes()])
+
+    failing.add(5)
+    clippool.inspect.run(prompted("Be brief"), name, client=client, **options)
+    with pytest.raises(clippool.Conflict, match="a solver"):
+        clippool.inspect.run(prompted("Think first"), name, client=client, **options)
+    inspect_ai.eval(prompted("Think first"), limit=2, **options)
+    with pytest.raises(clippool.Invalid, match="another solver_args"):
+        read(options["log_dir"])
+    job = clippool.inspect.run(prompted("Be brief"), name, client=client, **options)
+    assert job.result(timeout=60).estimate == 0.75

@@ -164,7 +164,9 @@ def is_unlike(earlier: tuple[str, Log], later: tuple[str, Log], rules: Rules) ->
                 f"sample {shown(changed[0])} has another input in {new_file} than in {old_file}, as after a "
                 f"shuffle of samples with no ids. {_OPTIONS}"
             )
-    if not rules.repeats and (solvers := [key for key in keys if key in ("solver", "dataset")]):
+    is_whole = len(shared) == len(before) and new.get("status") == "success"  # so nothing is mixed
+    solvers = [key for key in keys if key in ("solver", "dataset") or not (is_whole or key in _LIMITS)]
+    if solvers and not rules.repeats:
         raise Invalid(f"{old_file} and {new_file} have one task's name, but another {solvers[0]}. {_OPTIONS}")
     return bool(changed)
 
