@@ -203,3 +203,11 @@ def test_a_task_without_the_jobs_first_metric_is_sent_alone(submit, report, tmp_
         "acc": 0.75,
         "match": 0.25,
     }
+
+
+def test_ids_that_are_numbers_do_not_override_a_shard_column(client, name, report):
+    job = client.submit(name, shards=2, deadline_s=600, shard_names=["1", "0"])
+    assert "--first-shard 0" in report(stdin="shard,sample_id,score\n0,0,0\n1,1,1\n")[2]
+    assert report(stdin="shard,sample_id,score\n0,0,0\n1,0,1\n")[0] == 0
+    job.wait(60)
+    assert [one.estimate for one in job.reports()] == [0, 1]

@@ -151,6 +151,13 @@ def _by_name(reports: FileReports, spec: Spec) -> FileReports:
                 )
             _check_not_numbers(reports, spec, ids, as_names)
             return _renumbered(reports, as_names, spec)
+        if ids.names and all(map(str.isdecimal, ids.names)):  # they may just count rows or rollouts
+            if (found < 0).any() or len(np.unique(found)) < len(found):
+                return reports
+            raise Invalid(
+                "its shard numbers differ from those that the job has for its tasks' ids. "
+                "Pass --first-shard 0 to go by the numbers, or --shard-by with the ids' column"
+            )
         is_document = bool(ids.names and _DOCUMENT.fullmatch(short_name(ids.names[0])))
         if (found < 0).all() and not (is_document and any(map(_DOCUMENT.fullmatch, names))):
             return reports
