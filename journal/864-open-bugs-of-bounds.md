@@ -13,6 +13,9 @@ These runs of `simulate surge --capacity 130 --times 5 --kill --cluster-cpus 0-3
 Neither collapsed. In most failed tries no node had answered within the load's 0.9 s, and the SDK had sent the submit to every node, which adds to the queues.
 A plain load that sent each submit once, 700 a second to two cores with a node killed and restarted, got only 201 and 429. The run on twelve quiet cores was not made.
 
+Four more surges of 30 s ran in turn afterwards, under a load average of 60 to 135 on 32 cores. Release 0.5.1 left 1,769 unanswered in one, and did not end within 120 s in the other.
+This release left 9,899 in one, whose load was 136% busy, and 10 in the other. So the machine's other work decided these runs, and they do not rank the releases.
+
 **A new cluster refuses jobs that it could hold.** It goes by a fixed guess of its speed until it has been busy. A higher guess would let a slow machine accept
 what it cannot finish, and no measurement at start-up was tried. The other half of that report, queues of 5 s under a load just over capacity, is from an earlier
 design of admission. In the unit tests' model, 1.02 to 1.3 times capacity gave queues of at most 0.62 s. It was not run on real reducers.
