@@ -6,8 +6,8 @@ Script: `clients-stale-close`. Found by an independent test of the clients, run 
 
 **Cause.** The request named no generation.
 
-**Fix.** `close` and failures take a `generation`. The SDK reads the job's before a `close` ([528](528-a-retried-close-undid-a-redo.md)). For a failure, which a token that cannot read may send, it names 0,
-and repeats the call once if the answer gives a later one. A request id
+**Fix.** `close` and failures take a `generation`. The SDK reads the job's before a `close` ([528](528-a-retried-close-undid-a-redo.md)). For a failure, it learns it
+by a dry run ([529](529-a-retried-failure-returns.md)). A request id
 was the other way, but replicas would have had to store each. A request with no generation, as from the SDK of 0.5.1, is for the present one: a node
 cannot tell its late copy from a new call. `cancel` is final, and a redo and a submit have ids, so their late copies did no harm already.
 

@@ -1,18 +1,13 @@
-# Open: a retried failure returns after a redo
+# A retried failure returned after a redo
 
-This bug is open. Script: `record-failure-retry-after-redo`. Found by an independent test of the fix in [512](512-a-failure-from-before-a-redo.md), run by a model.
+Script: `record-failure-retry-after-redo`. Found by an independent test of the fix in [512](512-a-failure-from-before-a-redo.md), run by a model.
 
 **How it showed.** `Reporter.fail` took effect and its answer was lost. Another client saw the failure and redid the shard. The retry recorded the old error again,
-and it hid the rerun's. No figure changes.
+and it hid the rerun's.
 
-**Cause.** That of [528](528-a-retried-close-undid-a-redo.md): the SDK names generation 0, and sends the failure again for any later one that the answer gives.
+**Cause.** That of [528](528-a-retried-close-undid-a-redo.md): the SDK named generation 0, and sent the failure again for any later one that the answer gave.
 
-**Options.** None was built.
+**Fix.** It first sends the failure as a `dry_run`, which gives the generation and records nothing. So each failure costs two calls. A token with only the role
+`report` cannot read the job, as `close` does. Not sending again after a doubtful try would lose a rerun's failure whenever its first node is slow.
 
-| Option | Fault |
-|---|---|
-| Read the job first, as `close` does | A token with only the role `report` cannot |
-| Do not send again after a try that may have acted | A rerun's failure would be lost whenever its first node is slow, and `wanted` would wait for that shard |
-| A call for that role that gives the generation and records nothing | This is the fix. It adds to the API, and a round trip to each failure |
-
-**Test.** `tests/known_issues/test_core.py`, expected to fail.
+**Test.** `tests/client/test_stale_copies.py`.

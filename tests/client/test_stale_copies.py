@@ -45,3 +45,20 @@ def test_a_close_whose_answer_is_lost_does_not_act_again_after_a_redo(cluster, c
     monkeypatch.setattr(AsyncClient, "call", call_after_a_lost_try)
     job.close()
     assert not redos and not job.status().progress.map_ended
+
+
+def test_a_failure_whose_answer_is_lost_does_not_return_after_a_redo(cluster, client, name, monkeypatch):
+    job, api, send = client.submit(name, shards=2, deadline_s=600), Api(cluster), Channel.send
+    redos = [{"shards": [0]}]
+
+    def send_after_a_lost_try(self, request, *rest):
+        if redos and request.message.target.endswith("/failures"):
+            api("POST", request.message.target, request.message.body)
+            if api("GET", f"/v1/jobs/{name}").json["progress"]["failures"]:
+                api("POST", f"/v1/jobs/{name}/redo", redos.pop())
+        return send(self, request, *rest)
+
+    monkeypatch.setattr(Channel, "send", send_after_a_lost_try)
+    with client.reporter("w") as reporter:
+        reporter.fail(name, 0, "time-out")
+    assert not redos and not job.status().progress.failures

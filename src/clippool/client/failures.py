@@ -29,7 +29,8 @@ class _Queued(NamedTuple):
     job: str
     failure: Failure
     added_at: float
-    generation: int = 0  # named, so that a copy that was held up cannot act after a redo
+    # A dry run learns it. Every later try names it, so that none can act after a redo.
+    generation: int | None = None
 
 
 class Failures:
@@ -80,7 +81,8 @@ class Failures:
             self._send(self._waiting.popleft())
 
     def _send(self, queued: _Queued, after_s: float = 0) -> None:
-        body = to_json(FailedAttempt(**asdict(queued.failure), generation=queued.generation))
+        generation, dry_run = queued.generation or 0, queued.generation is None
+        body = to_json(FailedAttempt(**asdict(queued.failure), generation=generation, dry_run=dry_run))
         call = Call(0, "POST", f"/v1/jobs/{queued.job}/failures", body)
         request = Request(call, time.monotonic() + after_s + self._timeout_s)
         self._in_flight[queued.number] = queued, request
@@ -88,9 +90,8 @@ class Failures:
 
     def _answered(self, queued: _Queued, outcome: Outcome) -> None:
         number, job, failure, added_at, generation = queued
-        noted = outcome.body if isinstance(outcome, Answer) and outcome.status == 202 else b"{}"
-        if not generation and (later := from_json(noted, Noted).later_generation):
-            self._send(queued._replace(generation=later))
+        if generation is None and isinstance(outcome, Answer) and outcome.status == 202:
+            self._send(queued._replace(generation=from_json(outcome.body, Noted).later_generation or 0))
             return
         if isinstance(outcome, Answer) and outcome.status >= 300:
             outcome = error_of(outcome)

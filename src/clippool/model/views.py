@@ -25,6 +25,7 @@ class FailedAttempt(Failure, frozen=True):
     """Why an attempt at a shard gave no report. A redo of the shard past `generation` undoes it."""
 
     generation: Generation | None = None  # by default the job's, when the call arrives
+    dry_run: bool = False  # record nothing, and only answer
 
 
 class Noted(msgspec.Struct, frozen=True, omit_defaults=True):

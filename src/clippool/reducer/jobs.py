@@ -316,7 +316,7 @@ class Jobs:
         return await self._note_in(key_of(job_id), Note(map_ended=True, expect=expect), generation)
 
     async def record_failure(
-        self, job_id: str, failure: Failure, generation: int | None = None
+        self, job_id: str, failure: Failure, generation: int | None = None, *, dry_run: bool = False
     ) -> int | None:
         check_shard((await self.find(job_id)).spec, failure.shard)
         if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
@@ -324,7 +324,7 @@ class Jobs:
         failure = replace(
             failure, error=keep_end(failure.error), worker=failure.worker[: limits.MAX_WORKER_CHARS]
         )
-        return await self._note_in(key_of(job_id), Note(failures=[failure]), generation)
+        return await self._note_in(key_of(job_id), Note(failures=[] if dry_run else [failure]), generation)
 
     async def cancel(self, job_id: str) -> Closed:
         key, shards = key_of(job_id), (await self.find(job_id)).spec.shards

@@ -146,7 +146,10 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         if team and not may_report(team, owner := owner_of(await jobs.find(job_id))):
             raise Forbidden(why_not_theirs(job_id, owner))
         failure = Failure(one.shard, one.error, one.worker, one.attempt)
-        return Response(to_json(Noted(await jobs.record_failure(job_id, failure, one.generation))), 202)
+        return Response(
+            to_json(Noted(await jobs.record_failure(job_id, failure, one.generation, dry_run=one.dry_run))),
+            202,
+        )
 
     async def counted(request: Request) -> Response:
         closed = await reading.with_reports(job_id := request.params["id"])
