@@ -16,3 +16,6 @@ peeks and which rival counts.
 
 Two forgeries were missed now and then. That of `clipped_is_flagged` tried the first 60 final jobs, and now tries those with an absurd claim. That of
 `rollout_coverage_is_right` needed a job far short of rollouts, which a short run might not draw, so each play of that scenario now has one.
+
+A first `earliest_report_counts` took two reports through one node to share a clock, and failed where clocks are minutes off. A relay stamps what it
+passes on, so the rule was wrong. It now holds for any two nodes, past the skew that the jobs' times of acceptance show.

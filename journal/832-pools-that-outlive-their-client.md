@@ -8,6 +8,6 @@
 **Cause.** A child that had a line to its parent trusted it. The line could lead to a closed client, which dropped the news, or to a process that had ended.
 
 **Fix.** Only open clients give lines, also in a process that has yet to use them. If one closes later, the parent opens another in its place. A pool's worker
-always flushes at SIGTERM, unless it finds its parent still there.
+flushes at SIGTERM if its parent had ended when it first reported.
 
 **Test:** `test_forked_workers` in `tests/client/test_pools.py`.

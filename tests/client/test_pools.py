@@ -83,3 +83,18 @@ def test_a_parent_reads_its_childrens_news_without_giving_up_the_gil(monkeypatch
     children.take_over_all()
     loop.close()
     assert taken == [b"news"]
+
+
+HANDLER = """
+def work():
+    clippool.Client(sys.argv[1], "secret").reporter().report("j", 0, 0.5, 10, 20)
+    print(signal.getsignal(signal.SIGTERM) == signal.SIG_DFL, flush=True)
+(child := forking.Process(target=work, daemon=True)).start()
+child.join()
+"""
+
+
+@on_fakes(1)
+async def test_sigterm_still_ends_a_forked_worker_at_once(nodes):
+    """A handler in Python would never run beside a task that hangs in native code."""
+    assert (await run_python(START + HANDLER, nodes[0].url)).stdout == "True\n"

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import subprocess
 import sys
 
 import pytest
@@ -43,3 +44,32 @@ async def test_a_spooled_report_outlasts_a_power_cut_at_once(nodes, tmp_path, mo
     async with AsyncClient(nodes[0].url, TOKEN) as client:
         client.reporter(spool=tmp_path).report("j", 0, 0.5, 10, 20)
         assert synced
+
+
+HUNG_WORKER = """
+import multiprocessing, sys, clippool
+def work(ready):
+    clippool.Client(sys.argv[1], "secret").reporter()
+    sys.setswitchinterval(600)
+    ready.value = 1
+    sum(range(10**13))
+if __name__ == "__main__":
+    context = multiprocessing.get_context("spawn")
+    (child := context.Process(target=work, args=[ready := context.RawValue("b")], daemon=True)).start()
+    while child.is_alive() and not ready.value:
+        child.join(0.01)
+    child.join(1)
+    child.terminate()
+    child.join(5)
+    print(child.is_alive())
+    child.kill()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its last flush needs the GIL")
+def test_sigterm_ends_a_spawned_worker_that_hangs_in_native_code(tmp_path, cluster):
+    (path := tmp_path / "main.py").write_text(HUNG_WORKER)
+    done = subprocess.run(
+        [sys.executable, path, cluster.urls[0]], capture_output=True, text=True, timeout=120, check=True
+    )
+    assert done.stdout == "False\n"

@@ -8,7 +8,7 @@ import socket
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -93,10 +93,12 @@ class ReporterInProcess:
                     self._line = nearest
                 if self._line and not is_intact(self._line[0]):
                     self._line = None
-                flush_when_terminated(_flush_unanswered_for)
+                parent = self._line and ToParent(*self._line)
+                if not (parent and parent.is_there):  # a handler cannot end a worker that holds the GIL
+                    flush_when_terminated(_flush_all)
                 self._loop = background().loop
                 sender = self._client._start()._new_sender(*self._arguments)
-                sender.outbox.parent = self._line and ToParent(*self._line)
+                sender.outbox.parent = parent
                 reporters[self._number] = self
                 self._started = sender
                 if sender.outbox.pending:
@@ -166,13 +168,9 @@ def _at_exit() -> None:
             reporter._sender.undelivered(math.inf, str(error))  # which logs them
 
 
-async def _flush_unanswered_for(timeout_s: float) -> None:
-    await _flush_all(timeout_s, lambda sender: not (sender.outbox.parent and sender.outbox.parent.is_there))
-
-
-async def _flush_all(timeout_s: float | None, is_wanted: Callable[[Sender], bool] = lambda _: True) -> None:
+async def _flush_all(timeout_s: float | None) -> None:
     _take_over_all()
-    senders = [one._started for one in list(reporters.values()) if one._started and is_wanted(one._started)]
+    senders = [reporter._started for reporter in list(reporters.values()) if reporter._started]
     await asyncio.gather(*(flush_for_exit(sender, timeout_s) for sender in senders), return_exceptions=True)
 
 

@@ -86,8 +86,8 @@ class ToParent:
     def is_there(self) -> bool:
         try:
             self._line.send(msgspec.msgpack.encode(_News("told", self._owner, None, "", b"")))
-        except OSError:  # it has ended, or is stalled
-            return False
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
         return True
 
     def _send(self, news: bytes, may_wait: bool) -> None:

@@ -7,6 +7,7 @@ in either order, and a call with no answer may or may not have taken effect.
 import gzip
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from datetime import datetime
 from functools import cached_property
 from math import inf
 from pathlib import Path
@@ -168,6 +169,15 @@ class History:
     @cached_property
     def faults(self) -> list[Call]:
         return self.noted("fault")
+
+    @cached_property
+    def skew_s(self) -> float:
+        """How far the nodes' clocks were seen to differ, from the times at which they accepted jobs."""
+        least, most = -inf, inf
+        for job in (job for job in self.jobs.values() if job.views and job.of("put")):
+            accepted = datetime.fromisoformat(job.views[0].json["accepted_at"]).timestamp()
+            least, most = max(least, accepted - job.views[0].t1), min(most, accepted - job.first_start("put"))
+        return max(least - most, 0)
 
     @cached_property
     def lacking(self) -> set[str]:

@@ -7,6 +7,7 @@ from clippool.simulate.checker.rules.counting import differing, maybe_late, save
 from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs
 
 MIN_SILENCE_S = 1.8
+UNSEEN_SKEW_S = 0.05
 SMALL_JOB_SHARDS = 100  # in a larger one, a single shard does not start the silence again
 
 
@@ -82,18 +83,19 @@ def peek_holds_the_saved_reports(job: JobHistory, history: History) -> Findings:
 
 @for_closed_jobs
 def earliest_report_counts(job: JobHistory, history: History) -> Findings:
-    """Of one attempt. Nodes' clocks order them, so this holds for one node, with no fault in between."""
+    """Of one attempt. Nodes' clocks order them, so it holds past their skew, with no fault in between."""
     counted = {(one["shard"], generation_of(one), one["attempt"]): one for one in job.counted_reports}
     for sent in [] if job.spec["from_job"] else saved_while_open(job):
         winner = counted.get((sent.shard, generation_of(sent.report), sent.report["attempt"]))
-        if not winner or values(winner) == values(sent.report) or sent.call.node == "sdk":
+        if not winner or values(winner) == values(sent.report):
             continue
         calls = [
             one.call for one in job.sent if one.shard == sent.shard and values(one.report) == values(winner)
         ]
-        if calls and all(call.node == sent.call.node and call.t0 > sent.call.t1 for call in calls):
+        if calls and (gap_s := min(call.t0 for call in calls) - sent.call.t1) > UNSEEN_SKEW_S:
             until = max(call.t1 for call in calls)
-            if not any(fault.t0 < until and fault.t1 > sent.call.t0 for fault in history.faults):
+            is_calm = not any(fault.t0 < until and fault.t1 > sent.call.t0 for fault in history.faults)
+            if is_calm and (gap_s > history.skew_s + UNSEEN_SKEW_S):
                 yield f"{winner} counts, but {sent.report} was saved first ({sent.call})"
 
 
