@@ -8,6 +8,7 @@
 
 **Fix.** From format 4 on, they are compressed a slice at a time as they are chosen, and stay so until a replica merges each slice into its table.
 The protocol is the same: whoever accepts the job has its reports. The script's reducers now peak at 600 MB, and all 277 small jobs got 200, the slowest in 1.4 s.
+In a second run, 2 of 285 got 503. With random doubles as estimates, the peak was 781 MB, and 2 of 291 got 503, the slowest job taking 2.2 s.
 
 **What is left.** The slices still share one frame, so scores that do not compress save less. Sending them ahead of the submit needs a record that
 recovery and the model know of, and was not tried.

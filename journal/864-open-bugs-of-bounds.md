@@ -21,7 +21,7 @@ what it cannot finish, and no measurement at start-up was tried. The other half 
 design of admission. In the unit tests' model, 1.02 to 1.3 times capacity gave queues of at most 0.62 s. It was not run on real reducers.
 
 **A large `from_job`** still travels in one frame ([857](857-a-large-from-job-took-gigabytes.md)), as do the reports of an accepted result in a `Promise`.
-Its table is filled in one step: small jobs took up to 1.4 s beside 950,000 reports with 16 metrics. If its proposer dies, the next waits 0.1 s for each MB.
+Its table is filled in one step: beside 950,000 reports with 16 metrics, small jobs took up to 2.2 s, and 4 of 853 got 503 in three runs. If its proposer dies, the next waits 0.1 s for each MB.
 
 **Other long steps.** A batch for 50,000 unknown jobs ([859](859-looks-and-unknown-jobs-held-the-loop.md)), and the result of a job whose redos list
 1,000,000 ranges ([862](862-scattered-redos-weighed-on-every-message.md)), each stop other jobs for under a second. The 150 ms of a large close were not looked at.
