@@ -13,8 +13,8 @@ from inspect_ai.solver import solver
 import clippool.inspect
 
 
-@solver
 def paying(bill, stalls_at):
+    """The stall stands for a fault, so it is no argument of the solver: that would make it another run."""
     paid = []
 
     async def solve(state, generate):
@@ -26,7 +26,7 @@ def paying(bill, stalls_at):
         state.output = ModelOutput.from_content("mockllm/model", "yes" if state.sample_id % 4 else "no")
         return state
 
-    return solve
+    return solver(name="paying")(lambda: solve)()
 
 
 def task(bill, samples, epochs, stalls_at=10**9):
