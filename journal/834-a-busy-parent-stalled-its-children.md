@@ -8,4 +8,4 @@
 
 **Fix.** It reads the socket, which never blocks, without giving up the GIL. The script now takes 1.3 s, on a busy machine. The rest is the cost of 700.
 
-**Test:** the last in `tests/client/test_pools.py`.
+**Test:** `test_a_parent_reads_its_childrens_news_without_giving_up_the_gil` in `tests/client/test_pools.py`.

@@ -12,4 +12,4 @@
 **Left.** A spawned worker has no such parent, and has had the handler since [700](700-pool-drops-reports.md). Without it, a spawned pool loses reports in plain
 use, which is worse. `faulthandler`'s timer needs no GIL, but cannot be started by a signal. A line to the parent for spawned workers is still to be tried.
 
-**Tests:** the last in `tests/client/test_pools.py`, and the last in `tests/known_issues/test_clients.py`.
+**Tests:** `test_sigterm_still_ends_a_forked_worker_at_once`, and `test_sigterm_ends_a_spawned_worker_that_hangs_in_native_code` among the known issues.

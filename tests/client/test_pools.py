@@ -98,3 +98,21 @@ child.join()
 async def test_sigterm_still_ends_a_forked_worker_at_once(nodes):
     """A handler in Python would never run beside a task that hangs in native code."""
     assert (await run_python(START + HANDLER, nodes[0].url)).stdout == "True\n"
+
+
+PATIENT_CHILD = """
+def work():
+    clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 600)
+    client.reporter(wait_for_job_s=600).report("j", 0, 0.5, 10, 20)
+    os.kill(os.getpid(), signal.SIGKILL)
+(child := forking.Process(target=work)).start()
+child.join()
+while not client._heir or not client._heir._sender.saved:
+    time.sleep(0.01)
+print(client._heir._sender.wait_for_job_s)
+"""
+
+
+@on_fakes(1)
+async def test_a_parent_waits_for_a_job_as_long_as_its_child_would(nodes):
+    assert float((await run_python(START + PATIENT_CHILD, nodes[0].url)).stdout) == 600

@@ -9,6 +9,8 @@ import pytest
 
 from clippool import AsyncClient
 from tests.client.fake_node import TOKEN, on_fakes
+from tests.client.test_every_report_ends import START
+from tests.client.test_reporter import run_python
 
 
 def known(reason):
@@ -66,10 +68,35 @@ if __name__ == "__main__":
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its last flush needs the GIL")
+@known("its last flush needs the GIL")
 def test_sigterm_ends_a_spawned_worker_that_hangs_in_native_code(tmp_path, cluster):
     (path := tmp_path / "main.py").write_text(HUNG_WORKER)
     done = subprocess.run(
         [sys.executable, path, cluster.urls[0]], capture_output=True, text=True, timeout=120, check=True
     )
     assert done.stdout == "False\n"
+
+
+GRANDCHILD = """
+def work():
+    clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 600)
+    client.reporter().report("j", 0, 0.5, 10, 20)
+    os.kill(os.getpid(), signal.SIGKILL)
+if not (middle := os.fork()):
+    from clippool.client import relay
+    relay.TAKE_OVER_S = 600
+    (child := forking.Process(target=work)).start()
+    child.join()
+    os._exit(0)
+os.waitpid(middle, 0)
+client.close()
+"""
+
+
+@known("a process passes its children's reports up only once it has taken them over")
+@on_fakes(1)
+async def test_a_grandchilds_report_outlasts_a_parent_that_ends_without_flushing(nodes):
+    (done := await run_python(START + GRANDCHILD, nodes[0].url)).check_returncode()
+    if done.stderr:
+        raise RuntimeError(done.stderr)
+    assert set(nodes[0].shards) == {0}

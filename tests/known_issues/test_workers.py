@@ -72,3 +72,11 @@ def test_workers_do_not_idle_while_a_look_waits_for_one_long_shard():
     fleet = Fleet([Machine(4) for _ in range(10)], plan)
     job = fleet.submit(shards=400, stop=Goal(half_width=0.1), value_range=(0, 1))
     assert len(fleet.run(until=14) and job.reports) == 399
+
+
+@known("the limit for a hung shard is a multiple of the usual length, which may pass the deadline")
+def test_a_hang_among_long_shards_is_stopped_in_time_with_no_redundancy():
+    lengths_s = iter([*[250] * 5, math.inf, *[250] * 99])
+    fleet = Fleet([Machine() for _ in range(4)], lambda *_: Plan(next(lengths_s)))
+    job = fleet.submit(shards=8, deadline_s=3600, redundancy="none")
+    assert len(fleet.run(until=3500) and job.reports) == 8

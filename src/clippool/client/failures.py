@@ -44,7 +44,7 @@ class Failures:
         self.added = 0
         self._channel = channel
         self._timeout_s = timeout_s
-        self._wait_for_job_s = wait_for_job_s
+        self.wait_for_job_s = wait_for_job_s
         self._on_done = on_done
         self._waiting: deque[_Queued] = deque()
         self._in_flight: dict[int, tuple[_Queued, Request]] = {}
@@ -96,7 +96,7 @@ class Failures:
         if isinstance(outcome, Answer) and outcome.status >= 300:
             outcome = error_of(outcome)
         if isinstance(outcome, Unavailable) or (
-            isinstance(outcome, NotFound) and time.monotonic() - added_at < self._wait_for_job_s
+            isinstance(outcome, NotFound) and time.monotonic() - added_at < self.wait_for_job_s
         ):
             self._send(queued, outcome.retry_after_s if isinstance(outcome, Overloaded) else RETRY_S)
             return

@@ -93,12 +93,11 @@ class ReporterInProcess:
                     self._line = nearest
                 if self._line and not is_intact(self._line[0]):
                     self._line = None
-                parent = self._line and ToParent(*self._line)
-                if not (parent and parent.is_there):  # a handler cannot end a worker that holds the GIL
-                    flush_when_terminated(_flush_all)
                 self._loop = background().loop
                 sender = self._client._start()._new_sender(*self._arguments)
-                sender.outbox.parent = parent
+                sender.outbox.parent = parent = self._line and ToParent(*self._line, sender.wait_for_job_s)
+                if not (parent and parent.is_there):  # a handler cannot end a worker that holds the GIL
+                    flush_when_terminated(_flush_all)
                 reporters[self._number] = self
                 self._started = sender
                 if sender.outbox.pending:
@@ -193,6 +192,8 @@ def _sender_of(owner: Owner, *, may_open: bool) -> Sender | None:
         if client is None or client._is_closed or not (client._heir or may_open):
             return None
         reporter = client._heir = client._heir or ReporterInProcess(client, None, None, None, None, None)
+        heir, wait_s = reporter._sender, _children.longest_wait_s if _children else 0
+        heir.wait_for_job_s = heir.failures.wait_for_job_s = max(heir.wait_for_job_s, wait_s)
     return reporter._sender
 
 

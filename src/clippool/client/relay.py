@@ -45,6 +45,7 @@ class _News(msgspec.Struct, array_like=True, gc=False):
     source: Source | None  # None if `records` is a failure's JSON
     job: str
     records: bytes
+    wait_for_job_s: float = 0  # of the child's reporter
 
 
 _decode = msgspec.msgpack.Decoder(_News).decode
@@ -63,14 +64,15 @@ def is_intact(line: socket.socket) -> bool:
 class ToParent:
     """A child's end, for one reporter."""
 
-    def __init__(self, line: socket.socket, owner: Owner) -> None:
-        self._line, self._owner = line, owner
+    def __init__(self, line: socket.socket, owner: Owner, wait_for_job_s: float = 0) -> None:
+        self._line, self._owner, self._wait_for_job_s = line, owner, wait_for_job_s
         self._stalled = False
 
     def tell(self, kind: Kind, source: Source | None, job: str, records: bytes) -> None:
         step = MAX_RECORDS_BYTES - (MAX_RECORDS_BYTES % record_bytes(source.metrics) if source else 0)
         for at in range(0, len(records), step):
-            news = msgspec.msgpack.encode(_News(kind, self._owner, source, job, records[at : at + step]))
+            part = records[at : at + step]
+            news = msgspec.msgpack.encode(_News(kind, self._owner, source, job, part, self._wait_for_job_s))
             try:
                 # Losing other news costs only a repeat, so the sender never waits.
                 self._send(news, may_wait=kind == "taken" and not self._stalled)
@@ -124,6 +126,7 @@ class Children:
         self._receive.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
         self._receive.restype = ctypes.c_ssize_t
         self._buffer = ctypes.create_string_buffer(4 * MAX_RECORDS_BYTES)
+        self.longest_wait_s = 0.0  # for a job to appear, of any child's reporter
         self._newer: _Open = {}
         self._older: _Open = {}
         self._timer: asyncio.TimerHandle | None = None
@@ -152,6 +155,7 @@ class Children:
             size = record_bytes(news.source.metrics)
             items = [("", news.records[at : at + size]) for at in range(0, len(news.records), size)]
         if news.kind == "taken":
+            self.longest_wait_s = max(self.longest_wait_s, news.wait_for_job_s)
             if news.job:
                 job_key(news.job)  # so that an error can name it
             self._newer.setdefault(group, Counter()).update(items)

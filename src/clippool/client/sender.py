@@ -61,7 +61,7 @@ class Sender:
         self._channel = channel
         self._on_records = on_records
         self._timeout_s = timeout_s
-        self._wait_for_job_s = wait_for_job_s
+        self.wait_for_job_s = wait_for_job_s
         self._requests: dict[Batch, Request] = {}
         self._newest: Batch | None = None  # the last fresh batch, while it is in flight
         self._retry_timer: asyncio.TimerHandle | None = None
@@ -219,8 +219,8 @@ class Sender:
         if refusal.code != "unknown_job":
             return refusal.code == "unavailable"
         record, now = pick(batch.records, batch.source.metrics, [refusal.index]), time.monotonic()
-        return self._wait_for_job_s > 0 and (
-            now - self._unknown_since.setdefault(record, now) < self._wait_for_job_s
+        return self.wait_for_job_s > 0 and (
+            now - self._unknown_since.setdefault(record, now) < self.wait_for_job_s
         )
 
     def _retry_later(self, error: ClippoolError, least_s: float) -> None:
