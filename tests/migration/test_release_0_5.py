@@ -1,4 +1,4 @@
-"""The upgrade from the real release 0.5.1 rolls, and its data and backups open whole."""
+"""The upgrade from the real releases 0.5.1 and 0.6.0 rolls, and their data and backups open whole."""
 
 import asyncio
 import contextlib
@@ -18,12 +18,17 @@ from tests.migration.test_rolling import SDK_LOAD, Load, check, cluster_of, rest
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api
 
-OLD = "0.5.1"
+FORMATS = {"0.5.1": 3, "0.6.0": 4}
+
+
+@pytest.fixture(params=FORMATS)
+def release(request):
+    return request.param
 
 
 @pytest.fixture
-def old(tmp_path):
-    with cluster_of(OLD, tmp_path) as cluster:
+def old(release, tmp_path):
+    with cluster_of(release, tmp_path) as cluster:
         yield cluster
 
 
@@ -36,16 +41,16 @@ def known_format(cluster):
     return asyncio.run(read())
 
 
-def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old, tmp_path):
+def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(release, old, tmp_path):
     with contextlib.ExitStack() as stack:
         for _ in range(2):
-            command = python_of(OLD, "-m", "clippool", "worker", "--task", TASK)
+            command = python_of(release, "-m", "clippool", "worker", "--task", TASK)
             stack.callback(stack.enter_context(subprocess.Popen(command, env=os.environ | old.env())).kill)
-        old_load = Load(old, python_of(OLD, SDK_LOAD), tmp_path / "old.jsonl")
+        old_load = Load(old, python_of(release, SDK_LOAD), tmp_path / "old.jsonl")
         stack.callback(stack.enter_context(old_load.process).kill)
         old_load.advance()
         for name, is_old in ("n1", False), ("n2", False), ("n2", True), ("n3", False), ("n2", False):
-            assert known_format(old) == 3
+            assert known_format(old) == FORMATS[release]
             restart(old, name, old=is_old, end=old.kill if name == "n2" else old.stop)
             old.wait_healthy()
             old_load.advance()
@@ -60,7 +65,7 @@ def test_the_upgrade_rolls_under_load_and_can_be_undone_until_the_last_node(old,
     check(old, jobs)
 
 
-def test_its_data_and_its_backup_open_whole(old, tmp_path):
+def test_its_data_and_its_backup_open_whole(release, old, tmp_path):
     api = Api(old)
     closed, held = api.submit(10, min_coverage=0.5, close="manual"), api.submit(10, close="hold")
     api.save(closed, range(6))
@@ -71,7 +76,7 @@ def test_its_data_and_its_backup_open_whole(old, tmp_path):
     api.save(held, range(10))
     assert api("POST", f"/v1/jobs/{held}/redo", {"shards": [[0, 1]]}).status == 200
     bodies = [api("GET", f"/v1/jobs/{closed}{part}").body for part in ("", "/reports")]
-    backup = python_of(OLD, "-m", "clippool", "cluster", "backup", old.dir, tmp_path / "backup.db")
+    backup = python_of(release, "-m", "clippool", "cluster", "backup", old.dir, tmp_path / "backup.db")
     subprocess.run(backup, check=True)
 
     def check_closed(api):
