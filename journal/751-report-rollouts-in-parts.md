@@ -11,7 +11,7 @@ sent as unscored and more is refused. A printed spec also has the fingerprints o
 which must go together. Scores that a closed job did not count now fail the command. Cost: a printed spec that is reused for
 other uneven files needs `--whole-shards`.
 
-A job that plans no `rollouts_per_shard` still closes on the first file, since nothing shows that another exists.
+For a job that plans no `rollouts_per_shard`, see [1150](1150-one-epoch-of-an-unplanned-job.md).
 
 **Test.** In `tests/formats/test_parts.py`: `test_one_file_an_epoch_is_refused_until_all_are_given`,
 `test_a_file_that_another_replaces_does_not_go_alone`, `test_scores_that_a_closed_job_did_not_count_are_not_called_saved`.

@@ -113,6 +113,28 @@ def test_one_file_an_epoch_is_refused_until_all_are_given(submit, report, tmp_pa
     assert job.result(timeout=60).estimate == pytest.approx(0.6)
 
 
+def as_lines(header, rows):
+    return "\n".join(json.dumps(dict(zip(header.split(","), row, strict=True))) for row in rows)
+
+
+@pytest.mark.parametrize("write", [as_csv, as_lines])
+@pytest.mark.parametrize("heading", ["epoch", "trial"])
+def test_a_job_that_plans_no_rollouts_is_not_final_on_one_epoch(client, name, report, write, heading):
+    job = client.submit(name, shards=2, deadline_s=600)
+    rows = [(shard, epoch, epoch - 1) for epoch in (1, 2) for shard in range(2)]
+    code, _, error = report(stdin=write(f"shard,{heading},score", rows[:2]))
+    assert code and "every row is of rollout '1'" in error and not job.status().progress.counted
+    assert report(stdin=write(f"shard,{heading},score", rows))[0] == 0
+    assert job.result(timeout=60).estimate == 0.5
+
+
+@pytest.mark.parametrize(("fields", "options"), [({"rollouts_per_shard": 1}, []), ({}, ["--whole-shards"])])
+def test_a_run_of_one_epoch_goes_once_that_is_said(client, name, report, fields, options):
+    job = client.submit(name, shards=2, deadline_s=600, **fields)
+    assert report(*options, stdin="shard,epoch,score\n0,1,0\n1,1,1\n")[0] == 0
+    assert job.result(timeout=60).estimate == 0.5
+
+
 def test_rollouts_that_a_jobs_own_spec_plans_are_not_lost_in_silence(client, name, report):
     job = client.submit(name, shards=50, rollouts_per_shard=2, deadline_s=600, close="hold")
     rows = [(shard, epoch, epoch) for epoch in range(2) for shard in range(50)]
@@ -177,7 +199,7 @@ def test_a_file_that_another_replaces_does_not_go_alone(submit, report, tmp_path
 
 def test_scores_that_a_closed_job_did_not_count_are_not_called_saved(client, name, report):
     job = client.submit(name, shards=2, deadline_s=600)
-    first, second = "shard,epoch,score\n0,1,0\n1,1,1\n", "shard,epoch,score\n0,2,1\n1,2,1\n"
+    first, second = "shard,score\n0,0\n1,1\n", "shard,score\n0,1\n1,1\n"
     assert report(stdin=first)[0] == 0
     job.wait(60)
     assert report(stdin=first)[:2] == (0, "saved 2 reports\n")

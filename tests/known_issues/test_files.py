@@ -14,9 +14,9 @@ def test_a_median_with_no_results_file_is_not_pooled_as_a_mean(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing shows that another epoch's file exists"
+    strict=True, raises=AssertionError, reason="nothing shows that another file of the shard exists"
 )
-def test_a_job_that_plans_no_rollouts_is_not_final_on_one_epoch(cluster, client, name):
+def test_a_job_that_plans_no_rollouts_is_not_final_on_a_part_with_no_epoch_column(cluster, client, name):
     job = client.submit(name, shards=1, deadline_s=600)
-    code, _, _ = run("report", "--job", name, stdin="shard,epoch,score\n0,1,0\n", env=cluster.env())
+    code, _, _ = run("report", "--job", name, stdin="shard,score\n0,0\n", env=cluster.env())
     assert code or job.wait(60).status != "final"

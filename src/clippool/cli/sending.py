@@ -72,6 +72,8 @@ def parts_of(sources: list[Source], rules: Rules, first_shard: int | None, whole
                 f"the file has no shard numbers, and job {reports.jobs[0]} does not exist or this token may "
                 "not check its size. Say where the file starts with --first-shard, which is 0 for a whole job"
             )
+        if not whole_shards:
+            fitting.check_no_epoch_of_many(reports, spec)
         if (first_shard or 0) + reports.shards > limits.MAX_SHARDS:
             raise Invalid(f"--first-shard {first_shard} puts shards past the limit of {limits.MAX_SHARDS:,}")
         metrics = sorted(reports.metrics) if len(rules.metrics) > 1 or (spec and spec.metrics) else []

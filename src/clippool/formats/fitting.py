@@ -64,6 +64,17 @@ def check_together(sources: Sequence[Source], spec: Spec) -> None:
             )
 
 
+def check_no_epoch_of_many(reports: FileReports, spec: Spec | None) -> None:
+    """With no plan to hold it against, one epoch's file may be a whole run or the first of several."""
+    if reports.lone_rollout and not (spec and spec.rollouts_per_shard):
+        plan = "plans no rollouts_per_shard" if spec else "cannot be read for its rollouts_per_shard"
+        raise Invalid(
+            f"every row is of rollout {shown(reports.lone_rollout)}, and the job {plan}. A shard is reported "
+            "once, so give the files of all its rollouts in one command. If there are no more, pass "
+            "--whole-shards"
+        )
+
+
 def rules_for(spec: Spec, rules: Rules, by_name: bool) -> Rules:
     declared = tuple(spec.metrics or ())
     # A report's `unscored` is of the job's first metric, so that one leads.

@@ -55,6 +55,7 @@ class FileReports:
     equal_groups: bool
     most_rollouts: int | None  # of any shard, where they were counted here; a report's own n is a claim
     has_loose_rollouts: bool  # a row is a rollout, so nothing shows that a shard has all of its own
+    lone_rollout: str  # the id that all such rows have, as in the file of one epoch; else ""
     conflicting: ShardSet
     invalid: ShardSet
     notes: list[str]
@@ -160,6 +161,7 @@ def build(table: Table, rules: Rules) -> FileReports:
     groups = read_groups(check, shard, wanted, shards)
     sizes = rollouts_run(rows["values"][:, :, 2], rows["unscored"])
     _check_against_harness(table, rows, sizes)
+    has_loose_rollouts = table.has_scores and not table.origins and not table.is_log
     return FileReports(
         rows=rows,
         metrics=table.metrics,
@@ -175,7 +177,8 @@ def build(table: Table, rules: Rules) -> FileReports:
         mentioned=numbering.shards,
         has_reruns=table.has_reruns,
         has_tasks="task" in table.columns,
-        has_loose_rollouts=table.has_scores and not table.origins and not table.is_log,
+        has_loose_rollouts=has_loose_rollouts,
+        lone_rollout=_lone_rollout(check, wanted & (shard >= 0)) if has_loose_rollouts else "",
         ids=cache(partial(ids_of, check, numbering, chosen)),
         groups=groups,
         own_scores=table.has_scores and not any(workers),
@@ -189,6 +192,12 @@ def build(table: Table, rules: Rules) -> FileReports:
         names_for_job=partial(names_for_job, check, numbering),
         place_of_row=lambda index: table.place(int(chosen[index])),
     )
+
+
+def _lone_rollout(check: Checker, among: Mask) -> str:
+    rollout, ids = check.labels("rollout")
+    found = np.unique(rollout[among])
+    return ids[found[0]] if len(found) == 1 else ""
 
 
 def _read_jobs(check: Checker, only: str | None) -> tuple[Ints, list[str]]:
