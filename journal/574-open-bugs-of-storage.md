@@ -8,8 +8,7 @@ A and B hold the same bytes in both. If they go on in the first, they go on in t
 bad disk. The ledger's members are in the same position. Only a witness that A's disk cannot take back with it tells the two apart. A running supervisor is
 one, which is why a reducer's own restart does not wait.
 
-**Late reports that vanish from every replica at once.** A segment's table, or its spare rows, name the jobs whose records are lost. But if
-those files go too, nothing says whose they were, and a `from_job` takes what is left. Refusing every earlier job's `from_job` was weighed and dropped. This takes three bad disks within the seconds that mending needs.
+**Late reports that vanish from every replica at once** are now [called lost](930-late-reports-lost-whole.md).
 
 **A lost disk beside a slot that has changed hands twice,** before anyone had copied it, asks for `accept-loss` though nothing is lost. The holder in between
 is blank, and may have voted and then lost its disk. It would have to tell the newcomer that it never voted. That was designed and not built: a reducer

@@ -5,34 +5,15 @@ from pathlib import Path
 
 import pytest
 
-from clippool.model.errors import ClippoolError
 from clippool.node import etcd_versions
 from tests.protocol.cluster import A, B, C
 from tests.protocol.test_newcomers import moved_twice, verdict
 from tests.protocol.test_recovery import BLANK, SURE, VOTE
-from tests.reducer.staging import report, restart, run, submit, until
-from tests.reducer.test_late_reports import NODES, spoil, taken_over, with_a_chain
+from tests.reducer.staging import report, restart, run, submit
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("nothing that is left says whose late reports the lost files held")
-def test_late_reports_whose_files_are_lost_on_every_replica_at_once_are_called_lost():
-    async def scenario(world):
-        await with_a_chain(world)
-        for node in NODES:
-            spoil(world, node, "folder")
-            restart(world, node)
-        await until(lambda: not world.waiting())
-        try:
-            taken = await taken_over(world)
-        except ClippoolError:
-            return
-        assert len(taken) == 5
-
-    run(scenario)
 
 
 @known("a restarted node cannot tell its disk from an old copy, so it waits for the one that is down")

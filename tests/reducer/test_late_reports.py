@@ -9,9 +9,12 @@ from clippool.model.errors import Expired, Unavailable
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
-from clippool.protocol.messages import Extension, Heartbeat
+from clippool.protocol import values
+from clippool.protocol.messages import Extension, Fetched, Heartbeat
 from clippool.protocol.values import CONFLICTING
+from clippool.reducer import peers
 from clippool.reducer.pacer import Pacer
+from clippool.storage import repair
 from clippool.storage.segment import MARK_BYTES
 from tests.reducer.staging import finish, restart, run, submit, until
 from tests.reducer.test_catching_up import drop_frames, pause, resume
@@ -138,7 +141,12 @@ async def with_a_chain(world):
     for shard in range(1, 5):
         assert await send(world, "slow", shard) == ["closed"]
         await asyncio.sleep(2)
-    for process in world.processes.values():  # so that only the archives have them
+    await drop_logs(world)
+
+
+async def drop_logs(world):
+    """So that only the archives have the late reports."""
+    for process in world.processes.values():
         process.reducer.archiver.first_sound_segment = process.reducer.ports.log.segment + 1
         process.reducer.ports.log.segment += 1
     await asyncio.sleep(2)
@@ -190,7 +198,7 @@ def test_a_damaged_replica_does_not_vouch_for_late_reports_until_it_has_asked_th
     run(scenario)
 
 
-@pytest.mark.parametrize("what", ["first record", "last record", "file"])
+@pytest.mark.parametrize("what", ["first record", "last record", "file", "folder"])
 def test_late_reports_that_no_replica_can_read_are_called_lost(what):
     async def scenario(world):
         await with_a_chain(world)
@@ -270,3 +278,135 @@ def test_a_move_keeps_a_silent_leaver_just_if_it_may_have_the_last_copy(is_last_
         assert not world.waiting() and len(await taken_over(world)) == 3
 
     run(scenario, nodes=4, replace_after_s=3)
+
+
+def test_late_reports_whose_folder_is_rolled_back_on_every_replica_are_called_lost():
+    async def scenario(world):
+        await close_with_shard_0(world)
+        assert await send(world, "slow", 1) == ["closed"]
+        await asyncio.sleep(2)
+        archives = [world.machines[node].disks[f"{node}/0"].archive for node in NODES]
+        copies = [archive.copy().folders["late"] for archive in archives]
+        assert await send(world, "slow", 2) == ["closed"]
+        await drop_logs(world)
+        for node, archive, copy in zip(NODES, archives, copies, strict=True):
+            archive.folders["late"] = copy
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        with pytest.raises(Expired, match="late reports of job old"):
+            await taken_over(world)
+
+    run(scenario)
+
+
+def test_a_lost_folder_costs_nothing_that_the_logs_still_have():
+    async def scenario(world):
+        await close_with_shard_0(world)
+        for shard in 1, 2:
+            assert await send(world, "slow", shard) == ["closed"]
+            await asyncio.sleep(2)
+        for node in NODES:
+            spoil(world, node, "folder")
+            restart(world, node)
+        await until(lambda: not world.waiting())
+        assert len(await taken_over(world)) == 3
+
+    run(scenario)
+
+
+def test_a_replica_that_missed_what_the_others_have_lost_learns_that_it_is_lost(monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        with monkeypatch.context() as patch:
+            drop_frames(patch, "n0/0", unless=Heartbeat)
+            assert await send(world, "slow", 1) == ["closed"]
+            await drop_logs(world)
+            for node in NODES:
+                spoil(world, node, "folder")
+                restart(world, node)
+        await until(lambda: not world.waiting())
+        await asyncio.sleep(2)
+        assert await send(world, "slow", 2) == ["closed"]
+        await asyncio.sleep(20)
+        with pytest.raises(Expired, match="late reports of job old"):
+            await taken_over(world)
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("restarted", [NODES[1:2], NODES])
+def test_rot_in_the_only_copy_of_a_late_report_is_a_loss_just_if_it_was_saved(
+    is_saved, restarted, monkeypatch
+):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        with monkeypatch.context() as patch:
+            for name in ("n0/0", "n2/0")[is_saved:]:
+                drop_frames(patch, name, unless=Heartbeat)
+            assert await send(world, "slow", 1) == ["closed" if is_saved else "unavailable"]
+            await drop_logs(world)
+            spoil(world, "n1", "file")
+            for node in restarted:
+                restart(world, node)
+            if is_saved:
+                restart(world, "n0", empty=True)
+        await until(lambda: not world.waiting())
+        await asyncio.sleep(20)
+        if is_saved:
+            with pytest.raises(Expired, match="late reports of job old"):
+                await taken_over(world)
+        else:
+            for node in NODES:
+                restart(world, node, empty=True)
+                await until(lambda: not world.waiting())
+            assert await taken_over(world) == {0: "first"}
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("ahead", [NODES, ("n0", "n2")])
+def test_a_job_whose_only_reports_were_late_and_have_expired_cannot_be_taken_over(ahead):
+    async def scenario(world):
+        await submit(world, "old", shards=5)
+        await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
+        assert await send(world, "slow", 1) == ["closed"]
+        await asyncio.sleep(2)
+        for node in ahead:
+            world.machines[node].skew_s = world.tuning.keep_reports_s + 60
+        await asyncio.sleep(10)
+        with pytest.raises(Expired if ahead == NODES else (Expired, Unavailable)):
+            await taken_over(world)
+
+    run(scenario)
+
+
+def test_many_late_rivals_travel_in_slices(monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        for number in range(300):
+            assert await send(world, f"w{number}", 1, number / 301) == ["closed"]
+        await drop_logs(world)
+        monkeypatch.setattr(values, "SLICE_BYTES", 500)
+        monkeypatch.setattr(repair, "MAX_FETCHED_BYTES", 500)
+        sizes, encode = [], peers.encode
+
+        def noting(envelope):
+            frame = encode(envelope)
+            if isinstance(message := envelope[-1], Fetched) or (
+                isinstance(message, Extension) and b"done" in message.body
+            ):
+                sizes.append(len(frame))
+            return frame
+
+        monkeypatch.setattr(peers, "encode", noting)
+        restart(world, "n0", empty=True)
+        await until(lambda: not world.waiting())
+        assert await held_by(world, "n0") == [1] * 300
+        pause(world, "n1/0")
+        await asyncio.sleep(2)
+        without = [f"w{number}" for number in range(299)]
+        assert await taken_over(world, name="n0/0", without_workers=without) == {0: "first", 1: "w299"}
+        assert 0 < max(sizes) < 2000
+
+    run(scenario)

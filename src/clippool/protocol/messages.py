@@ -243,12 +243,14 @@ class Fetch(Message, tag=16):
     late: bool
     version: int = 0  # late reports need a quorum of one epoch
     start: int = 0  # counted reports come a slice at a time, from this byte on
+    takes_parcel: bool = False
 
 
 class Fetched(Message, tag=17):
     reports: Reports | None
-    total_bytes: int = 0  # of the counted reports
+    total_bytes: int = 0  # of the counted reports, or of the parcel
     is_lost: bool = False  # it had late reports of the job, and no replica could mend them
+    parcel: int = 0  # it has the late reports, packed, in place of `reports`
 
 
 class Find(Message, tag=18):

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from clippool.model.codec import to_json
 from clippool.protocol import values
 from clippool.protocol.admission import Admission
-from clippool.protocol.late import by_job, ranked
 from clippool.protocol.messages import (
     Busy,
     Decide,
@@ -28,14 +27,17 @@ from clippool.protocol.search import matches_closed, matches_open
 from clippool.protocol.timing import SLOW_TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Listed, Reports, Unreadable
 from clippool.reducer.driver import Driver
+from clippool.reducer.late import LateReads
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Ports
 
 
 class Answers:
-    def __init__(self, driver: Driver, admission: Admission, peers: Peers, ports: Ports) -> None:
+    def __init__(
+        self, driver: Driver, admission: Admission, late: LateReads, peers: Peers, ports: Ports
+    ) -> None:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
-        self._admission, self._peers = admission, peers
+        self._admission, self._late, self._peers = admission, late, peers
         self._archive, self._now = ports.archive, ports.clock.now
         # Each has a newer and an older generation. The older is dropped, since callers that still wait ask
         # again.
@@ -160,16 +162,8 @@ class Answers:
                     reports.rows[fetch.start : end], {} if fetch.start else reports.names, reports.metrics
                 )
                 return Fetched(part, len(reports.rows))
-            return await self._late(key) if self._replica.votes_on(key, fetch.version) else None
+            return await self._late.answer(sender, fetch)
         return None
-
-    async def _late(self, key: int) -> Fetched | None:
-        late = [reports for _, _, reports in by_job(self._state.late, key)]
-        try:
-            answer = Fetched(ranked([await self._archive.late(key) or Reports(), *late]))
-        except Unreadable:
-            answer = Fetched(None, is_lost=True)
-        return None if self._archive.doubts_late_of(key) else answer
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:
         search, epochs = find.search, self._replica.epochs

@@ -20,6 +20,7 @@ from clippool.protocol.partitions import Placement, partition_of
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import Driver
+from clippool.reducer.late import LateReads
 from clippool.reducer.pacer import Pacer
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
@@ -51,8 +52,16 @@ class Followed:
 
 class CatchUp:
     def __init__(
-        self, driver: Driver, archiver: Archiver, peers: Peers, ports: Ports, tasks: Tasks, tuning: Tuning
+        self,
+        driver: Driver,
+        archiver: Archiver,
+        late: LateReads,
+        peers: Peers,
+        ports: Ports,
+        tasks: Tasks,
+        tuning: Tuning,
     ) -> None:
+        self._late = late
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
         self._archiver, self._peers, self._tasks, self._tuning = archiver, peers, tasks, tuning
         self._archive, self._clock, self._now = ports.archive, ports.clock, ports.clock.now
@@ -83,6 +92,8 @@ class CatchUp:
         self._tasks.every(SLOW_TICK_S, self._follow_all)
         self._tasks.every(SLOW_TICK_S / 2, self._sweep)
         self._tasks.every(COMPARE_LATE_EVERY_S, self._compare_late)
+        self._tasks.every(SLOW_TICK_S, self._judge_late)
+        self._tasks.every(SWEEP_EVERY_S, self._forget_parcels)
 
     # Health
 
@@ -274,6 +285,15 @@ class CatchUp:
         """Finds the late reports that were missed with no sign of it, such as over one broken link."""
         if not self._replica.abstains:
             await self._slow_repair.copy_lasting_late(self._running_holders_of)
+
+    async def _judge_late(self) -> None:
+        if not self._replica.abstains:
+            for repair in self.repair, self._slow_repair:
+                await self._late.judge_damage(repair.told_broken)
+
+    async def _forget_parcels(self) -> None:
+        self.repair.parcels.forget_idle()
+        self._late.parcels.forget_idle()
 
     # Calls
 

@@ -23,7 +23,6 @@ from clippool.model.takeover import check_rollouts, spec_taking_over
 from clippool.protocol.admission import RETRY_AFTER_S
 from clippool.protocol.closing import check_expected
 from clippool.protocol.judging import out_of_range
-from clippool.protocol.late import ranked
 from clippool.protocol.messages import (
     AddNote,
     Busy,
@@ -46,11 +45,11 @@ from clippool.protocol.timing import (
     CALL_TIMEOUT_S,
     FAILURE_TIMEOUT_S,
     RETRY_S,
-    SLOW_TICK_S,
     TRANSFER_S_PER_BYTE,
     TRANSFER_S_PER_SHARD,
 )
 from clippool.protocol.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
+from clippool.reducer.late import LateReads
 from clippool.reducer.looking import look
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
@@ -86,14 +85,21 @@ def owner_of(job: Entry | Closed) -> str | None:
 
 class Jobs:
     def __init__(
-        self, state: State, quorum: Quorum, maps: Maps, peers: Peers, ports: Ports, tuning: Tuning
+        self,
+        state: State,
+        quorum: Quorum,
+        late: LateReads,
+        maps: Maps,
+        peers: Peers,
+        ports: Ports,
+        tuning: Tuning,
     ) -> None:
         self._state, self._quorum, self._maps, self._peers, self._tuning = state, quorum, maps, peers, tuning
         self._clock, self._random, self._offload = ports.clock, ports.random, ports.offload
         self._entries: OrderedDict[int, tuple[int, Entry]] = OrderedDict()  # of other partitions, by epoch
         self._entry_bytes = 0
         self._redo_polls = SharedReads[Closed | list[JobState]]()
-        self._refusals = Refusals(ports.clock)
+        self._late, self._refusals = late, Refusals(ports.clock)
 
     # Finding
 
@@ -364,12 +370,12 @@ class Jobs:
 
     # A closed job's reports
 
+    def _has_expired(self, closed: Closed) -> bool:
+        return self._clock.wall_ns() / 1e9 - closed.closed_ms / 1000 > self._tuning.keep_reports_s
+
     def check_kept(self, closed: Closed) -> None:
-        job_id = closed.summary.id
-        if (
-            closed.digest != NO_REPORTS
-            and self._clock.wall_ns() / 1e9 - closed.closed_ms / 1000 > self._tuning.keep_reports_s
-        ):
+        if closed.digest != NO_REPORTS and self._has_expired(closed):
+            job_id = closed.summary.id
             raise Expired(f"the counted reports of job {job_id} are past the cluster's keep_reports_s")
 
     async def counted(self, closed: Closed) -> Reports:
@@ -410,20 +416,10 @@ class Jobs:
 
     async def late(self, closed: Closed) -> Reports:
         """The job's late reports, `ranked`, from a quorum. Each was saved on one before it was answered."""
-        key = key_of(job_id := closed.summary.id)
-        for pause_s in 0, SLOW_TICK_S:  # the first read may be what finds damage, which is soon mended
-            await asyncio.sleep(pause_s)
-            placement = self._quorum.placement(key)
-            fetch = Fetch(key, late=True, version=self._maps.current.version)
-            live = filter(self._peers.is_live, placement.reducers)
-            answers = await asyncio.gather(*(self._fetch(name, closed, fetch) for name in live))
-            whole = [answer.reports or Reports() for answer in answers if answer and not answer.is_lost]
-            if len(whole) >= placement.quorum:
-                distinct_sets = [one for at, one in enumerate(whole) if one not in whole[:at]]
-                return await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
-            if sum(bool(answer and answer.is_lost) for answer in answers) == len(placement.reducers):
-                raise Expired(f"no replica has the late reports of job {job_id} any more; a backup may")
-        raise self._quorum.unavailable(key)
+        job_id = closed.summary.id
+        if self._has_expired(closed):
+            raise Expired(f"any late reports of job {job_id} are past the cluster's keep_reports_s")
+        return await self._late.read(key_of(job_id), closed)
 
     async def _fetch(self, holder: str, closed: Closed, fetch: Fetch) -> Fetched | None:
         timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD

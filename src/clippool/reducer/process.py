@@ -23,6 +23,7 @@ from clippool.reducer.catchup import CatchUp
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
+from clippool.reducer.late import LateReads
 from clippool.reducer.listing import JobLister
 from clippool.reducer.maps import Maps
 from clippool.reducer.meter import Meter
@@ -77,11 +78,12 @@ class Reducer:
         self.admission = Admission(state, tuning, ports.processor.cores)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
         self.ingest = Ingest(peers, ports.clock)
-        self.jobs = Jobs(state, self._quorum, maps, peers, ports, tuning)
+        late = LateReads(self.replica, self._quorum, peers, ports)
+        self.jobs = Jobs(state, self._quorum, late, maps, peers, ports, tuning)
         self.listing = JobLister(self.jobs, maps, peers)
-        self._answers = Answers(driver, self.admission, peers, ports)
+        self._answers = Answers(driver, self.admission, late, peers, ports)
         Rivals(driver, self._answers.counted, tasks, ports.clock.now)
-        self._catch_up = catch_up = CatchUp(driver, archiver, peers, ports, tasks, tuning)
+        self._catch_up = catch_up = CatchUp(driver, archiver, late, peers, ports, tasks, tuning)
         catch_up.on_late_doubt = lambda: self._beat(0, to_everyone=True)
         self._rejoin = Rejoin(
             driver, history, supervision_id, archiver, catch_up, maps, peers, ports, tasks, self._on_recovered

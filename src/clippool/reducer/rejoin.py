@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.donating import Receiver, donate
@@ -144,7 +145,10 @@ class Rejoin:
             return
         self._reasons.pop(placement, None)
         # Open jobs go last, since this replica misses their reports from then until it votes.
-        for copy in self._copy_late, self._copy_jobs:
+        for copy in (
+            partial(self._copy_late, self._standing_in(placement, partitions, probed)),
+            self._copy_jobs,
+        ):
             probed = await self._copy_from_enough(placement, partitions, probed, copy)
         # Probe again: a donor that restarted meanwhile may have sent data from another disk.
         again = await self._probe(probed, partitions)
@@ -160,6 +164,20 @@ class Rejoin:
         ready = [p for p, verdict in zip(partitions, verdicts, strict=True) if verdict == Readiness.VOTE]
         if ready:
             await self._finish(placement, ready, epoch, tenure)
+
+    def _standing_in(
+        self, placement: Placement, partitions: list[int], probed: Mapping[str, Donation]
+    ) -> list[str]:
+        """The donors from which this slot's history is rebuilt. What they have lost, it has lost too."""
+        slot = placement.slots[placement.reducers.index(self._replica.name)]
+        if Disk.BLANK not in self._disks(partitions) and (slot.settled or slot.renewed < slot.since):
+            return []
+        leaver = (
+            probed.get(slot.leaver)
+            if slot.since > self._replica.map.run_of(slot.reducer).incarnation
+            else None
+        )
+        return [slot.leaver] if leaver and Disk.BLANK not in leaver.disks else list(probed)
 
     async def _copy_from_enough(
         self,
@@ -202,12 +220,12 @@ class Rejoin:
             raise Unavailable(f"reducer {donor} did not give what is in its log")
         return donation
 
-    async def _copy_late(self, donor: str, partitions: list[int]) -> None:
+    async def _copy_late(self, standing_in: Collection[str], donor: str, partitions: list[int]) -> None:
         """Like jobs, they move from the donor's log to its archive, so they are copied in that order."""
         receiver = Receiver(self._replica, partitions)
         receiver.take_late(await self._page(donor, receiver.late_request()))
         await self._archiver.archive()
-        await self._repair.copy_late(donor, partitions)
+        await self._repair.copy_late(donor, partitions, inherits=donor in standing_in)
 
     async def _copy_jobs(self, donor: str, partitions: list[int]) -> None:
         await self._copy_open_jobs(donor, partitions)

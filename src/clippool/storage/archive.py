@@ -26,6 +26,7 @@ from clippool.storage.old_rows import have_digest
 from clippool.storage.results import Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
+from clippool.storage.witness import Witness
 
 READER_THREADS = 3
 LATE_SEGMENT_FACTOR = 4  # their records are small and many
@@ -71,8 +72,14 @@ class Archive:
         self._counted = Counted(
             SegmentStore(folder_of("counted"), segment_records), self._results, lambda: self.on_corrupt()
         )
+        witness = Witness(
+            self._results.store.folder
+        )  # which cannot vanish unnoticed, since the log counts it
         late = SegmentStore(
-            folder_of("late"), LATE_SEGMENT_FACTOR * segment_records, must_exist=len(self) > 0, replaces=False
+            folder_of("late"),
+            LATE_SEGMENT_FACTOR * segment_records,
+            must_exist=len(self) > 0,
+            witness=witness,
         )
         self._late = LateReports(late, lambda: self.on_corrupt())
         self._may_hide_holes = not late.intact  # in chains of late reports, where the scrub would not look
@@ -230,9 +237,13 @@ class Archive:
         kept = [job for job in jobs if job[1] >= self._expired_before_ms]
         await self._write(lambda: self._late.note_lost(kept))
 
+    async def make_late_whole(self, key: int, closed_ms: int, reports: Reports) -> None:
+        """Mend a job's late reports with all those of a quorum."""
+        await self._write(lambda: self._late.make_whole((key, closed_ms, reports)))
+
     def _packed_late(self, keys: Sequence[int]) -> Iterator[Record | None]:
         for found in self._late.read_many(keys):
-            if found and found.is_whole:
+            if found and found.is_whole and found.reports.rows:
                 yield Record(found.key, found.closed_ms, 0, pack_reports(found.reports, with_stamps=True))
             else:
                 yield None
@@ -243,6 +254,9 @@ class Archive:
     def note_expired(self, before_ms: int) -> None:
         """Reports of jobs closed before then are not served, and their absence is no damage."""
         self._expired_before_ms = self._late.expired_before_ms = before_ms
+
+    def has_expired(self, closed: Closed) -> bool:
+        return closed.closed_ms < self._expired_before_ms
 
     async def expire(self, before_ms: int) -> None:
         """Drop the reports of jobs closed before then, and give their disk space back."""

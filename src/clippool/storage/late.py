@@ -7,7 +7,8 @@ the repeats.
 
 A chain with a hole stays broken until a whole copy is merged into it. That copy may lack rows that the hole
 had, so the job stays in doubt until a copy with the same tag is found, or every other replica has given
-its own. Damage that is found at a start may hide any job's records, and puts them all in doubt.
+its own. Damage that is found at a start may hide any job's records, and puts them all in doubt. A chain of
+which no replica has a whole copy is made whole if a quorum can vouch for the job without it.
 """
 
 import heapq
@@ -62,6 +63,16 @@ def _hashes(rows: Rows, stamps: Keys) -> Keys:
     return hashes
 
 
+def _came_again(tag: int, first: Reports, parts: Sequence[Reports]) -> bool:
+    """Whether the `parts` after a hole begin with all that came before it, as when the log still had that.
+
+    `first` is the record after the hole, and has this tag.
+    """
+    before = (tag - int(_hashes(first.array, stamps_of([first])).sum())) % 2**64
+    hashes = np.concatenate([_hashes(part.array, stamps_of([part])) for part in parts])
+    return bool((hashes.cumsum() == np.uint64(before)).any())
+
+
 class LateReports:
     def __init__(self, store: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._on_corrupt = store, on_corrupt
@@ -73,7 +84,7 @@ class LateReports:
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
         for partition in self.digests.partitions():
             keys, digests = self.digests.entries(partition)
-            void = ~np.isin(keys, store.index.entries(partition)[0])
+            void = ~np.isin(keys, store.index.entries(partition)[0]) | (digests == 0)
             for key, digest in zip(keys[void].tolist(), digests[void].tolist(), strict=True):
                 self.digests.discard(key, digest)
 
@@ -133,9 +144,11 @@ class LateReports:
         if not (head := self.store.index.get(key)):
             return None
         place, closed_ms, parts, unsorted_bytes = head, None, list[Reports](), 0
+        oldest = None
         while place and (found := ahead.get(place) or self._link(key, place)):
             closed_ms, link = found[0].closed_ms, found[1]
             parts.append(Reports(link.rows, link.names, link.metrics, link.stamps))
+            oldest = found[0].tag, parts[-1]
             if (unsorted_bytes := unsorted_bytes + len(link.rows)) > MAX_UNSORTED_BYTES:
                 parts, unsorted_bytes = [ranked(parts[::-1])], 0
             place = link.previous
@@ -145,14 +158,14 @@ class LateReports:
             return self._read(key, {})
         if closed_ms < self.expired_before_ms:
             return None
-        if not place:
+        if is_whole := not place or bool(oldest and _came_again(*oldest, parts[::-1])):
             self._broken.pop(key, None)
         elif key not in self._broken:
             logger.error("the late reports of job %016x are damaged, and will be copied again", key)
             self._broken[key] = closed_ms
             self._doubted.setdefault(key, self.digests.get(key) or 0)
             self._on_corrupt()
-        return Chain(key, closed_ms, ranked(parts[::-1]), not place)
+        return Chain(key, closed_ms, ranked(parts[::-1]), is_whole)
 
     def note_corrupt(self, key: int, _place: int) -> None:
         """Reading the job shows whether the corrupt record is still part of its chain."""
@@ -213,6 +226,11 @@ class LateReports:
             self._broken.pop(record.key, None)
         self.note_merged({record.key: record.tag for record in records})
 
+    def make_whole(self, job: LateOfJob) -> None:
+        """`job` has every late report that was saved, which may be none."""
+        self.merge([job])
+        self.settle(Doubts(False, frozenset([job[0]])))
+
     def note_lost(self, jobs: Sequence[tuple[int, int, int]]) -> None:
         """Another replica had late reports of these jobs, and cannot read them. Having none is no answer."""
         link = _encode(ChainLink(NOWHERE, b"", {}, 1))
@@ -224,6 +242,8 @@ class LateReports:
     def _append(self, records: Iterable[Record]) -> None:
         table = self.store.append([one for one in records if one.closed_ms >= self.expired_before_ms])
         self.digests.set_many(table["key"], table["tag"])
+        for key in table["key"][table["tag"] == 0].tolist():  # it has no rows
+            self.digests.discard(key, 0)
 
     def remove(self, number: int) -> None:
         for key, _, digest, _, _ in self.store.remove(number).tolist():

@@ -7,7 +7,6 @@ jobs close meanwhile.
 """
 
 import asyncio
-import io
 import logging
 import math
 from bisect import bisect_left, bisect_right
@@ -16,7 +15,6 @@ from contextlib import contextmanager, suppress
 from itertools import accumulate
 from typing import Any, NamedTuple
 
-import google_crc32c
 import msgspec
 import numpy as np
 
@@ -25,13 +23,14 @@ from clippool.protocol.partitions import PARTITION_SHIFT
 from clippool.storage.archive import Archive, Item, Kind
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Index, Keys
+from clippool.storage.parcels import Parcels, joined
 from clippool.storage.segment import Slice
 
 RANGE_KEYS = 64
 MAX_COMPARED_KEYS = 32_768  # in one message
 # A job's late reports are many small records.
 MAX_FETCHED_KEYS: dict[Kind, int] = {"results": 1024, "counted": 1024, "late": 128}
-# A page ends with the value that passes this; larger counted reports come in slices.
+# A page ends with the value that passes this; larger reports come in slices.
 MAX_FETCHED_BYTES = 2**20
 MAX_ROUTINE_LATE_KEYS = 16_384  # compared with each holder in a routine repair
 MAX_DIFFERING_TIMES = 3  # then a job's late reports are copied, though more keep coming
@@ -70,13 +69,15 @@ class FetchItems(msgspec.Struct, tag=2):
     kind: Kind
     keys: list[int]
     takes_slices: bool = False
+    takes_parcels: bool = False
 
 
 class FetchSlice(msgspec.Struct, tag=4):
-    """Answered with a `Slice` of a job's packed counted reports, or None."""
+    """Answered with a `Slice` of a job's packed counted reports or else of a parcel, or with None."""
 
     key: int
     start: int
+    parcel: int = 0
 
 
 class FetchedItems(msgspec.Struct):
@@ -85,6 +86,7 @@ class FetchedItems(msgspec.Struct):
     has_more_later: bool  # some that it lacks are still on their way to its archive
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
     broken: list[tuple[int, int, int]] = []  # late reports that it cannot read: a key, that time, a digest
+    parcels: dict[int, int] = {}  # by key, for those of `large` that are late reports
 
 
 class AskNews(msgspec.Struct):
@@ -163,11 +165,16 @@ class Repair:
         self._flush, self._rest = flush, rest
         self._late_turns: dict[str, _LateTurn] = {}  # by holder
         self._late_copied: dict[str, set[int]] = {}  # by holder, the partitions compared in full
+        self.parcels = Parcels()
+        # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
+        self.told_broken: dict[int, tuple[int, int, int]] = {}
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
         request = unseal(body, Request)
         if isinstance(request, FetchSlice):
+            if request.parcel:
+                return seal(self.parcels.slice(request.parcel, request.start))
             with _unless_disk_fails():
                 return seal(await self._archive.export_slice(request.key, request.start))
         if isinstance(request, ComparePartitions):
@@ -186,12 +193,15 @@ class Repair:
         with _unless_disk_fails():
             items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)
         lacking = set(request.keys[:done]) - {item[0] for item in items}
-        most = MAX_FETCHED_BYTES if request.takes_slices and request.kind == "counted" else math.inf
+        is_sliced = {"counted": request.takes_slices, "late": request.takes_parcels}.get(request.kind)
+        most = MAX_FETCHED_BYTES if is_sliced else math.inf
+        made = items if request.kind == "late" else []  # from their chains, which may grow meanwhile
+        parcels = {key: self.parcels.keep(packed) for key, _, packed in made if len(packed) > most}
         large = [(key, closed_ms, len(packed)) for key, closed_ms, packed in items if len(packed) > most]
         items = [item for item in items if len(item[2]) <= most]
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
         told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
-        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large, told))
+        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large, told, parcels))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -230,7 +240,9 @@ class Repair:
             start = reply.last + 1
             await self._rest(donor, len(keys) * COMPARED_KEY_S)
 
-    async def _copy(self, donor: str, kind: Kind, keys: Sequence[int]) -> list[int]:
+    async def _copy(
+        self, donor: str, kind: Kind, keys: Sequence[int], *, inherits: bool = False
+    ) -> list[int]:
         """Returns the keys that the donor could not give. The next page travels while this one is written."""
         refused: list[int] = []
         items: list[Item] = []
@@ -238,7 +250,7 @@ class Repair:
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS[kind]])
             body, stored = await asyncio.gather(
-                self._ask(donor, seal(FetchItems(kind, page, takes_slices=True))),
+                self._ask(donor, seal(FetchItems(kind, page, takes_slices=True, takes_parcels=True))),
                 self._absorb(kind, items),
                 return_exceptions=True,
             )
@@ -248,11 +260,13 @@ class Repair:
                 raise body
             reply = unseal(body, FetchedItems)
             items = reply.items
-            if reply.broken:
+            if reply.broken and inherits:
                 with _unless_disk_fails():
                     await self._archive.note_lost_late(reply.broken)
+            self.told_broken |= {job[0]: job for job in reply.broken if self._archive.needs(kind, job[0])}
             for key, closed_ms, size in reply.large:
-                items.append((key, closed_ms, await self._fetch_in_slices(donor, key, size)))
+                packed = await self._fetch_in_slices(donor, key, size, reply.parcels.get(key, 0))
+                items.append((key, closed_ms, packed))
             given = {item[0] for item in items}
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
@@ -262,18 +276,16 @@ class Repair:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
         return refused
 
-    async def _fetch_in_slices(self, donor: str, key: int, size: int) -> bytes:
-        whole, checksum = io.BytesIO(bytes(size)), 0  # `getvalue` will not copy it
-        while whole.tell() < size:
-            body = await self._ask(donor, seal(FetchSlice(key, whole.tell())))
-            if not (part := unseal(body, Slice | None)) or not part.data:
-                break
-            whole.write(part.data)
-            checksum = google_crc32c.extend(checksum, part.data)
+    async def _fetch_in_slices(self, donor: str, key: int, size: int, parcel: int) -> bytes:
+        async def slice_at(start: int) -> Slice | None:
+            body = await self._ask(donor, seal(FetchSlice(key, start, parcel)))
             await self._rest(donor, len(body) * BYTE_S)
-        if not part or part.checksum != checksum:
+            part: Slice | None = unseal(body, Slice | None)
+            return part
+
+        if not (whole := await joined(size, slice_at)):
             raise Unavailable(f"the reports of job {key:016x} changed at {donor} while they were copied")
-        return whole.getvalue()
+        return whole
 
     async def _absorb(self, kind: Kind, items: list[Item]) -> None:
         if items:
@@ -317,7 +329,8 @@ class Repair:
             refused += sum(key not in self._archive for key in await self._copy(donor, "results", page))
         return refused
 
-    async def copy_late(self, donor: str, partitions: Sequence[int]) -> None:
+    async def copy_late(self, donor: str, partitions: Sequence[int], *, inherits: bool = False) -> None:
+        """With `inherits`, this replica may have had what the donor cannot read, so it has lost that too."""
         copied = self._late_copied.setdefault(donor, set())
         wanted, index = set(partitions), self._archive.index("late")
         suspects = {*self._archive.doubted_late(), *self._archive.broken_late()}
@@ -326,7 +339,7 @@ class Repair:
         async for keys, digests in self._missing(donor, "late", partitions):
             listed = dict(zip(keys.tolist(), digests.tolist(), strict=True))
             tags |= {key: listed[key] for key in listed.keys() & tags.keys()}
-            await self._copy(donor, "late", [key for key in listed if key not in tags])
+            await self._copy(donor, "late", [key for key in listed if key not in tags], inherits=inherits)
         if tags:
             refused = set(await self._copy(donor, "late", sorted(tags)))
             with _unless_disk_fails():

@@ -3,7 +3,6 @@
     manifest        which segments there must be, and which partitions were dropped
     NUMBER.data     records; only the last segment grows
     NUMBER.table    a full segment's keys and offsets, so that opening reads no records. Rebuilt if it is bad.
-    NUMBER.rows     the same for the growing segment, in a store whose keys need all their records
 
 The index is built from verified bytes only, and the manifest tells whether any are missing. So a key that is
 not in the index was never stored, unless `intact` is false. One thread writes, and any may read.
@@ -22,10 +21,11 @@ import numpy as np
 
 from clippool.model.rows import Rows
 from clippool.protocol.partitions import PARTITIONS
-from clippool.storage import segment, spare_rows
+from clippool.storage import segment
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import Index, Keys, partitions_of
 from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Slice
+from clippool.storage.witness import Witness, sound_rows
 
 FORMAT = 2
 MAX_SEGMENT_RECORDS = 8192
@@ -62,7 +62,7 @@ def file_name(number: int, kind: str = "data") -> str:
 
 
 class SegmentStore:
-    """With `must_exist`, an empty folder is damage. Without `replaces`, a key needs all its records."""
+    """With `must_exist`, an empty folder is damage. With a `witness`, a key needs all its records."""
 
     def __init__(
         self,
@@ -70,9 +70,9 @@ class SegmentStore:
         segment_records: int = MAX_SEGMENT_RECORDS,
         *,
         must_exist: bool = False,
-        replaces: bool = True,
+        witness: Witness | None = None,
     ) -> None:
-        self.folder, self._segment_records, self._replaces = folder, segment_records, replaces
+        self.folder, self._segment_records, self._witness = folder, segment_records, witness
         self.index = Index()  # of places
         self.spans: dict[int, Span] = {}  # of the segments that have records
         self.active = 0
@@ -83,13 +83,16 @@ class SegmentStore:
         self._is_damaged = False  # found while opening, and not yet in the manifest
         self._rotten = -1  # the last segment in which a record was found bad while it grew
         sizes = folder.sizes()
-        self._manifest = self._read_manifest(sizes)
+        witnessed = witness.numbers() if witness else set()
+        self._manifest = self._read_manifest(sizes, witnessed)
         self._manifest.intact &= bool(sizes) or not must_exist
         for partition, place in self._manifest.dropped.items():
             self._void_before[partition] = place
         self.index.load(self._load(sizes))
         with suppress(OSError):  # a full disk can still be read
             self._catch_up()
+            for number in sorted(self.spans.keys() - witnessed):
+                self._keep_witnessed(number)
 
     def _catch_up(self) -> None:
         """Do the writes that opening deferred. Call before any other write."""
@@ -120,8 +123,8 @@ class SegmentStore:
         self.folder.replace("manifest", twice(msgspec.msgpack.encode(manifest)))
         self._manifest = manifest
 
-    def _read_manifest(self, sizes: dict[str, int]) -> Manifest:
-        numbers = sorted(int(name[:-5]) for name in sizes if name.endswith(".data"))
+    def _read_manifest(self, sizes: dict[str, int], witnessed: set[int]) -> Manifest:
+        numbers = sorted(witnessed.union(int(name[:-5]) for name in sizes if name.endswith(".data")))
         if stored := either_copy(self.folder.read("manifest")):
             if (version := msgspec.msgpack.decode(stored)["format"]) != FORMAT:
                 raise LaterFormat(self.folder, version)
@@ -165,7 +168,7 @@ class SegmentStore:
                 self._rows[number], self._end = bytearray(table.tobytes()), end
                 if number == self.active and whole:
                     self._deferred.append(partial(self.folder.write, name, 0, segment.mark(end), sync=False))
-                    self._deferred.append(partial(self._start_spare_rows, number, table))
+                    self._deferred.append(partial(self._keep_witnessed, number))
                     can_grow = True
                 else:
                     lengths[number] = end
@@ -182,19 +185,22 @@ class SegmentStore:
             self._rows[self.active] = bytearray()
 
     def _lost_rows(self, number: int, found: Rows) -> Rows:
-        if self._replaces:
+        if not self._witness:
             return found[:0]
         if (known := self._stored_table(number)) is None:
-            known = spare_rows.unpack(self.folder.read(file_name(number, "rows")))
+            known = np.append(
+                self._witness.rows(number), sound_rows(self.folder.read(file_name(number, "rows")))
+            )
+            known = known.take(np.unique(known["offset"], return_index=True)[1])
         return known.compress(~np.isin(known["offset"], found["offset"]))
 
-    def _start_spare_rows(self, number: int, table: Rows) -> None:
-        if not self._replaces:
-            self.folder.replace(file_name(number, "rows"), spare_rows.HEAD + spare_rows.pack(table))
+    def _keep_witnessed(self, number: int) -> None:
+        if self._witness:
+            self._witness.keep(number, self.table(number))
 
     def _table_if_mended(self, number: int, sizes: dict[str, int]) -> Rows | None:
         """The table of a segment that was cut short or deleted, if all that it lost was stored again."""
-        if not self._replaces or (table := self._stored_table(number)) is None:
+        if self._witness or (table := self._stored_table(number)) is None:
             return None
         lost = table["key"][table["offset"] + HEADER_BYTES + table["size"] > sizes.get(file_name(number), 0)]
         for later, length in self._manifest.lengths.items():
@@ -305,10 +311,9 @@ class SegmentStore:
             if error.errno == errno.EIO:  # a write to part of a page fails if that page cannot be read
                 self._note_rot(self.active)
             raise
-        if not self._replaces:
-            with suppress(OSError):
-                at = spare_rows.offset_of(self.active_records)
-                self.folder.write(file_name(self.active, "rows"), at, spare_rows.pack(table), sync=False)
+        if self._witness:
+            with suppress(OSError):  # `mend` makes up for it
+                self._witness.add(self.active, self.active_records, table)
         self._end = end
         self._rows[self.active] += table.tobytes()
         self._widen(self.active, table)
@@ -330,7 +335,8 @@ class SegmentStore:
 
     def _start_segment(self, lengths: dict[int, int], number: int) -> None:
         self.folder.replace(file_name(number), segment.mark(MARK_BYTES))
-        self._start_spare_rows(number, np.zeros(0, TABLE))
+        if self._witness:
+            self._witness.keep(number, np.zeros(0, TABLE))
         self._save(lengths=lengths | {number: 0})
         self._rows[number] = bytearray()
         self.active, self._end = number, MARK_BYTES
@@ -358,6 +364,8 @@ class SegmentStore:
     def _unlink(self, number: int) -> None:
         for kind in ("terms", "table", "rows", "data"):
             self.folder.remove(file_name(number, kind))
+        if self._witness:
+            self._witness.remove(number)
 
     def drop(self, partitions: Sequence[int]) -> None:
         """Drop these partitions' records. A segment is deleted once all of its records are dropped."""
@@ -401,9 +409,11 @@ class SegmentStore:
             self._note_rot(self.active)
 
     def mend(self, number: int) -> None:
-        """Rewrite the manifest or the segment's table, if either is corrupt."""
+        """Rewrite the manifest, the segment's table or its witness, if one is corrupt."""
         self._catch_up()
         if self.folder.read("manifest") != twice(msgspec.msgpack.encode(self._manifest)):
             self._save()
         if self._manifest.lengths.get(number) and self._stored_table(number) is None:
             self._write_table(number, self.table(number))
+        if number in self._manifest.lengths:
+            self._keep_witnessed(number)

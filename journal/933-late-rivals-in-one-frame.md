@@ -1,0 +1,10 @@
+# A job's late reports travelled in one frame
+
+**Found by** an independent test of the fixes to storage, run by a model, as a lead.
+
+**Cause.** Counted reports are sliced from a stored record. Late ones are gathered from a chain that may grow between two slices, so they were sent whole.
+
+**Fix.** Past 1 MB, the replica packs them once and keeps that *parcel* for its caller, which fetches it in slices. This serves reads and repairs. A caller says that it takes
+parcels, so earlier releases still get one frame. Large sets are no longer sorted on the event loop.
+
+**Test:** `tests/reducer/test_late_reports.py`.

@@ -1,0 +1,121 @@
+"""Reads a closed job's late reports from a quorum, and judges by that whether damaged ones are lost.
+
+Each was saved on a quorum before it was answered. So a quorum of replicas that have lost none has them all,
+whatever the others have lost.
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+from clippool.model.errors import Expired, Unavailable
+from clippool.protocol import values
+from clippool.protocol.late import by_job, ranked
+from clippool.protocol.messages import Fetch, Fetched
+from clippool.protocol.replica import Replica
+from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S, TRANSFER_S_PER_SHARD
+from clippool.protocol.values import Closed, Reports, Unreadable
+from clippool.reducer.peers import Peers
+from clippool.reducer.ports import Ports
+from clippool.reducer.quorum import Quorum
+from clippool.storage.encoding import pack_reports, unpack_reports
+from clippool.storage.parcels import Parcels, joined
+from clippool.storage.repair import FetchSlice, seal, unseal
+from clippool.storage.segment import Slice
+
+
+class LateReads:
+    def __init__(self, replica: Replica, quorum: Quorum, peers: Peers, ports: Ports) -> None:
+        self._replica, self._state, self._quorum, self._peers = replica, replica.state, quorum, peers
+        self._archive, self._offload = ports.archive, ports.offload
+        self._lost: set[int] = set()  # the keys of broken chains that a quorum could not make up for
+        self.parcels = Parcels()
+        peers.handle_extension("late", self._answer_slice)
+
+    async def answer(self, sender: str, fetch: Fetch) -> Fetched | None:
+        """Raises `OSError` or `Unreadable`."""
+        if not self._replica.votes_on(key := fetch.key, fetch.version):
+            return None
+        recent = [reports for _, _, reports in by_job(self._state.late, key)]
+        try:
+            reports = await self._archive.late(key) or Reports()
+        except Unreadable:
+            reports = None
+        if self._archive.doubts_late_of(key):
+            return None
+        # The asker's clock may be behind this one.
+        if reports is None or ((closed := self._state.closed(key)) and self._archive.has_expired(closed)):
+            return Fetched(None, is_lost=True)
+        if len(reports.rows) + sum(len(one.rows) for one in recent) <= values.SLICE_BYTES:
+            return Fetched(ranked([reports, *recent]))
+        reports = await self._offload(partial(ranked, [reports, *recent])) if recent else reports
+        if sender == self._peers.name or not fetch.takes_parcel:
+            return Fetched(reports)
+        packed = await self._offload(partial(pack_reports, reports, with_stamps=True))
+        return Fetched(None, len(packed), parcel=self.parcels.keep(packed))
+
+    async def _answer_slice(self, body: bytes) -> bytes:
+        request = unseal(body, FetchSlice)
+        return seal(self.parcels.slice(request.parcel, request.start))
+
+    async def read(self, key: int, closed: Closed) -> Reports:
+        """They are `ranked`."""
+        with suppress(Unavailable):
+            return await self._read_once(key, closed)
+        await asyncio.sleep(SLOW_TICK_S)  # the first read may be what finds damage, which is soon mended
+        return await self._read_once(key, closed)
+
+    async def _read_once(self, key: int, closed: Closed) -> Reports:
+        placement = self._quorum.placement(key)
+        fetch = Fetch(key, late=True, version=self._quorum.maps.current.version, takes_parcel=True)
+        timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD
+        live = filter(self._peers.is_live, placement.reducers)
+        given = await asyncio.gather(*(self._fetch(name, fetch, timeout_s) for name in live))
+        answers = [answer for answer in given if answer]
+        whole = [answer.reports or Reports() for answer in answers if not answer.is_lost]
+        if len(whole) >= placement.quorum:
+            distinct_sets = [one for at, one in enumerate(whole) if one not in whole[:at]]
+            return await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
+        if len(answers) == len(placement.reducers) and not any(one.rows for one in whole):
+            job_id = closed.summary.id
+            raise Expired(f"no replica has the late reports of job {job_id} any more; a backup may")
+        raise self._quorum.unavailable(key)
+
+    async def _fetch(self, holder: str, fetch: Fetch, timeout_s: float) -> Fetched | None:
+        async def slice_at(start: int) -> Slice | None:
+            request = seal(FetchSlice(fetch.key, start, answer.parcel))
+            part: Slice | None = unseal(
+                await self._peers.call_extension(holder, "late", request), Slice | None
+            )
+            return part
+
+        if not isinstance(answer := await self._peers.call(holder, fetch, timeout_s), Fetched):
+            return None
+        if not answer.parcel:
+            return answer
+        with suppress(Unavailable):
+            if packed := await joined(answer.total_bytes, slice_at):
+                return Fetched(await self._offload(partial(unpack_reports, packed)))
+        return None
+
+    async def judge_damage(self, told: dict[int, tuple[int, int, int]]) -> None:
+        """Mend broken chains that held nothing which a quorum lacks, such as a report that was never saved.
+
+        `told` has the chains that others cannot read, for `note_lost_late`. Those that prove lost are noted.
+        """
+        broken = self._archive.broken_late()
+        self._lost &= broken.keys()
+        for key in sorted((broken.keys() | told.keys()) - self._lost):
+            job = told.pop(key, None)
+            with suppress(Unavailable, Unreadable, OSError):
+                if self._replica.votes_on(key, self._replica.map.version) and (
+                    closed := self._state.closed(key)
+                ):
+                    try:
+                        reports = await self._read_once(key, closed)
+                    except Expired:
+                        self._lost.add(key)
+                        await self._archive.note_lost_late([job] if job else [])
+                    else:
+                        if key in broken:
+                            await self._archive.make_late_whole(key, closed.closed_ms, reports)
