@@ -6,6 +6,8 @@ Names load on first use, so that importing the client loads no server and no num
 from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
+from clippool import lineage  # noqa: F401
+
 if TYPE_CHECKING:
     from clippool.client import AsyncClient, AsyncReporter, Client, Reporter, StillRunning, Undelivered
     from clippool.client.errors import Cancelled, Incomplete

@@ -344,7 +344,7 @@ import socket
 reporter = client.reporter()
 if not os.fork():
     mine, other = socket.socketpair()
-    os.dup2(mine.fileno(), reporter._line[0].fileno())
+    os.dup2(mine.fileno(), clippool.lineage.lines[0].fileno())
     reporter.report("j", 0, 0.5, 10, 20)
     reporter.flush()
     mine.send(b"mine")

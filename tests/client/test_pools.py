@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from clippool import lineage
 from clippool.client import relay
 from tests.client.fake_node import on_fakes
 from tests.client.test_every_report_ends import START
@@ -77,8 +78,10 @@ async def test_a_reporter_that_is_opened_at_import(nodes, tmp_path, method):
 def test_a_parent_reads_its_childrens_news_without_giving_up_the_gil(monkeypatch):
     """Beside a thread that computes, each `socket.recv` would cost 5 ms."""
     loop, taken = asyncio.new_event_loop(), []
-    children = relay.Children(loop, lambda *news: taken.append(news[-1]), None)
-    relay.ToParent(children.line, relay.Owner(0, None)).tell("taken", None, "j", b"news")
+    reading, line = lineage.new_ends()
+    children = relay.Children(loop, reading, lambda *news: taken.append(news[-1]), None)
+    monkeypatch.setattr(lineage, "lines", [line])
+    relay.ToParent(relay.Owner(0, 0)).tell("taken", None, "j", b"news")
     monkeypatch.setattr(socket.socket, "recv", None)
     children.take_over_all()
     loop.close()

@@ -20,6 +20,7 @@ from clippool.wire.stream import Answer, Call
 MAX_IN_FLIGHT = 256
 MAX_WAITING = 100_000
 RETRY_S = 0.25
+TAG_BYTES = 8  # of the name by which a child and its ancestors know one failure
 
 log = logging.getLogger("clippool.reporter")
 
@@ -29,6 +30,7 @@ class _Queued(NamedTuple):
     job: str
     failure: Failure
     added_at: float
+    tag: bytes
     # A dry run learns it. Every later try names it, so that none can act after a redo.
     generation: int | None = None
 
@@ -39,9 +41,11 @@ class Failures:
         channel: Channel,
         timeout_s: float,
         wait_for_job_s: float,
-        on_done: Callable[[str, Failure], None],
+        on_done: Callable[[str, Failure, bytes], None],
     ) -> None:
         self.added = 0
+        # From a failure's tag and its job's generation, the one that all its senders name.
+        self.agree_on: Callable[[bytes, int], int] = lambda _, generation: generation
         self._channel = channel
         self._timeout_s = timeout_s
         self.wait_for_job_s = wait_for_job_s
@@ -50,11 +54,11 @@ class Failures:
         self._in_flight: dict[int, tuple[_Queued, Request]] = {}
         self._stopped = False
 
-    def add(self, job: str, failure: Failure) -> None:
+    def add(self, job: str, failure: Failure, tag: bytes = b"") -> None:
         if self._stopped or len(self._waiting) >= MAX_WAITING:
             log.warning("did not record that %s shard %d failed: %s", job, failure.shard, failure.error)
             return
-        self._waiting.append(_Queued(self.added, job, failure, time.monotonic()))
+        self._waiting.append(_Queued(self.added, job, failure, time.monotonic(), tag))
         self.added += 1
         self._send_next()
 
@@ -89,9 +93,10 @@ class Failures:
         self._channel.send(request, partial(self._answered, queued), after_s)
 
     def _answered(self, queued: _Queued, outcome: Outcome) -> None:
-        number, job, failure, added_at, generation = queued
+        number, job, failure, added_at, tag, generation = queued
         if generation is None and isinstance(outcome, Answer) and outcome.status == 202:
-            self._send(queued._replace(generation=from_json(outcome.body, Noted).later_generation or 0))
+            generation = self.agree_on(tag, from_json(outcome.body, Noted).later_generation or 0)
+            self._send(queued._replace(generation=generation))
             return
         if isinstance(outcome, Answer) and outcome.status >= 300:
             outcome = error_of(outcome)
@@ -105,4 +110,4 @@ class Failures:
         del self._in_flight[number]
         if not self._channel.closed:
             self._send_next()
-        self._on_done(job, failure)
+        self._on_done(job, failure, tag)

@@ -3,6 +3,7 @@
 import os
 import threading
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -20,6 +21,8 @@ SMALL_BATCH_BYTES = 8_000
 WAKE_EVERY = 4096  # arrivals, which take more memory than the same reports in a batch
 
 _MAX_PENDING_BYTES = MAX_PENDING_REPORTS * record_bytes(())
+
+Announce = Callable[[Source, str, bytes], object]
 
 
 @dataclass(slots=True, eq=False)
@@ -76,7 +79,7 @@ class Batcher:
 class _Arrival(NamedTuple):
     source: Source
     records: bytes
-    added: int  # the outbox's totals with this one, as its caller saw them
+    added: int  # the totals of the arrivals up to this one
     added_bytes: int
 
 
@@ -101,6 +104,8 @@ class Outbox:
         self._arrivals: deque[_Arrival] = deque()
         self._arriving = threading.RLock()  # among callers only
         self._added = self._added_bytes = self._settled_bytes = 0
+        self._gathered = 0, 0  # the totals of the last arrival that was gathered
+        self._adopted = self._adopted_bytes = 0  # from children and ended reporters, which do not arrive
         self._is_idle = True
         if spool is not None:
             self._open_spool(spool)
@@ -109,12 +114,12 @@ class Outbox:
         try:
             return self._arrivals[-1][2:]
         except IndexError:
-            return self._added, self._added_bytes
+            return self._gathered
 
     @property
     def pending(self) -> int:
         settled = self.settled
-        return self._totals()[0] - settled
+        return self._totals()[0] + self._adopted - settled
 
     @property
     def _bytes(self) -> int:
@@ -143,7 +148,7 @@ class Outbox:
                 for entry in taken[1]:
                     if entry.job:
                         job_key(entry.job)
-                    self._make_fresh(entry.source, entry.records)
+                    self.take_over(entry.source, entry.records)
                 spool.hand_over(taken[0])
                 self.position()
         position = self.position()
@@ -159,12 +164,17 @@ class Outbox:
             )
             spool.copy_out(entries, position)
 
-    def add(self, job: str, records: bytes, source: Source | None = None) -> bool:
-        """True if the caller must wake the sender. No `source` is this worker's one unnamed metric."""
+    def add(
+        self, job: str, records: bytes, source: Source | None = None, announce: Announce | None = None
+    ) -> bool:
+        """True if the caller must wake the sender. No `source` is this worker's one unnamed metric.
+
+        `announce` gets reports that will be taken, before the sender can.
+        """
         source, job = source or self._plain, plain(job)
         if self.closed:
             raise ClippoolError("the reporter is closed, and did not take this report")
-        if self._totals()[1] - self._settled_bytes + len(records) > _MAX_PENDING_BYTES:
+        if self._totals()[1] + self._adopted_bytes - self._settled_bytes + len(records) > _MAX_PENDING_BYTES:
             most = _MAX_PENDING_BYTES // record_bytes(source.metrics)
             raise Overloaded(
                 f"a reporter holds at most {most:,} unsaved reports, and did not take these: "
@@ -172,8 +182,8 @@ class Outbox:
             )
         if not records:
             return False
-        if self.parent:
-            self.parent.tell("taken", source, job, records)
+        if announce:
+            announce(source, job, records)
         self.arrive(job, records, source)
         if self._is_idle:
             self._is_idle = False
@@ -194,7 +204,9 @@ class Outbox:
         return is_spooled
 
     def take_over(self, source: Source, records: bytes) -> None:
-        """Add a child process's reports. With a spool, the child has written them there."""
+        """Add another process's reports. With a spool, that process has written them there."""
+        self._adopted += len(records) // record_bytes(source.metrics)
+        self._adopted_bytes += len(records)
         self._make_fresh(source, records)
 
     def _make_fresh(self, source: Source, records: bytes) -> None:
@@ -206,6 +218,7 @@ class Outbox:
     def _gather(self) -> int:
         for _ in range(len(self._arrivals)):
             self._make_fresh(*self._arrivals[0][:2])
+            self._gathered = self._arrivals[0][2:]
             self._arrivals.popleft()  # only now, so that `pending` never misses it
         return self._added
 

@@ -1,7 +1,8 @@
-"""What a process's blocking clients and reporters do when it forks, and when it exits."""
+"""What a process's blocking clients and reporters do for its children, and when it forks or exits."""
 
 import asyncio
-import itertools
+import json
+import logging
 import math
 import os
 import socket
@@ -12,28 +13,38 @@ from collections.abc import Coroutine
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
+from clippool import lineage
 from clippool.client.address import Access
-from clippool.client.aio import AsyncClient
+from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient
 from clippool.client.background import Stuck, background, keep_untouched
+from clippool.client.failures import TAG_BYTES
 from clippool.client.records import Source
-from clippool.client.relay import Children, Owner, ToParent, is_intact
+from clippool.client.relay import Children, Owner, ToParent
 from clippool.client.sender import Sender
-from clippool.client.termination import flush_when_terminated
 from clippool.model.codec import from_json
+from clippool.model.errors import Invalid
 from clippool.model.result import Failure
 
 T = TypeVar("T")
-Line = tuple[socket.socket, Owner]  # to the process that answers for a reporter
+
+BRIEF_WAIT_S = 2  # for reports that are safe without it, so that they arrive in order
+
+log = logging.getLogger("clippool.reporter")
 
 _lock = threading.RLock()
-numbers = itertools.count()
 clients: "WeakValueDictionary[int, ClientInProcess]" = WeakValueDictionary()
 reporters: "dict[int, ReporterInProcess]" = {}  # open ones, which must outlive the caller's last reference
+_by_number: "WeakValueDictionary[int, ReporterInProcess]" = WeakValueDictionary()  # inherited ones too
 
 _children: Children | None = None
-_settings: dict[int, tuple[Access, float]] = {}  # of the clients that children have a line to, by number
-_stand_ins: dict[int, "ClientInProcess"] = {}  # for those of them that have since been closed or dropped
+_stand_ins: dict[str, "ClientInProcess"] = {}  # by settings, for children's clients that are not open here
+_behind: set[Sender] = set()  # that have taken children's reports over since they were last waited for
 _has_exit_hook = False
+
+
+def _new_number() -> int:
+    """A forked child has its parent's numbers, and none of its own may match another of theirs."""
+    return int.from_bytes(os.urandom(7))
 
 
 def _disconnect(client: AsyncClient, pid: int, loop: Any) -> None:
@@ -49,11 +60,11 @@ class ClientInProcess:
         self._timeout = timeout
         self._started: AsyncClient | None = None
         self._has_reached = self._is_closed = False
-        self._heir: ReporterInProcess | None = None  # answers for the reporters that forked children open
-        # In a forked child, an inherited client of the same cluster has the way to the parent.
-        same = (one._line for one in reversed(list(clients.values())) if one._access == self._access)
-        self._line: Line | None = next(filter(None, same), None)
-        self._number = next(numbers)
+        self._heir: ReporterInProcess | None = None  # answers for the reporters that children open with it
+        self._number = _new_number()
+        self._settings = json.dumps([*access[:2], access.ca and os.path.abspath(access.ca), float(timeout)])
+        self._children_before = lineage.children
+        lineage.has_had_client = True
         self._start()
         clients[self._number] = self
 
@@ -71,6 +82,22 @@ class ClientInProcess:
     def _run(self, coroutine: Coroutine[Any, Any, T], timeout: float | None = None) -> T:
         return background().run(coroutine, self._timeout if timeout is None else timeout)
 
+    def _is_of(self, other: "ClientInProcess") -> bool:
+        """Whether the two seem to be of one cluster."""
+        mine, its = self._access, other._access
+        return mine.token == its.token or not set(mine.urls).isdisjoint(its.urls)
+
+    def _wards(self) -> "list[ClientInProcess]":
+        """The stand-ins that close with it. A brief client leaves them to one that saw the children start."""
+        stand_ins = list(_stand_ins.values())
+        if self._children_before == lineage.children and any(
+            one._children_before < lineage.children and one._is_of(self)
+            for one in list(clients.values())
+            if not (one._is_closed or one in stand_ins)
+        ):
+            return []
+        return [one for one in stand_ins if one._is_of(self) and not one._is_closed]
+
 
 class ReporterInProcess:
     """The same part of a blocking reporter."""
@@ -78,26 +105,24 @@ class ReporterInProcess:
     def __init__(self, client: ClientInProcess, *arguments: Any) -> None:
         self._client = client
         self._arguments = arguments  # of `AsyncClient.reporter`
-        self._number = next(numbers)
-        self._line = client._line
+        self._number = _new_number()
+        self._likeness = ascii(arguments[:3])
+        twin = self._likeness if lineage.is_starting() else ""
+        self._owner = Owner(client._number, self._number, client._settings, twin)
         self._started: Sender | None = None
         self._start()
+        _by_number[self._number] = self
 
     def _start(self) -> Sender:
         with _lock:
             if self._started is None:
                 self._is_late = is_exiting()
                 flush_at_exit()
-                nearest = self._client._line  # its own may lead to a process further up
-                if nearest and not (self._line and self._line[0] is nearest[0]):
-                    self._line = nearest
-                if self._line and not is_intact(self._line[0]):
-                    self._line = None
+                lineage.drop_broken_lines()
                 self._loop = background().loop
                 sender = self._client._start()._new_sender(*self._arguments)
-                sender.outbox.parent = parent = self._line and ToParent(*self._line, sender.wait_for_job_s)
-                if not (parent and parent.is_there):  # a handler cannot end a worker that holds the GIL
-                    flush_when_terminated(_flush_all)
+                sender.outbox.parent = self._parent = ToParent(self._owner, sender.wait_for_job_s)
+                sender.failures.agree_on = self._agree_on
                 reporters[self._number] = self
                 self._started = sender
                 if sender.outbox.pending:
@@ -112,15 +137,35 @@ class ReporterInProcess:
         send_next = self._sender.send_next
         self._loop.call_soon_threadsafe(send_next)
 
+    def _agree_on(self, tag: bytes, generation: int) -> int:
+        """A failure that two processes send names the earlier generation, so no copy acts after a redo."""
+        if _children and (earlier := _children.generation_of(tag)) is not None:
+            generation = min(generation, earlier)
+        self._parent.tell("dated", None, "", b"%b%d" % (tag, generation))
+        return generation
+
     def _forget_if_closed(self) -> None:
         if self._started and self._started.outbox.closed:
             reporters.pop(self._number, None)
+            _behind.discard(self._started)
 
 
 async def with_children(coroutine: Coroutine[Any, Any, T]) -> T:
     """Run a flush or a close, once all that children have reported so far is in this process's reporters."""
     _take_over_all()
     return await coroutine
+
+
+async def after_children(coroutine: Coroutine[Any, Any, T], timeout_s: float) -> T:
+    """Run a call on a job once what children have reported is in, as when their pool has just ended."""
+    try:
+        _take_over_all()
+        if senders := list(_behind):
+            await asyncio.gather(*(one.wait_for_answers(min(timeout_s, BRIEF_WAIT_S)) for one in senders))
+            _behind.difference_update(senders)
+        return await coroutine
+    finally:
+        coroutine.close()
 
 
 def _take_over_all() -> None:
@@ -159,93 +204,101 @@ def _renew_exit_hook(_: object) -> None:
 def _at_exit() -> None:
     for reporter in list(reporters.values()):
         reporter._is_late = True
-    patience_s = max((client._timeout for client in list(clients.values())), default=0)
+    patience_s = max((client._timeout for client in list(clients.values())), default=DEFAULT_TIMEOUT_S)
     try:
-        background().run(_flush_all(None), patience_s)
+        background().run(_flush_all(), patience_s)
     except Stuck as error:
         for reporter in list(reporters.values()):
             reporter._sender.undelivered(math.inf, str(error))  # which logs them
 
 
-async def _flush_all(timeout_s: float | None) -> None:
+async def _flush_all() -> None:
     _take_over_all()
     senders = [reporter._started for reporter in list(reporters.values()) if reporter._started]
-    await asyncio.gather(*(flush_for_exit(sender, timeout_s) for sender in senders), return_exceptions=True)
+    await asyncio.gather(*(flush_for_exit(sender) for sender in senders), return_exceptions=True)
 
 
-async def flush_for_exit(sender: Sender, timeout_s: float | None = None) -> None:
+async def flush_for_exit(sender: Sender) -> None:
     """As `close`, but the reporter stays open for any code that has yet to run."""
     try:
-        await sender.flush(timeout_s)
+        await sender.flush(None)
     finally:
         sender.leave()
 
 
-def _sender_of(owner: Owner, *, may_open: bool) -> Sender | None:
-    reporter = None if owner.reporter is None else reporters.get(owner.reporter)
-    if reporter is None or reporter._sender.outbox.closed:
-        client = clients.get(owner.client)
-        if (client is None or client._is_closed) and may_open:  # children may outlive it
-            if owner.client not in _stand_ins:
-                _stand_ins[owner.client] = ClientInProcess(*_settings[owner.client])
-            client = _stand_ins[owner.client]
-        if client is None or client._is_closed or not (client._heir or may_open):
-            return None
-        reporter = client._heir = client._heir or ReporterInProcess(client, None, None, None, None, None)
-        heir, wait_s = reporter._sender, _children.longest_wait_s if _children else 0
-        heir.wait_for_job_s = heir.failures.wait_for_job_s = max(heir.wait_for_job_s, wait_s)
-    return reporter._sender
+def _is_open(reporter: ReporterInProcess) -> bool:
+    try:
+        return not (reporter._client._is_closed or reporter._sender.outbox.closed)
+    except Invalid:  # it was inherited, and cannot open its spool here
+        return False
+
+
+def _counterpart(owner: Owner) -> ReporterInProcess | None:
+    """The reporter that a forked child inherited, or that a spawned one opened again."""
+    if (reporter := _by_number.get(owner.reporter)) and _is_open(reporter):
+        return reporter
+    for one in list(reporters.values()) if owner.twin else ():
+        if (one._likeness, one._client._settings) == (owner.twin, owner.settings) and _is_open(one):
+            return one
+    return None
+
+
+def _heir(owner: Owner) -> ReporterInProcess:
+    client = clients.get(owner.client)
+    if client is None or client._is_closed:
+        client = _stand_ins.get(owner.settings)
+    if client is None or client._is_closed:
+        urls, token, ca, timeout = json.loads(owner.settings)
+        client = _stand_ins[owner.settings] = ClientInProcess(Access(tuple(urls), token, ca), timeout)
+    if client._heir is None:
+        client._heir = ReporterInProcess(client, None, None, None, None, None)
+        client._heir._likeness = ""
+    heir, wait_s = client._heir._sender, _children.longest_wait_s if _children else 0
+    heir.wait_for_job_s = heir.failures.wait_for_job_s = max(heir.wait_for_job_s, wait_s)
+    return client._heir
 
 
 def _take_over(owner: Owner, source: Source | None, job: str, records: bytes) -> None:
-    if (sender := _sender_of(owner, may_open=True)) is None:
+    try:
+        sender = (_counterpart(owner) or _heir(owner))._sender
+    except Invalid as error:  # as when the file of its CA is gone
+        log.error("cannot send a child process's reports, which may not be saved: %s", error)
         return
-    if sender.outbox.parent:
-        sender.outbox.parent.tell("taken", source, job, records)
+    _behind.add(sender)
     if source is None:
-        sender.failures.add(job, from_json(records, Failure))
+        sender.failures.add(job, from_json(records[TAG_BYTES:], Failure), records[:TAG_BYTES])
     else:
         sender.outbox.take_over(source, records)
         sender.send_next()
 
 
 def _count_saved(owner: Owner, count: int) -> None:
-    if sender := _sender_of(owner, may_open=False):
-        sender.saved += count
+    if reporter := _counterpart(owner):
+        reporter._sender.saved += count
 
 
-def _before_fork() -> None:
+def listen(reading: socket.socket) -> None:
+    """`lineage` calls this once the process has a child."""
     global _children
-    with _lock:
-        still_open = {
-            n: (one._access, one._timeout) for n, one in list(clients.items()) if not one._is_closed
-        }
-        _settings.update(still_open)
-        if _children is None and still_open:
-            _children = Children(background().loop, _take_over, _count_saved)
-            flush_at_exit()
+    _children = Children(background().loop, reading, _take_over, _count_saved)
+    flush_at_exit()
 
 
 def _forget_parent() -> None:
     global _lock, _children, _has_exit_hook
-    children, _lock, _children, _has_exit_hook = _children, threading.RLock(), None, False
-    if children:
-        children.disown()
-    for number, reporter in reporters.items():
+    keep_untouched(_children)
+    _lock, _children, _has_exit_hook = threading.RLock(), None, False
+    for reporter in reporters.values():
         keep_untouched(reporter._started)
         reporter._started = None
-        if children and not reporter._client._is_closed:
-            reporter._line = children.line, Owner(reporter._client._number, number)
-    reporters.clear()
-    _stand_ins.clear()
-    for number, client in list(clients.items()):
-        if children and not client._is_closed:
-            client._line = children.line, Owner(number, None)
+    for client in list(clients.values()):
         if client._started:
             keep_untouched(client._started)
             client._has_reached = client._started._channel.reached
             client._started, client._heir, client._is_closed = None, None, False
+    for inherited in reporters, _stand_ins, _behind:
+        inherited.clear()
 
 
 if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_before_fork, after_in_child=_forget_parent)
+    os.register_at_fork(after_in_child=_forget_parent)

@@ -1,48 +1,50 @@
-"""Lets a process answer for what its forked children report, since a pool ends them without warning.
+"""Lets a process answer for what its children report, since a pool ends them without warning.
 
 A child sends its own reports. But first it tells its parent of each, and later that it is done with it. The
 parent sends any that is not done soon, or by its own `flush`. A repeat is harmless.
 
-All children share one socket, on which a datagram arrives whole or not at all.
+The parent may be ended too, so a child tells all of its ancestors, on the lines that `lineage` gave it.
 """
 
 import asyncio
 import ctypes
 import logging
-import os
 import socket
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Literal, NamedTuple
 
 import msgspec
 
+from clippool import lineage
+from clippool.client.failures import MAX_WAITING, TAG_BYTES
 from clippool.client.names import job_key
 from clippool.client.records import Source, record_bytes
 
 TAKE_OVER_S = 0.25  # a report that is not done is taken over after one or two of these
 MAX_RECORDS_BYTES = 16 * 2**10  # in one datagram
-BUFFER_BYTES = 2**20
 MAX_STALL_S = 5  # the longest that a child waits for a parent that does not read
 MAX_READS = 10_000  # at a time, which is more than the socket holds
 
-Kind = Literal["taken", "saved", "told"]  # "told": the child's caller has heard that it is not saved
+# "told": the child's caller has heard that it is not saved. "dated": a failure's generation is known.
+Kind = Literal["taken", "saved", "told", "dated"]
 
 log = logging.getLogger("clippool.reporter")
 
 
 class Owner(NamedTuple):
-    """Who in the parent answers for a report: that reporter while it is open, and otherwise its client."""
+    """A child's reporter. An ancestor that has the same one, or its client, answers with that."""
 
     client: int
-    reporter: int | None
+    reporter: int
+    settings: str = ""  # the client's, as JSON, for an ancestor that lacks it
+    twin: str = ""  # the reporter's, if a spawned child opened it at import, as its parent did
 
 
 class _News(msgspec.Struct, array_like=True, gc=False):
     kind: Kind
     owner: Owner
-    source: Source | None  # None if `records` is a failure's JSON
+    source: Source | None  # None if `records` is a failure's tag, and then its JSON or its generation
     job: str
     records: bytes
     wait_for_job_s: float = 0  # of the child's reporter
@@ -51,56 +53,45 @@ class _News(msgspec.Struct, array_like=True, gc=False):
 _decode = msgspec.msgpack.Decoder(_News).decode
 
 
-def is_intact(line: socket.socket) -> bool:
-    """False if the child has closed what it inherited, as a daemon does: the number may be another's."""
-    try:
-        return (
-            line.getsockopt(socket.SOL_SOCKET, socket.SO_TYPE) == socket.SOCK_DGRAM and not line.getpeername()
-        )
-    except OSError:
-        return False
-
-
 class ToParent:
-    """A child's end, for one reporter."""
+    """A child's end, for one reporter. It is false while there is no ancestor to tell."""
 
-    def __init__(self, line: socket.socket, owner: Owner, wait_for_job_s: float = 0) -> None:
-        self._line, self._owner, self._wait_for_job_s = line, owner, wait_for_job_s
-        self._stalled = False
+    def __init__(self, owner: Owner, wait_for_job_s: float = 0) -> None:
+        self.owner, self._wait_for_job_s = owner, float(wait_for_job_s)
+        self._stalled: set[socket.socket] = set()
 
-    def tell(self, kind: Kind, source: Source | None, job: str, records: bytes) -> None:
+    def __bool__(self) -> bool:
+        return bool(lineage.lines)
+
+    def tell(self, kind: Kind, source: Source | None, job: str, records: bytes) -> bool:
+        """Whether an ancestor has each of these."""
         step = MAX_RECORDS_BYTES - (MAX_RECORDS_BYTES % record_bytes(source.metrics) if source else 0)
+        is_told = True
         for at in range(0, len(records), step):
             part = records[at : at + step]
-            news = msgspec.msgpack.encode(_News(kind, self._owner, source, job, part, self._wait_for_job_s))
+            news = msgspec.msgpack.encode(_News(kind, self.owner, source, job, part, self._wait_for_job_s))
+            # Losing other news costs only a repeat, so the sender never waits.
+            is_told &= sum(self._send(line, news, kind == "taken") for line in list(lineage.lines)) > 0
+        return is_told
+
+    def _send(self, line: socket.socket, news: bytes, may_wait: bool) -> bool:
+        try:
             try:
-                # Losing other news costs only a repeat, so the sender never waits.
-                self._send(news, may_wait=kind == "taken" and not self._stalled)
-                self._stalled = False
-            except (BlockingIOError, TimeoutError):
-                if kind == "taken" and not self._stalled:
-                    self._stalled = True
-                    log.warning("the parent process is stalled, so it cannot answer for this one's reports")
-            except OSError:  # the parent has ended
-                return
-
-    @property
-    def is_there(self) -> bool:
-        try:
-            self._line.send(msgspec.msgpack.encode(_News("told", self._owner, None, "", b"")))
-        except OSError as error:
-            return isinstance(error, BlockingIOError)
+                line.send(news)
+            except BlockingIOError:
+                if not may_wait or line in self._stalled:
+                    return False
+                with line.dup() as patient:
+                    patient.settimeout(MAX_STALL_S)
+                    patient.send(news)
+        except TimeoutError:
+            self._stalled.add(line)
+            log.warning("a parent process is stalled, so it cannot answer for this one's reports")
+            return False
+        except OSError:  # it has ended
+            return False
+        self._stalled.discard(line)
         return True
-
-    def _send(self, news: bytes, may_wait: bool) -> None:
-        try:
-            self._line.send(news)
-        except BlockingIOError:
-            if not may_wait:
-                raise
-            with self._line.dup() as patient:
-                patient.settimeout(MAX_STALL_S)
-                patient.send(news)
 
 
 _Open = dict[tuple[Owner, Source | None], Counter[tuple[str, bytes]]]  # only a failure has its job here
@@ -112,29 +103,28 @@ class Children:
     def __init__(
         self,
         loop: asyncio.AbstractEventLoop,
+        reading: socket.socket,
         take_over: Callable[[Owner, Source | None, str, bytes], None],
         count_saved: Callable[[Owner, int], None],
     ) -> None:
         self._loop, self._take_over, self._count_saved = loop, take_over, count_saved
-        self._reading, self.line = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
-        for end, option in (self._reading, socket.SO_RCVBUF), (self.line, socket.SO_SNDBUF):
-            end.setblocking(False)
-            with suppress(OSError):
-                end.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+        self._reading = reading
         # `socket.recv` gives up the GIL, and beside a busy thread gets it back only 200 times a second.
         self._receive = ctypes.PyDLL(None).recv
         self._receive.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
         self._receive.restype = ctypes.c_ssize_t
-        self._buffer = ctypes.create_string_buffer(4 * MAX_RECORDS_BYTES)
+        self._buffer = ctypes.create_string_buffer(lineage.BUFFER_BYTES)
         self.longest_wait_s = 0.0  # for a job to appear, of any child's reporter
+        self._generations: dict[bytes, int] = {}  # of the latest failures, by tag
         self._newer: _Open = {}
         self._older: _Open = {}
         self._timer: asyncio.TimerHandle | None = None
         loop.call_soon_threadsafe(loop.add_reader, self._reading.fileno(), self._read)
 
-    def disown(self) -> None:
-        """A child must, or it would never learn that its parent has ended."""
-        os.close(self._reading.detach())
+    def generation_of(self, tag: bytes) -> int | None:
+        """The generation under which another process has sent this failure."""
+        self._read()
+        return self._generations.get(tag)
 
     def take_over_all(self) -> None:
         self._read()
@@ -150,6 +140,11 @@ class Children:
             self._timer = self._loop.call_later(TAKE_OVER_S, self._tick)
 
     def _note(self, news: _News) -> None:
+        if news.kind == "dated":
+            self._generations.setdefault(news.records[:TAG_BYTES], int(news.records[TAG_BYTES:]))
+            if len(self._generations) > 2 * MAX_WAITING:
+                self._generations = dict(list(self._generations.items())[MAX_WAITING:])
+            return
         group, items = (news.owner, news.source), [(news.job, news.records)]
         if news.source:
             size = record_bytes(news.source.metrics)

@@ -190,9 +190,9 @@ class Sender:
             source, records = self._untold.pop()
             self.outbox.parent.tell("told", source, "", records)
 
-    def _failure_done(self, job: str, failure: Failure) -> None:
+    def _failure_done(self, job: str, failure: Failure, tag: bytes) -> None:
         if self.outbox.parent:
-            self.outbox.parent.tell("saved", None, job, to_json(failure))
+            self.outbox.parent.tell("saved", None, job, tag + to_json(failure))
         self._wake()
 
     def _settle_in_part(
@@ -272,6 +272,11 @@ class Sender:
             self._changed = None
 
     async def flush(self, timeout_s: float | None) -> None:
+        if error := self.undelivered(await self.wait_for_answers(timeout_s)):
+            raise error
+
+    async def wait_for_answers(self, timeout_s: float | None) -> int:
+        """Returns the outbox's position that it waited for, which a time-out leaves unsettled."""
         self.send_next()
         position, failures = self.outbox.position(), self.failures.added
         has_backlog = self.outbox.has_backlog
@@ -285,8 +290,7 @@ class Sender:
                     await self._changed.wait()
                     if has_backlog:
                         position, has_backlog = self.outbox.position(), self.outbox.has_backlog
-        if error := self.undelivered(position):
-            raise error
+        return position
 
     async def close(self, timeout_s: float | None) -> None:
         """A second call waits for the reports too, unless the first has ended."""

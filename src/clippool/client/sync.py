@@ -3,11 +3,12 @@
 A forked child gets its own connection on first use.
 """
 
+import asyncio
 import math
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from clippool.client import process
 from clippool.client.address import Access
@@ -30,6 +31,8 @@ from clippool.wire.stream import Answer
 
 if TYPE_CHECKING:
     from clippool.client.compare import Comparison
+
+T = TypeVar("T")
 
 
 class Client(process.ClientInProcess, ClosesOnExit):
@@ -116,27 +119,32 @@ class Client(process.ClientInProcess, ClosesOnExit):
         return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records)
 
     def close(self, timeout: float | None = None) -> None:
-        started = self._start()
+        closing: list[process.ClientInProcess] = [self]
+        self._start()
 
         async def close() -> None:
-            self._is_closed = True
-            await started.close(timeout)
+            closing.extend(() if self._is_closed else self._wards())
+            for one in closing:
+                one._is_closed = True
+            closes = (one._start().close(self._timeout if timeout is None else timeout) for one in closing)
+            raise_together(await asyncio.gather(*closes, return_exceptions=True))
+
+        def reporters() -> list[process.ReporterInProcess]:
+            return [one for one in list(process.reporters.values()) if one._client in closing]
 
         try:
             try:
                 self._run(process.with_children(close()), timeout)
             except Stuck as error:
-                raise_together([one.undelivered(math.inf, str(error)) for one in list(started._senders)])
+                senders = [sender for one in closing for sender in list(one._start()._senders)]
+                raise_together([one.undelivered(math.inf, str(error)) for one in senders])
         except Undelivered:
-            for reporter in self._reporters():
+            for reporter in reporters():
                 reporter._sender.tell_parent_of_raised()
             raise
         finally:
-            for reporter in self._reporters():
+            for reporter in reporters():
                 reporter._forget_if_closed()
-
-    def _reporters(self) -> list[process.ReporterInProcess]:
-        return [one for one in list(process.reporters.values()) if one._client is self]
 
 
 class JobHandle:
@@ -152,8 +160,11 @@ class JobHandle:
     def _handle(self) -> AsyncJobHandle:
         return self._client._start().job(self.id)
 
+    def _run(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        return self._client._run(process.after_children(coroutine, self._client._timeout))
+
     def status(self, wait: float = 0) -> Job:
-        return self._client._run(self._handle().status(wait))
+        return self._run(self._handle().status(wait))
 
     def wait(self, timeout: float | None = None) -> Job:
         return self._client._run(self._handle().wait(timeout), math.inf if timeout is None else timeout)
@@ -162,16 +173,16 @@ class JobHandle:
         return self._client._run(self._handle().result(timeout), math.inf if timeout is None else timeout)
 
     def close(self, expect: int | Shards | None = None) -> None:
-        self._client._run(self._handle().close(expect))
+        self._run(self._handle().close(expect))
 
     def redo(self, shards: Shards = (), workers: Iterable[str] = ()) -> int:
-        return self._client._run(self._handle().redo(shards, workers))
+        return self._run(self._handle().redo(shards, workers))
 
     def make_void(self, shards: Shards = (), workers: Iterable[str] = ()) -> Redone:
-        return self._client._run(self._handle().make_void(shards, workers))
+        return self._run(self._handle().make_void(shards, workers))
 
     def peek(self) -> Peek:
-        return self._client._run(self._handle().peek())
+        return self._run(self._handle().peek())
 
     def wanted(self, count: int = limits.MAX_WANTED_SHARDS) -> Iterator[Batch]:
         batches = self._handle().wanted(count)
@@ -183,10 +194,10 @@ class JobHandle:
             yield batch
 
     def explain(self, shard: int) -> Explanation:
-        return self._client._run(self._handle().explain(shard))
+        return self._run(self._handle().explain(shard))
 
     def cancel(self) -> Job:
-        return self._client._run(self._handle().cancel())
+        return self._run(self._handle().cancel())
 
     def reports(self) -> ReportList:
         return self._client._run(self._handle().reports())

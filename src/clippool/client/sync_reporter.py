@@ -1,13 +1,16 @@
-"""The blocking reporter. A forked child starts with it empty, and `relay` has its parent answer too."""
+"""The blocking reporter. A forked child starts with it empty, and `relay` has a child's parent answer too."""
 
 import math
+import os
 from collections.abc import Coroutine
 from typing import Any
 
+from clippool import lineage
 from clippool.client import process
 from clippool.client.background import Stuck, background
 from clippool.client.blocks import ClosesOnExit
 from clippool.client.errors import Undelivered, raise_together
+from clippool.client.failures import TAG_BYTES
 from clippool.client.records import Source
 from clippool.client.reporter import Reporting
 from clippool.model.codec import to_json
@@ -17,31 +20,52 @@ from clippool.model.result import Failure
 class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ignore[override]
     """From `Client.reporter`. One that is left open is flushed when the process exits.
 
-    From then on nothing else will flush it, so each report waits for its answer.
+    From then on nothing else will flush it, so each report waits for its answer. So does one in a pool's
+    worker that no other process answers for.
     """
 
+    _is_behind = False  # a spooled report has waited in vain, and some are still unsaved
+
     def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
-        sender = self._sender
+        sender, is_told = self._sender, False
+
+        def announce(source: Source, job: str, records: bytes) -> None:
+            nonlocal is_told
+            is_told = self._parent.tell("taken", source, job, records)
+
+        self._is_behind = self._is_behind and sender.outbox.pending > 0
         try:
-            if sender.outbox.add(job, records, source):
+            if sender.outbox.add(job, records, source, announce if lineage.lines else None):
                 self._loop.call_soon_threadsafe(sender.send_next)
         except BaseException:  # Ctrl-C may have come between the two
             self._wake()
             raise
-        if self._is_late:
-            self._flush_late()
+        if records:
+            self._see_through(is_told)
 
     def _queue_failure(self, job: str, failure: Failure) -> None:
-        sender = self._sender
-        if sender.outbox.parent:
-            sender.outbox.parent.tell("taken", None, job, to_json(failure))
-        self._loop.call_soon_threadsafe(sender.failures.add, job, failure)
-        if self._is_late:
-            self._flush_late()
+        sender, tag = self._sender, os.urandom(TAG_BYTES)
+        is_told = self._parent.tell("taken", None, job, tag + to_json(failure))
+        self._loop.call_soon_threadsafe(sender.failures.add, job, failure, tag)
+        self._see_through(is_told)
 
-    def _flush_late(self) -> None:
-        if not background().is_current:
-            self._wait(process.flush_for_exit(self._sender), None)
+    def _see_through(self, is_told: bool) -> None:
+        """Wait for what nothing would send if the process ended now."""
+        if self._is_late:
+            if not background().is_current:
+                self._wait(process.flush_for_exit(self._sender), None)
+        elif not is_told and lineage.may_be_ended() and not background().is_current:
+            self._wait(self._wait_for_answers(), None)
+
+    async def _wait_for_answers(self) -> None:
+        """As `flush`, but refusals are left for that, and a spool's reports wait out no outage."""
+        sender, outbox = self._sender, self._sender.outbox
+        if outbox.spool and not outbox.spool.is_failing:
+            if not self._is_behind:
+                position = await sender.wait_for_answers(process.BRIEF_WAIT_S)
+                self._is_behind = not outbox.is_settled_to(position)
+        elif not outbox.is_settled_to(position := await sender.wait_for_answers(None)):
+            raise_together([sender.undelivered(position)])
 
     def flush(self, timeout: float | None = None) -> None:
         """As `AsyncReporter.flush`. It also waits for what forked children have reported with it."""

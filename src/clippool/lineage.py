@@ -1,0 +1,127 @@
+"""Gives each child process a line to this one and to its ancestors, which answer for what it reports.
+
+A pool may be started by a process that has no client, so this loads with the package, and loads the client
+only once there is a child. A forked child inherits the lines. One that is spawned, or comes from a fork
+server, gets them with the settings that `multiprocessing` sends it.
+"""
+
+# Loaded before the fork hooks below are set, so that those never run under its lock.
+import logging  # noqa: F401
+import multiprocessing
+import os
+import socket
+import sys
+import threading
+from contextlib import suppress
+from importlib import import_module
+from multiprocessing import context, reduction
+from typing import Any
+
+BUFFER_BYTES = 2**20
+
+lines: list[socket.socket] = []  # to the ancestors, the parent last
+children = 0  # how many were given a line
+has_had_client = False
+
+_lock = threading.RLock()
+_ends: tuple[socket.socket, socket.socket] | None = None  # this process's, and its children's
+_is_listening = False
+_disused: list[socket.socket] = []  # to collect one would close a number that may now be another file's
+
+
+def _is_intact(line: socket.socket) -> bool:
+    try:
+        return (
+            line.getsockopt(socket.SOL_SOCKET, socket.SO_TYPE) == socket.SOCK_DGRAM and not line.getpeername()
+        )
+    except OSError:
+        return False
+
+
+def drop_broken_lines() -> None:
+    """A daemon closes what it inherited, and then uses the numbers again."""
+    with _lock:
+        _disused.extend(line for line in lines if not _is_intact(line))
+        lines[:] = [line for line in lines if line not in _disused]
+
+
+def may_be_ended() -> bool:
+    """Whether this is a pool's worker, which gets no exit hook. A spawned one cannot tell as it starts."""
+    process = multiprocessing.current_process()
+    return process.daemon or is_starting()
+
+
+def is_starting() -> bool:
+    """Whether this is a spawned child that is importing its parent's main module."""
+    return getattr(multiprocessing.current_process(), "_inheriting", False)
+
+
+def new_ends() -> tuple[socket.socket, socket.socket]:
+    """All children share one socket, on which a datagram arrives whole or not at all."""
+    reading, writing = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
+    for end, option in (reading, socket.SO_RCVBUF), (writing, socket.SO_SNDBUF):
+        end.setblocking(False)
+        with suppress(OSError):
+            end.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
+    return reading, writing
+
+
+def _offer() -> socket.socket:
+    global _ends, children
+    _ends = _ends or new_ends()
+    children += 1
+    return _ends[1]
+
+
+def _listen() -> None:
+    global _is_listening
+    if _ends and not _is_listening:
+        import_module("clippool.client.process").listen(_ends[0])
+        _is_listening = True
+
+
+class _Heritage:
+    """It is among a process's settings, which are pickled for each child that is not a plain fork."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        if context.get_spawning_popen() is None:
+            return _Heritage, ()
+        with _lock:
+            drop_broken_lines()
+            given = [*lines, _offer()]
+            _listen()
+        return _inherit, ([reduction.DupFd(line.fileno()) for line in given],)
+
+
+def _inherit(given: list[Any]) -> _Heritage:
+    lines[:] = [socket.socket(fileno=one.detach()) for one in given]
+    for line in lines:
+        line.setblocking(False)
+        line.set_inheritable(False)
+    return _Heritage()
+
+
+def _before_fork() -> None:
+    _lock.acquire()  # so that no other thread forks while the client is half loaded
+    if has_had_client or "multiprocessing.popen_fork" in sys.modules:
+        _offer()
+
+
+def _in_parent() -> None:
+    try:
+        _listen()
+    finally:
+        _lock.release()
+
+
+def _in_child() -> None:
+    global _lock, _ends, _is_listening
+    ends, _lock, _ends, _is_listening = _ends, threading.RLock(), None, False
+    if ends:
+        lines.append(ends[1])
+        os.close(ends[0].detach())  # or the child would never learn that its parent has ended
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_before_fork, after_in_parent=_in_parent, after_in_child=_in_child)
+    multiprocessing.current_process()._config["clippool"] = _Heritage()  # type: ignore[attr-defined]
