@@ -10,7 +10,7 @@ what stays open for 0.25 to 0.5 s, or at its own flush. This also covers SIGKILL
 child.
 
 A spawned worker has no such socket, so it flushes at SIGTERM (`client/termination.py`). A plain handler would hang the pool's `join` while
-the worker is in a long C call, so the signal also wakes the client's thread, which ends the process.
+the worker is in a long C call, so the signal also wakes the client's thread, which ends the process. [1001](1001-a-line-for-every-child.md) replaced that handler with a line to the parent.
 
 Two designs were rejected unbuilt. With the parent as the only sender, a child that outlives it could not report. Files in a temporary
 folder need polling, and outlive a killed parent.

@@ -7,7 +7,7 @@ Found by a model's review of the known limits. A power loss could cost a whole o
 
 **Fix.** A thread syncs it each second while it has unsaved reports. `unsent` is whole, and is unpacked when it is read. A sync in every
 `report` was rejected unbuilt, since an `AsyncReporter` would stall its event loop. So the last second's reports, which nothing has
-confirmed, can still be lost to a power cut.
+confirmed, could still be lost to a power cut, until [1002](1002-a-spool-syncs-each-call.md).
 
-**Test.** `test_a_report_that_stays_unsaved_is_synced_before_close` in `tests/client/test_spool.py`, and
+**Test.** Those of 1002, and
 `test_every_unsent_report_is_listed` in `tests/client/test_every_report_ends.py`.

@@ -1,9 +1,7 @@
 # A grandchild's reports are lost if its parent ends without flushing
 
-**This is open. Found by** an independent test of forks and pools, run by a model.
+**Fixed in [1000](1000-a-child-tells-every-ancestor.md). Found by** an independent test of forks and pools, run by a model.
 
 **How it shows.** A forked process ran a pool, and ended with `os._exit`. 97 of 200 reports were lost.
 
-**Cause.** A process tells its own parent of a child's report only when it takes that over, up to 0.5 s later. Passing the news up at once has not been tried.
-
-**Test:** the last in `tests/known_issues/test_clients.py`.
+**Cause.** A process tells its own parent of a child's report only when it takes that over, up to 0.5 s later.

@@ -339,6 +339,16 @@ async def test_every_unsent_report_is_listed(nodes):
     assert sorted(one.shard for one in caught.value.unsent) == list(range(100_001))
 
 
+@on_fakes(1)
+async def test_every_refused_and_late_report_is_listed(nodes):
+    nodes[0].refuse = {0: "invalid", 1: "closed"}
+    client = AsyncClient(nodes[0].url, TOKEN, timeout=120)
+    (reporter := client.reporter()).report_many("j", [0, 1] * 100_001, 0.5, 10, 20)
+    with pytest.raises(Undelivered) as caught:
+        await client.close()
+    assert len(caught.value.refused) == len(reporter.late) == 100_001
+
+
 DAEMON = """
 import socket
 reporter = client.reporter()

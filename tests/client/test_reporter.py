@@ -461,7 +461,7 @@ async def test_a_refused_report_always_has_a_copy_that_outlasts_a_power_cut(node
         await reporter.flush()
         ((refused,), (segment,)) = folder.glob("*.refused"), folder.glob("*.spool")
         names = [folder.stat().st_ino, tmp_path.stat().st_ino]
-        assert events == [refused.stat().st_ino, *names]
+        assert events == [segment.stat().st_ino, *names, refused.stat().st_ino, *names]
         events.clear()
         assert reporter.resend() == 1
         assert events == [segment.stat().st_ino, *names, "unlink"]

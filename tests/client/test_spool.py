@@ -6,15 +6,16 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 from contextlib import suppress
 
 import numpy as np
 import pytest
 
-from clippool import AsyncClient, Undelivered
-from clippool.client import outbox, sender, spool
+from clippool import AsyncClient, Client, Undelivered
+from clippool.client import outbox, spool
 from clippool.client.records import Source
-from clippool.client.segments import MAGIC, pack_entry
+from clippool.client.segments import MAGIC, pack_entry, read_entries
 from clippool.model.report import packed
 from clippool.model.rows import REPORT
 from clippool.model.spec import key_of
@@ -153,16 +154,61 @@ async def test_a_stuck_report_keeps_only_itself_on_disk(nodes, tmp_path, monkeyp
 
 
 @on_fakes(1)
-async def test_a_report_that_stays_unsaved_is_synced_before_close(nodes, tmp_path, monkeypatch):
+async def test_a_spooled_report_outlasts_a_power_cut_at_once(nodes, tmp_path, monkeypatch):
     synced = []
-    monkeypatch.setattr(sender, "SYNC_GAP_S", 0.01, raising=False)
-    monkeypatch.setattr(os, "fsync", lambda fd: synced.append(os.fstat(fd).st_ino))
-    nodes[0].refuse = {0: "unavailable"}
+    monkeypatch.setattr(os, "fsync", synced.append)
     async with AsyncClient(nodes[0].url, TOKEN) as client:
-        report(client.reporter(spool=tmp_path), 0)
-        (segment,) = tmp_path.iterdir()
-        await until(lambda: segment.stat().st_ino in synced)
-        nodes[0].refuse = {}
+        client.reporter(spool=tmp_path).report("j", 0, 0.5, 10, 20)
+        assert synced
+
+
+@on_fakes(1)
+async def test_each_report_is_on_disk_when_its_call_returns_and_threads_share_syncs(
+    nodes, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(spool, "MAX_SEGMENT_BYTES", 500)
+    nodes[0].hold, synced, named, syncs, exposed = True, {}, set(), [], []
+    client = Client(nodes[0].url, TOKEN)
+    reporter, together = client.reporter(spool=tmp_path), threading.Barrier(8)
+
+    def fsync(fd):
+        """Keeps what was there when it began, and lasts until every thread of the round has written."""
+        paths = {path.stat().st_ino: path for path in tmp_path.glob("*.spool")}
+        if (inode := os.fstat(fd).st_ino) == tmp_path.stat().st_ino:
+            named.update(paths.values())
+        elif path := paths.get(inode):
+            entries = list(read_entries(path.read_bytes(), tmp_path / "torn"))
+            syncs.append(path)
+            while reporter._sender.outbox.spool._appended % 8:
+                os.sched_yield()
+            synced[path] = {packed(1).unpack(entry.records)[1] for entry in entries}
+
+    def work(first):
+        for shard in range(first, 80, 8):
+            together.wait()
+            report(reporter, shard)
+            if not any(shard in synced.get(path, ()) for path in list(named)):
+                exposed.append(shard)
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    threads = [threading.Thread(target=work, args=[first], daemon=True) for first in range(8)]
+    for thread in threads:
+        thread.start()
+    await until(lambda: not any(thread.is_alive() for thread in threads))
+    assert not exposed and len(syncs) <= 50
+    with pytest.raises(Undelivered):
+        client.close(0)
+
+
+@on_fakes(1)
+async def test_a_sync_that_fails_is_told_and_holds_no_report_up(nodes, tmp_path, monkeypatch, caplog):
+    def fsync(_):
+        raise OSError(5, "Input/output error")
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    async with AsyncClient(nodes[0].url, TOKEN) as client:
+        report(client.reporter(spool=tmp_path), 0, 1, 2)
+    assert (nodes[0].shards, caplog.text.count("only in memory")) == ([0, 1, 2], 1)
 
 
 def test_resend_brings_back_nothing_that_the_new_job_left_out(cluster, client, name, tmp_path):

@@ -1,4 +1,4 @@
-"""What a worker calls with each shard's outcome. The methods check, pack and queue; none waits."""
+"""What a worker calls with each shard's outcome. The methods check, pack, spool and queue."""
 
 import math
 import operator
@@ -343,6 +343,8 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
         get_running_loop()  # off the loop, raise before the report is taken
         self._sender.outbox.add(job, records, source)
         self._wake()
+        if spool := self._sender.outbox.spool:
+            spool.sync_appended()
 
     def _wake(self) -> None:
         self._sender.send_next()

@@ -8,9 +8,7 @@ for now waits in a queue of its own.
 import asyncio
 import logging
 import math
-import threading
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -28,7 +26,6 @@ from clippool.model.report import Refusal
 from clippool.model.result import Failure
 from clippool.wire.stream import Answer, Records, Saved
 
-MAX_LISTED_REPORTS = 100_000  # refused or late ones; more are counted and logged
 MAX_BATCHES_IN_FLIGHT = 64
 # A busy node saves in rounds, and answers early in one. A small batch sent at once would only wait there for
 # the next round, and hold back later reports. So gather for part of the last receipt's time.
@@ -38,7 +35,6 @@ MAX_BATCH_GAP_S = 0.25
 FIRST_RETRY_S = 0.01
 MAX_RETRY_S = 1
 LOG_GAP_S = 30
-SYNC_GAP_S = 1  # between syncs of a spool that has unsaved reports
 
 OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
 
@@ -56,7 +52,7 @@ class Sender:
     ) -> None:
         self.outbox = outbox
         self.saved = self.conflicting = 0
-        self.late: deque[Unsaved] = deque(maxlen=MAX_LISTED_REPORTS)
+        self.late: list[Unsaved] = []
         self.on_close: Callable[[Sender], object] = lambda _: None
         self._channel = channel
         self._on_records = on_records
@@ -71,12 +67,9 @@ class Sender:
         self._error: ClippoolError | None = None  # why some reports are being sent again
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
-        self._refused_count = 0
         self._untold: list[tuple[Source, bytes]] = []  # refused reports that a parent process answers for
         self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_done)
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._sync_timer: asyncio.TimerHandle | None = None
-        self._syncing: threading.Thread | None = None
         self._changed: asyncio.Event | None = None
         self._closers = 0
         self._stopped = False
@@ -84,7 +77,7 @@ class Sender:
     def _follow(self, loop: asyncio.AbstractEventLoop) -> None:
         """Go on in this event loop. The timers of the last one ended with it."""
         self._channel.bind(loop)
-        self._loop, self._linger, self._sync_timer, self._changed = loop, None, None, None
+        self._loop, self._linger, self._changed = loop, None, None
         if self._retry_timer:
             self._retry_timer = loop.call_later(0, self._retry)
 
@@ -94,8 +87,6 @@ class Sender:
         if (loop := asyncio.get_running_loop()) is not self._loop:
             self._follow(loop)
         self.outbox.position()
-        if self.outbox.spool and not self._sync_timer and self.outbox.pending:
-            self._sync_timer = loop.call_later(SYNC_GAP_S, self._sync_spool)
         if self._newest is None:
             now = time.monotonic()
             if now < self._next_at and self.outbox.is_worth_gathering() and not self._changed:
@@ -105,17 +96,6 @@ class Sender:
             if batch is not None:
                 self._sent_at = now
                 self._send(batch)
-
-    def _sync_spool(self) -> None:
-        """Let what is still unsaved outlast a power cut. A slow disk must not hold up the event loop."""
-        self._sync_timer, spool = None, self.outbox.spool
-        if self._stopped or not (spool and self.outbox.pending):
-            return
-        self._sync_timer = asyncio.get_running_loop().call_later(SYNC_GAP_S, self._sync_spool)
-        if spool.has_news and not (self._syncing and self._syncing.is_alive()):
-            self._syncing = threading.Thread(target=spool.try_to_sync, name="clippool-spool", daemon=True)
-            with suppress(RuntimeError):  # the process is exiting, which syncs it too
-                self._syncing.start()
 
     def _send_now(self) -> None:
         if self._linger:
@@ -251,8 +231,7 @@ class Sender:
             self.late += late
             log.warning("%d report(s) came after the job closed: %s%s", len(late), name_some(late), kept)
         if refused := [one for one in unsaved if one.code != "closed"]:
-            self._refused += refused[: MAX_LISTED_REPORTS - len(self._refused)]
-            self._refused_count += len(refused)
+            self._refused += refused
             log.error("%d report(s) were refused: %s%s", len(refused), name_some(refused), kept)
 
     def _keep(self, batch: Batch, refusals: list[Refusal]) -> str:
@@ -327,9 +306,8 @@ class Sender:
 
     def undelivered(self, position: float, held_up: str = "") -> Undelivered | None:
         """The error for what is unsent, or newly refused. `held_up` is why the event loop stands still."""
-        refused, refused_count = self._refused, self._refused_count
-        self._refused, self._refused_count = [], 0
-        lines = [f"{refused_count:,} report(s) were refused: {name_some(refused)}"] if refused else []
+        refused, self._refused = self._refused, []
+        lines = [f"{len(refused):,} report(s) were refused: {name_some(refused)}"] if refused else []
         unsent: Sequence[Unsaved] = ()
         if batches := self.outbox.unsettled(position):
             unsent = self._unsent(batches, held_up)

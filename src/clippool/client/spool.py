@@ -29,6 +29,7 @@ from clippool.model.files import sync_folder
 MAX_SEGMENT_BYTES = 4 * 2**20
 MAX_SPARE_SEGMENTS = 4  # of settled reports, before the unsettled ones among them are copied out
 MAX_LOCKED_FILES = 64  # in a process, besides the segments that are being written
+LOG_GAP_S = 30
 
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EMFILE, errno.ENFILE)
 
@@ -41,17 +42,24 @@ class Segment:
     file: FileIO | None
     size: int = 0
     end: float = math.inf  # a position of the outbox that is past this segment's last report
+    is_listed: bool = False  # its name is synced
 
     def unlock(self) -> None:
         unlock(self.file)
         self.file = None
 
 
+def _sync_file(path: Path) -> None:
+    """By name, since the sender may close the segment at any time. One that is gone is not needed."""
+    with suppress(FileNotFoundError), FileIO(path) as file:
+        os.fsync(file.fileno())
+
+
 _unlocked: WeakValueDictionary[Path, Segment] = WeakValueDictionary()  # that this process is sending
 
 
 class Spool:
-    """Any thread may `append`, `take` and `sync`. The rest is for the sender, which never waits for those.
+    """Any thread may append, take and sync. The rest is for the sender, which never waits for those.
 
     A report is in the outbox before it is appended. So a segment that is handed to the sender has no report
     that the outbox has yet to get.
@@ -60,14 +68,16 @@ class Spool:
     def __init__(self, folder: str | os.PathLike[str]) -> None:
         self.folder = Path(folder).absolute()
         self.left: list[str] = []  # why files, or parts of them, could not be sent
-        self.has_news = False  # there was an `append` since the last `sync`
         self._writing = threading.RLock()  # a signal's handler may report
+        self._syncing = threading.RLock()
+        self._appended = self._synced = 0  # counts of entries
+        self._unsynced: dict[Segment, None] = {}  # that may have entries past `_synced`
         self._open: Segment | None = None
         self._handed: deque[Segment] = deque()
         self._full: list[Segment] = []
         self.is_failing = False
         self._keeps_all = False
-        self._copy_out_after = -math.inf
+        self._copy_out_after = self._log_after = -math.inf
         try:
             above = (folder.parent for folder in (self.folder, *self.folder.parents) if not folder.exists())
             self._folders = [self.folder, *above]
@@ -120,16 +130,43 @@ class Spool:
                 with suppress(ValueError):  # the reporter has just been closed, which its caller will hear
                     if file := segment.file:
                         write_all(file, entry)
-                self.is_failing, self.has_news = False, True
+                self._unsynced[segment] = None
+                self._appended += 1
+                self.is_failing = False
             except OSError as error:
-                if not self.is_failing:
-                    log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
-                self.is_failing = True
+                self._note_failing(error)
             # Nothing may follow an entry that was written in part.
             if (last := self._open) and (self.is_failing or last.size >= MAX_SEGMENT_BYTES):
                 self._open = None
                 self._handed.append(last)
             return not self.is_failing
+
+    def _note_failing(self, error: OSError) -> None:
+        if not self.is_failing and time.monotonic() > self._log_after:
+            self._log_after = time.monotonic() + LOG_GAP_S
+            log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
+        self.is_failing = True
+
+    def sync_appended(self) -> None:
+        """Let what has been appended outlast a power cut. Threads that wait share the next sync."""
+        wanted = self._appended
+        with self._syncing:
+            if self._synced >= wanted:
+                return
+            covered = self._appended
+            try:
+                for segment in list(self._unsynced):
+                    is_full = segment is not self._open
+                    _sync_file(segment.path)
+                    if not segment.is_listed:
+                        self._sync_names()
+                        segment.is_listed = True
+                    if is_full:
+                        self._unsynced.pop(segment, None)
+            except OSError as error:
+                self._note_failing(error)
+            else:
+                self._synced = max(self._synced, covered)
 
     def take(self, path: Path) -> tuple[Segment, list[Entry]] | None:
         """A file that no other reporter is sending, with its entries. `hand_over` or `unlock` must follow."""
@@ -248,12 +285,10 @@ class Spool:
 
     def sync(self) -> None:
         """Raises `OSError` unless every report that was appended is on disk."""
-        self.has_news = False
         # In the order in which a segment passes through them, so that none slips by.
         for segment in dict.fromkeys([self._open, *list(self._handed), *self._full]):
             if segment and segment.size:
-                with suppress(FileNotFoundError), FileIO(segment.path) as file:
-                    os.fsync(file.fileno())
+                _sync_file(segment.path)
         self._sync_names()
 
     def try_to_sync(self) -> None:

@@ -40,6 +40,8 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
         except BaseException:  # Ctrl-C may have come between the two
             self._wake()
             raise
+        if spool := sender.outbox.spool:
+            spool.sync_appended()
         if records:
             self._see_through(is_told)
 
