@@ -221,6 +221,27 @@ async def test_a_child_flushes_for_its_own_children_though_it_never_reported(nod
     assert (await run_python(START + IN_THE_MIDDLE, nodes[0].url)).stdout == "1\n"
 
 
+BESIDE_A_CHILD = """
+reading, writing = os.pipe()
+forking.Process(target=os.read, args=[reading, 1]).start()
+if not os.fork():
+    reporter = client.reporter()
+    clippool.lineage.lines.clear()
+    clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 1)
+    reporter.report("j", 0, 0.5, 10, 20)
+    sys.exit()
+os.wait()
+os.write(writing, b".")
+"""
+
+
+@on_fakes(1)
+async def test_a_process_flushes_at_exit_though_the_hook_of_multiprocessing_fails(nodes):
+    """It does in a plain fork, which cannot join the children that it has inherited."""
+    done = await run_python(START + BESIDE_A_CHILD, nodes[0].url)
+    assert nodes[0].shards == [0], done.stderr
+
+
 FAILED = """
 from clippool.client import relay, sender
 relay.TAKE_OVER_S = 600

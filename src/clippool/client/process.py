@@ -1,6 +1,7 @@
 """What a process's blocking clients and reporters do for its children, and when it forks or exits."""
 
 import asyncio
+import atexit
 import json
 import logging
 import math
@@ -201,7 +202,10 @@ def _renew_exit_hook(_: object) -> None:
         Finalize(None, _at_exit, exitpriority=-1)
 
 
+@atexit.register  # also, since the hook of `multiprocessing` stops at a child that it cannot join
 def _at_exit() -> None:
+    if not _has_exit_hook:
+        return
     for reporter in list(reporters.values()):
         reporter._is_late = True
     patience_s = max((client._timeout for client in list(clients.values())), default=DEFAULT_TIMEOUT_S)
@@ -214,7 +218,7 @@ def _at_exit() -> None:
 
 async def _flush_all() -> None:
     _take_over_all()
-    senders = [reporter._started for reporter in list(reporters.values()) if reporter._started]
+    senders = [one._started for one in list(reporters.values()) if one._started and one._started.has_news]
     await asyncio.gather(*(flush_for_exit(sender) for sender in senders), return_exceptions=True)
 
 

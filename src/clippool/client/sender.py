@@ -72,6 +72,7 @@ class Sender:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._changed: asyncio.Event | None = None
         self._closers = 0
+        self._left_at: tuple[int, int] | None = None  # the counts of reports and failures
         self._stopped = False
 
     def _follow(self, loop: asyncio.AbstractEventLoop) -> None:
@@ -296,8 +297,14 @@ class Sender:
         self.leave()
         self.failures.stop()
 
+    @property
+    def has_news(self) -> bool:
+        """False if it has taken nothing since `leave`."""
+        return self._left_at != (self.outbox.position(), self.failures.added)
+
     def leave(self) -> None:
         """Do what must be done before the process ends."""
+        self._left_at = self.outbox.position(), self.failures.added
         self.failures.log_unsent()
         if self.outbox.spool:
             self.outbox.spool.backlog.clear()
