@@ -17,7 +17,7 @@ from clippool.protocol.messages import (
     Vote,
     Working,
 )
-from clippool.protocol.partitions import PARTITIONS, Placement, Slot
+from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, Slot
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.protocol.values import Closed, Reports, row_dtype
@@ -298,7 +298,10 @@ def test_a_drain_goes_on_for_shards_that_land_fast_and_not_for_one_straggler(arr
 
 
 @pytest.mark.parametrize("silent", [(), (A,), (B, C)])
-def test_a_new_job_with_many_reports_is_neither_sent_again_nor_outbid_while_they_are_taken_in(silent):
+def test_a_new_job_with_many_reports_is_neither_sent_again_nor_outbid_while_they_are_taken_in(
+    silent, monkeypatch
+):
+    monkeypatch.setattr(PartitionMap, "known_format", 4)  # in which they travel in one frame
     cluster, reports = Cluster(), Reports(bytes(500_000 * row_dtype(1).itemsize))
     cluster.proposers[A].submit(KEY, Proposal(replace(entry_of(), digest=reports.digest()), reports), 0)
     cluster.run(lose=[Accepted, Working])

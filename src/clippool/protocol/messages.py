@@ -197,6 +197,39 @@ class Busy(Message, tag=12):
     retry_after_s: float
 
 
+# Large proposals. See `parcels`.
+
+
+class Label(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Names the reports of a large proposal."""
+
+    digest: bytes
+    is_packed: bool
+    size: int  # in slices if they are packed, and else in bytes
+
+
+class Parcelled(Message, tag=115):
+    """A message or record, less the reports of its large proposals."""
+
+    message: bytes
+    labels: list[Label | None]  # for each of its proposals. None if it is there whole
+
+
+class GetPiece(Message, tag=116):
+    """Answered by `Piece`, or `Nothing`."""
+
+    label: Label
+    start: int
+
+
+class Piece(Message, tag=117):
+    """Logged as it came."""
+
+    label: Label
+    start: int  # in the units of the label's size
+    data: bytes
+
+
 # Reading
 
 # "more" and "more_short" ask for a later slice of the reports that "reports" and "progress" began to give.
@@ -405,15 +438,16 @@ class Checkpoint(Message, tag=34):
 
 Record = (
     Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
-    | Withdraw
+    | Parcelled | Piece | Withdraw
 )  # fmt: skip
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
-    | Fenced
+    | Parcelled | GetPiece | Piece | Fenced
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode
 decode_record: Any = msgspec.msgpack.Decoder(Record).decode
+decode_message: Any = msgspec.msgpack.Decoder(Sent).decode
 decode_envelope: Any = msgspec.msgpack.Decoder(tuple[int, int, Sent]).decode

@@ -16,6 +16,7 @@ from clippool.protocol.job import JobReplica
 from clippool.protocol.looks import Reading
 from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
 from clippool.protocol.outcome import Pooled, Sealed
+from clippool.protocol.parcels import PARCEL_FORMAT
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Phase, Round, Work
@@ -297,12 +298,12 @@ class Proposer:
             ]
             if len(reachable) < own.placement.quorum:
                 may_answer = len(own.placement.reducers) - len(own.rejected) >= own.placement.quorum
-                give_up_at = own.asked_at + RETRY_S + _stall_s(job) * may_answer
+                give_up_at = own.asked_at + RETRY_S + _stall_s(job, self._replica) * may_answer
                 if give_up_at <= now:
                     return self._fail(turn, own, now)
                 ask_at = give_up_at
             else:  # wait by `lag_s`, since `delay_s` keeps growing while other jobs queue behind this one
-                wait_s = _timeout_s(job, max(map(self._health.lag_s, reachable)))
+                wait_s = _timeout_s(job, self._replica, max(map(self._health.lag_s, reachable)))
                 if (ask_at := own.asked_at + _doubled(wait_s, own.repeats)) <= now:
                     own.ask_again(now)
                     return self._keep_going(turn, own, now)
@@ -352,25 +353,29 @@ class Proposer:
             ahead = ahead | {reducers[place]} if reducers[place] != name else ahead & {turn.working}
             since, failed = max(since, job.register_changed_at), max(number - 1, 0)
         if able := [one for one in able if one in ahead]:
-            return since + len(able) * _doubled(_timeout_s(job, max(map(self._health.delay_s, able))), failed)
-        return since + _doubled(_stall_s(job), failed) if ahead else now
+            return since + len(able) * _doubled(
+                _timeout_s(job, self._replica, max(map(self._health.delay_s, able))), failed
+            )
+        return since + _doubled(_stall_s(job, self._replica), failed) if ahead else now
 
 
 def _is_light(job: JobReplica) -> bool:
     return bool(job.entry) and costs.is_light(job.spec, job.table.count)
 
 
-def _stall_s(job: JobReplica) -> float:
-    """How long a sound peer may be silent: while it pools, or takes in a new job's `from_job` reports."""
+def _stall_s(job: JobReplica, replica: Replica) -> float:
+    """How long a sound peer may be silent: while it pools, or takes in a whole `from_job` at once."""
+    if not job.entry and replica.map.known_format >= PARCEL_FORMAT:
+        return 0
     if not job.entry:
         return job.register.carried_bytes * TRANSFER_S_PER_BYTE
     return 0 if _is_light(job) else STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
 
 
-def _timeout_s(job: JobReplica, queue_s: float) -> float:
+def _timeout_s(job: JobReplica, replica: Replica, queue_s: float) -> float:
     """How long to wait for a peer. It grows with its queue, so that a busy one is not taken for dead."""
     size_s = job.spec.shards * TRANSFER_S_PER_SHARD if job.entry else 0
-    return TAKEOVER_S + size_s + _stall_s(job) + 3 * queue_s
+    return TAKEOVER_S + size_s + _stall_s(job, replica) + 3 * queue_s
 
 
 def _doubled(wait_s: float, times: int) -> float:

@@ -20,10 +20,14 @@ from clippool.protocol.messages import (
     Decide,
     Forget,
     Late,
+    Parcelled,
+    Piece,
     Prepare,
     Record,
     Withdraw,
+    decode_message,
 )
+from clippool.protocol.parcels import Parcels
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.recovery import DiskHistory
 from clippool.protocol.state import State
@@ -41,7 +45,7 @@ def replay(
     `has_reports` says whether the archive can read a job's counted reports. If not, the log may hold their
     only copy.
     """
-    history, misfits = DiskHistory(), set[int]()
+    history, misfits, parcels = DiskHistory(), set[int](), Parcels()
     bare: dict[int, Closed | None] = {}  # the archive's jobs that lack reports, with the results it can read
 
     @cache
@@ -57,7 +61,16 @@ def replay(
         return False
 
     for record in records:
+        if isinstance(record, Parcelled) and parcels.have_logged(record):
+            record = parcels.opened(record)
         match record:
+            case Piece():
+                parcels[record.label].add(record)
+            case Parcelled():  # its pieces were in segments that are gone
+                if (key := decode_message(record.message).key) not in state.unarchived and not is_archived(
+                    key
+                ):
+                    misfits.add(key)
             case Append():
                 merge_frame(state, record, now, replaying=True)
             case Late():
@@ -73,6 +86,7 @@ def replay(
                 state.forget(partitions := set(record.partitions))
                 misfits = {key for key in misfits if partition_of(key) not in partitions}
             case Withdraw():
+                misfits.discard(record.key)
                 if (job := state.jobs.get(record.key)) and not job.entry:
                     state.drop(job)
             case Checkpoint():

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from typing import NamedTuple
@@ -14,11 +14,13 @@ from clippool.model import limits
 from clippool.model.coverage import required_column
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
+from clippool.protocol import values
 from clippool.protocol.job import Disturbance, JobReplica
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.names import Names
 from clippool.protocol.outlines import Outlines
+from clippool.protocol.parcels import Parcels
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.tables import Table, Tables, gate_dtype
 from clippool.protocol.values import NO_REPORTS, Closed, Entry, RedoDecision, Reports, Unreadable
@@ -69,6 +71,22 @@ class SetAside(NamedTuple):
     segment: float
 
 
+class Filling(NamedTuple):
+    """The table of a job that has yet to open, and the reports from its `from_job` that it still lacks."""
+
+    entry: Entry
+    table: Table
+    parts: Iterator[Reports]
+    names: dict[int, str]
+
+
+def _fill(filling: Filling, now: float) -> bool:
+    if part := next(filling.parts, None):
+        filling.names.update(part.names)
+        filling.table.merge(part, now)
+    return bool(part)
+
+
 class Expected:
     """Room that is kept for new jobs until their specs are decided."""
 
@@ -107,7 +125,8 @@ class State:
         self.open_cells = self.large_cells = self._closed_work = 0
         self.jobs_by_owner: Counter[str | None] = Counter()  # of open jobs
         self.cells_by_owner: Counter[str | None] = Counter()
-        self.expected = Expected()
+        self.expected, self.parcels = Expected(), Parcels()
+        self._fillings: dict[int, Filling] = {}
         self.outlines = Outlines(self.closed, _closed_gate)
         self._lookup = lookup
         self._cached: OrderedDict[int, Closed] = OrderedDict()
@@ -137,6 +156,10 @@ class State:
             job = self.jobs[key] = JobReplica(key, now)
         job.segment = min(job.segment, self.segment)
         return job
+
+    def needs_log_from(self, key: int, segment: float) -> None:
+        if holder := self.jobs.get(key) or self.unarchived.get(key):
+            holder.segment = min(holder.segment, segment)
 
     def prune_names(self) -> None:
         if self.names.needs_pruning:
@@ -214,13 +237,40 @@ class State:
             return False
         return True
 
+    def _filling(self, job: JobReplica, entry: Entry, now: float) -> Filling:
+        if not (filling := self._fillings.get(job.key)) or filling.entry != entry:
+            self._stop_filling(job.key)
+            spec, named = entry.spec, job.register.naming(entry.digest)
+            table = self._tables_for(spec).open(
+                job.key, spec.shards, *_rules(spec, entry.stored.format), now, team_key(entry.owner)
+            )
+            filling = self._fillings[job.key] = Filling(
+                entry, table, named.slices() if named else iter(()), {}
+            )
+        return filling
+
+    def _stop_filling(self, key: int) -> None:
+        if filling := self._fillings.pop(key, None):
+            filling.table.tables.close(filling.table)
+
+    def fill_ahead(self, key: int, now: float) -> bool:
+        """Merge a slice of a large `from_job` that is proposed as this job. False if none is left."""
+        job = self.jobs.get(key)
+        if not job or job.entry or job.register.carried_bytes <= values.SLICE_BYTES:
+            return False
+        proposal = job.register.accepted or job.register.submitted
+        if not proposal or not isinstance(proposal.value, Entry):
+            return False
+        return _fill(self._filling(job, proposal.value, now), now)
+
     def _open(self, job: JobReplica, entry: Entry, now: float) -> None:
-        spec = entry.spec
-        table = self._tables_for(spec).open(
-            job.key, spec.shards, *_rules(spec, entry.stored.format), now, team_key(entry.owner)
-        )
-        self._keep_taken_over(table, entry, job.register, now)
-        job.open(entry, table, self.disturbance, now)
+        filling = self._filling(job, entry, now)
+        while _fill(filling, now):
+            pass
+        del self._fillings[job.key]
+        self.names.by_key.update(filling.names)
+        filling.table.tables.changed_at[filling.table.handle] = now
+        job.open(entry, filling.table, self.disturbance, now)
         self.expected.discard(job.key)
         self._weigh(entry, 1)
 
@@ -251,6 +301,7 @@ class State:
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]
         self.expected.discard(job.key)
+        self._stop_filling(job.key)
         if job.entry:
             job.table.tables.close(job.table)
             self._weigh(job.entry, -1)
@@ -307,4 +358,4 @@ class State:
         held = (
             one.segment for some in (self.jobs, self.unarchived, self._set_aside) for one in some.values()
         )
-        return min(self.segment, self.late_segment, *held)
+        return min(self.segment, self.late_segment, *held, *(one.segment for one in self.parcels.values()))

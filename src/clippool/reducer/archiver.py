@@ -167,7 +167,7 @@ class Archiver:
             key: size for key, size in self._rewritten_bytes.items() if key in state.jobs
         }
         scores = sum(int(tables.count.sum()) * tables.metrics for tables in state.tables.values())
-        return max(scores * CELL_BYTES, sum(self._rewritten_bytes.values()))
+        return max(scores * CELL_BYTES, state.parcels.logged_bytes, sum(self._rewritten_bytes.values()))
 
     async def reclaim(self) -> None:
         """Rewrite long-open jobs to the log's end, and drop the segments that no job needs."""

@@ -43,6 +43,8 @@ from clippool.protocol.refused_ids import RefusedIds
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Round
 from clippool.protocol.values import Closed, Decision
+from clippool.reducer.courier import Courier
+from clippool.reducer.fillings import Fillings
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.pooler import Pooler
 from clippool.reducer.ports import Ports
@@ -67,6 +69,8 @@ class Driver:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
         self.pooler = Pooler(self._on_pooled, ports, tasks)
         self._snapshots, self._fences = Snapshots(replica.state, tasks), Fences()
+        self._courier = Courier(replica, peers, ports, tasks, self.flush, self.durable)
+        self._fillings = Fillings(replica.state, tasks, ports.clock.now)
         self.refused_ids = RefusedIds(replica)
         self.on_withdrawn: Callable[[Fenced], None] = lambda fenced: None
         self.on_decided: list[Callable[[int, Decision], None]] = []
@@ -114,7 +118,9 @@ class Driver:
             Reconcile: hear(lambda _, message, __: out.wanted.update(message.keys)),
         }
         for kind, step in steps.items():
-            self._peers.handle(kind, partial(self._step, step))
+            self._peers.handle(
+                kind, partial(self._step_to_open if kind in (Accepted, Copy) else self._step, step)
+            )
         self._peers.handle(Accept, partial(self._step_with_value, vote(replica.on_accept)))
         self._peers.handle(Decide, partial(self._step_with_value, hear(self._on_decide)))
         self._peers.handle(Append, self._on_append)
@@ -150,8 +156,17 @@ class Driver:
         """A result names its reports by digest, so wait until the table's own digest is ready."""
         if isinstance(message.value, Closed):
             self._snapshots.when_ready(message.key, partial(self._step, step, sender, message, reply))
+        elif isinstance(message, Decide):
+            self._step_to_open(step, sender, message, reply)
         else:
             self._step(step, sender, message, reply)
+            self._fillings.start(message.key)
+
+    def _step_to_open(
+        self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
+    ) -> None:
+        """The message may open its job, so wait until the table has the reports that it takes over."""
+        self._fillings.when_ready(message.key, partial(self._step, step, sender, message, reply))
 
     def _on_snapshot(self, asker: Round) -> None:
         asker.on_copied(self._now())
@@ -205,7 +220,7 @@ class Driver:
         if out.wanted:
             self.gaps.pull_wanted(now)
         for record in out.records:
-            self._log.append(encode(record))
+            self._log.append(encode(self._courier.for_the_log(record)))
         out.records.clear()
         self.replica.state.segment = self._log.segment
         for _, message in out.messages + out.votes:

@@ -17,7 +17,15 @@ from msgspec.structs import replace
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
 from clippool.protocol.layout import reducers_of
-from clippool.protocol.messages import Extension, Heartbeat, Message, Nothing, decode_envelope, encode
+from clippool.protocol.messages import (
+    Extension,
+    Heartbeat,
+    Message,
+    Nothing,
+    Parcelled,
+    decode_envelope,
+    encode,
+)
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.links import Links
 from clippool.reducer.ports import Ports
@@ -55,6 +63,9 @@ class Peers:
         self.links = Links()
         self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat()}
         self.on_newer_map: Callable[[str], None] = lambda sender: None
+        # For large proposals. `unwrap` calls back with the whole message, or with None if it cannot get that.
+        self.wrap: Callable[[Message], Message] = lambda message: message
+        self.unwrap: Callable[[str, Parcelled, Reply], None] = lambda sender, message, then: then(None)
         self._on_change = on_change  # gets a reducer that came, went, or votes in other partitions
         self._network, self._now, self._tasks = ports.network, ports.clock.now, tasks
         self._heard_at: dict[str, float] = {}
@@ -99,11 +110,14 @@ class Peers:
 
         self.handle(kind, lambda *args: self._tasks.spawn(run(*args)))
 
+    def _frame(self, number: int, message: Message) -> bytes:
+        return encode((number, self.version, self.wrap(message)))
+
     def tell(self, reducer: str, message: Message) -> None:
         if reducer == self.name:
             self._handlers.get(type(message), _not_yet)(reducer, message, _ignore)
         else:
-            self._network.send(reducer, encode((0, self.version, message)))
+            self._network.send(reducer, self._frame(0, message))
 
     def tell_each(self, letters: Iterable[tuple[str, Message]]) -> None:
         """A message that goes to several reducers in a row is encoded once."""
@@ -113,16 +127,16 @@ class Peers:
                 self.tell(reducer, message)
                 continue
             if message is not encoded:
-                encoded, frame = message, encode((0, self.version, message))
+                encoded, frame = message, self._frame(0, message)
             self._network.send(reducer, frame)
 
     def ask(self, reducer: str, message: Message, reply: Reply) -> None:
         """`reply` is called once, with None if no answer will come."""
         if reducer == self.name:
-            self._handlers.get(type(message), _not_yet)(reducer, message, reply)
+            self._dispatch(reducer, reply, self.wrap(message))
             return
         self._number += 1
-        if self._network.send(reducer, encode((self._number, self.version, message))):
+        if self._network.send(reducer, self._frame(self._number, message)):
             self._calls[self._number] = reducer, reply, self._now()
         else:
             reply(None)
@@ -183,14 +197,26 @@ class Peers:
         if version > self.version:
             self.on_newer_map(sender)
         if number < 0:
-            if call := self._calls.pop(-number, None):
-                call[1](message)
+            self._on_answer(sender, -number, message)
         else:
-            handler = self._handlers.get(type(message), _not_yet)
-            handler(sender, message, partial(self._send_answer, sender, -number) if number else _ignore)
+            self._dispatch(
+                sender, partial(self._send_answer, sender, -number) if number else _ignore, message
+            )
+
+    def _on_answer(self, sender: str, number: int, message: Message | None) -> None:
+        if isinstance(message, Parcelled):
+            self.unwrap(sender, message, partial(self._on_answer, sender, number))
+        elif call := self._calls.pop(number, None):
+            call[1](message)
+
+    def _dispatch(self, sender: str, reply: Reply, message: Any) -> None:
+        if isinstance(message, Parcelled):
+            self.unwrap(sender, message, partial(self._dispatch, sender, reply))
+        else:
+            self._handlers.get(type(message), _not_yet)(sender, message, reply)
 
     def _send_answer(self, reducer: str, number: int, message: Message) -> None:
-        self._network.send(reducer, encode((number, self.version, message)))
+        self._network.send(reducer, self._frame(number, message))
 
     # Who is alive
 

@@ -251,7 +251,7 @@ class Reducer:
         self._sweeps += 1
         for tables in self.state.tables.values():
             for key in tables.paused(self._now() - SLOW_TICK_S / 4, self._sweeps):
-                if (job := self.state.jobs[key]).infers_end:
+                if (job := self.state.jobs[key]).entry and job.infers_end:
                     job.arrivals()
 
     async def _compare(self) -> None:
