@@ -45,6 +45,14 @@ def start_jobs(cluster):
         return {f"closed-{number}": served(client, f"closed-{number}") for number in range(4)}
 
 
+def wait_for_copies(cluster, name):
+    """Jobs are confirmed on two disks. A reducer that has restarted is healthy only once it has them all."""
+    [reducer] = cluster.reducer_pids(name)
+    os.kill(reducer, signal.SIGKILL)
+    eventually(lambda: reducer not in cluster.reducer_pids(name))
+    cluster.wait_healthy()
+
+
 def finish_jobs(cluster, closed, *names):
     with connect(cluster, *names) as client:
         for number in range(4):
@@ -109,6 +117,7 @@ def test_add_drain_move_a_seat_and_remove(own, writer):
 
 def test_jobs_that_lost_two_disks_go_on_only_after_accept_loss(own):
     closed = start_jobs(own)
+    wait_for_copies(own, "n3")
     own.kill("n1", "n2")
     for name in ("n1", "n2"):
         subprocess.run(["rm", "-r", own.data_dir(name) / "reducer-0"], check=True)
@@ -158,6 +167,7 @@ def test_recover_gives_up_a_dead_node_while_the_ledger_runs_and_is_safe_to_repea
 
 def test_recovering_from_two_lost_disks_still_asks_before_it_accepts_loss(own):
     closed = start_jobs(own)
+    wait_for_copies(own, "n1")
     lose_n3_and_recover(own, own.wipe)
     eventually(lambda: "accept-loss" in (own.trouble("n2") or ""))
     cli("cluster", "accept-loss", own.dir)
@@ -170,6 +180,7 @@ def test_recovering_from_two_lost_disks_still_asks_before_it_accepts_loss(own):
 
 def test_a_dead_node_that_a_replica_waits_for_is_removed_after_accept_loss(own):
     closed = start_jobs(own)
+    wait_for_copies(own, "n1")
     own.wipe("n3")
     [reducer] = own.reducer_pids("n2")
     os.kill(reducer, signal.SIGSTOP)  # or it would see its archive go, and end by itself
