@@ -42,6 +42,17 @@ def test_no_flipped_bit_in_known_json_is_believed(tmp_path, monkeypatch):
     assert known_in(tmp_path).known == folder.known
 
 
+def test_every_folder_above_a_nodes_files_is_synced(tmp_path, monkeypatch):
+    synced, data = set(), tmp_path.resolve() / "data"
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    folder = known_in(data / "n0")
+    assert synced >= {path.stat().st_ino for path in (tmp_path, data, folder.path)}
+    for name in "wal", "snap":
+        (folder.ledger / "member" / name).mkdir(parents=True)
+    folder.sync_ledger()
+    assert synced >= {path.stat().st_ino for path in data.glob("**/")}
+
+
 def test_a_change_of_leader_waits_for_the_new_terms_first_entry():
     async def call(_):
         pass

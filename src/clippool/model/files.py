@@ -3,6 +3,7 @@
 import errno
 import os
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 
 LACK_OF_ROOM = "room on its disk"
@@ -62,3 +63,13 @@ def sync_folder(folder: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def make_folder(folder: Path, mode: int = 0o777) -> None:
+    """Make it and its parents, if they are missing, so that they outlast a power cut."""
+    folder.mkdir(mode, parents=True, exist_ok=True)
+    device = folder.stat().st_dev
+    for parent in folder.resolve().parents:  # all, since an earlier try may have been cut short
+        with suppress(OSError):  # it may be another user's, or on a disk that can only be read
+            if parent.stat().st_dev == device:
+                sync_folder(parent)

@@ -13,7 +13,7 @@ import msgspec
 
 from clippool.model.cluster import MAX_REDUCERS_PER_NODE, PORTS_PER_NODE, Node, Role, Tls, Tuning
 from clippool.model.errors import Conflict, Invalid, NotFound
-from clippool.model.files import write_whole
+from clippool.model.files import make_folder, write_whole
 
 DEFAULT_PORT = 7400
 MIN_NODES = 3
@@ -154,7 +154,7 @@ def create(
     tokens = {role: f"{role}-{secrets.token_urlsafe(24)}" for role in get_args(Role)}
     config = Config(folder, settings, Secrets(secret=secrets.token_urlsafe(32), tokens=tokens))
     try:
-        (folder / "tls").mkdir(parents=True, exist_ok=True)
+        make_folder(folder / "tls")
         certificates.create_authority(folder / "tls", settings.id)
         for node in nodes:
             certificates.issue(folder / "tls", node)

@@ -14,7 +14,7 @@ import msgspec
 
 from clippool.model.cluster import WAITING_FILE, Node
 from clippool.model.errors import Conflict, Invalid
-from clippool.model.files import write_whole
+from clippool.model.files import make_folder, sync_folder, write_whole
 from clippool.node.config import Config
 from clippool.node.guard import Roster
 
@@ -109,6 +109,12 @@ class DataFolder:
             finally:
                 spare.replace(path)
 
+    def sync_ledger(self) -> None:
+        """etcd syncs its files, but not every folder that it makes them in."""
+        with contextlib.suppress(OSError):  # etcd finds a failed disk itself
+            for folder in (*self.ledger.glob("member/*/"), self.ledger / "member", self.ledger, self.path):
+                sync_folder(folder)
+
     def set_ledger_aside(self, why: str) -> None:
         """The last copy that was set aside is kept, for an operator to look at or delete."""
         if any(self.ledger.glob("member/wal/*.wal")):
@@ -121,7 +127,7 @@ class DataFolder:
 
 def _lock(folder: Path) -> int:
     try:
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(folder, 0o700)
         descriptor = os.open(folder, os.O_RDONLY)
     except OSError as error:
         raise Invalid(f"cannot use {folder}: {error.strerror}") from None
