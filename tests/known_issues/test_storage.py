@@ -1,11 +1,9 @@
 """Open bugs of disks and recovery."""
 
 import asyncio
-from pathlib import Path
 
 import pytest
 
-from clippool.node import etcd_versions
 from tests.protocol.cluster import A, B, C
 from tests.protocol.test_newcomers import moved_twice, verdict
 from tests.protocol.test_recovery import BLANK, SURE, VOTE
@@ -31,10 +29,3 @@ def test_jobs_go_on_when_a_node_restarts_while_another_is_down():
 @known("a blank holder in between cannot say that it never voted, so the first cannot stand for the slot")
 def test_one_wiped_disk_needs_no_operator_after_a_slot_has_changed_hands_twice():
     assert verdict(moved_twice(4), {A: SURE, "d/0": BLANK, B: BLANK, C: SURE}, 0) == VOTE
-
-
-@known("no etcd after 3.4 could be had, so no test has read a log that one wrote")
-def test_a_log_of_each_accepted_etcd_is_among_the_fixtures():
-    fixtures = Path(__file__).parents[1] / "fixtures"
-    minors = range(etcd_versions.OLDEST[1], etcd_versions.NEWEST_MINOR[1] + 1)
-    assert all((fixtures / f"etcd-3.{minor}.wal").exists() for minor in minors)

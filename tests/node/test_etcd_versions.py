@@ -37,7 +37,7 @@ def offline(tmp_path, monkeypatch):
     monkeypatch.setattr(etcd_install, "_install_conda_package", fail)
 
 
-@pytest.mark.parametrize("version", ["3.3.27", "3.5.0", "3.5.2", "3.5.5", "4.0.0", "unknown"])
+@pytest.mark.parametrize("version", ["3.3.27", "3.5.0", "3.5.2", "3.5.5", "3.6.0", "4.0.0", "unknown"])
 def test_an_unusable_etcd_on_path_is_passed_over_for_a_fetched_one(
     version, put_on_path, offline, monkeypatch
 ):
@@ -55,25 +55,21 @@ def test_an_unusable_etcd_on_path_is_passed_over_for_a_fetched_one(
         etcd_program.find(for_production=True)
 
 
-@pytest.mark.parametrize("version", ["3.4.23", "3.5.6", "3.6.0"])
+@pytest.mark.parametrize("version", ["3.4.23", "3.5.6", "3.5.30"])
 def test_a_sound_etcd_on_path_comes_first(version, put_on_path):
     assert put_on_path(version) == etcd_program.find()[0].path
 
 
-@pytest.mark.parametrize(
-    ("ledger", "last_run", "chosen"),
-    [
-        (None, None, (3, 6, 17)),
-        ((3, 4), (3, 4, 16), (3, 5, 36)),
-        ((3, 5), (3, 5, 16), (3, 5, 36)),
-        ((3, 5), None, (3, 5, 36)),
-        ((3, 5), (3, 5, 36), (3, 6, 17)),
-        ((3, 6), (3, 6, 17), (3, 6, 17)),
-    ],
-)
-def test_the_newest_that_is_a_safe_step_from_the_data_runs(ledger, last_run, chosen):
-    programs = [Etcd("etcd", version) for version in [(3, 6, 17), (3, 5, 36), (3, 4, 16)]]
-    assert etcd_program.choose(programs, ledger, last_run).version == chosen
+def test_the_first_that_is_not_older_than_the_data_runs():
+    older, newer = programs = [Etcd("etcd", version) for version in [(3, 4, 23), (3, 5, 30)]]
+    assert [etcd_program.choose(programs, ledger) for ledger in (None, (3, 4), (3, 5))] == [
+        older,
+        older,
+        newer,
+    ]
+    assert etcd_program.choose([newer], (3, 4)) == newer
+    assert "put a fitting etcd on PATH" in etcd_program.choose([older], (3, 5))
+    assert "restore it into a new cluster" in etcd_program.choose(programs, (3, 6))
 
 
 def claim_a_later_version(cluster, name):

@@ -96,13 +96,10 @@ def ledger_version(folder: Path) -> Version | None:
     return max((one for one in found if one >= etcd_versions.OLDEST[:2]), default=None)
 
 
-def choose(programs: list[Etcd], ledger: Version | None, last_run: Version | None) -> Etcd | str:
+def choose(programs: list[Etcd], ledger: Version | None) -> Etcd | str:
     """The first etcd that can open the ledger, or the reason why none can."""
-    for etcd in programs:
-        if not etcd_versions.why_unfit(etcd.version, ledger, last_run):
-            return etcd
-    why = etcd_versions.why_unfit(programs[0].version, ledger, last_run)
-    return f"{why}: put a fitting etcd on PATH, and restart this node"
+    reasons = [etcd_versions.why_unfit(etcd.version, ledger) for etcd in programs]
+    return programs[reasons.index(None)] if None in reasons else str(reasons[0])
 
 
 def environment() -> dict[str, str]:
@@ -118,8 +115,6 @@ def command(
 ) -> list[str]:
     """`members` and `state` ("new" or "existing") matter only while `folder` holds no log."""
     tls, tuning = config.tls(node.name), config.settings.tuning
-    # Peers are identified by certificate, not by source address, which a NAT may change.
-    any_source = ("experimental-" if etcd.version < (3, 6) else "") + "peer-skip-client-san-verification"
     flags: dict[str, object] = {
         "name": node.name,
         "data-dir": folder,
@@ -143,7 +138,8 @@ def command(
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",
-        any_source: "true",
+        # Peers are identified by certificate, not by source address, which a NAT may change.
+        "experimental-peer-skip-client-san-verification": "true",
     }
     for side in ("", "peer-"):
         flags |= {f"{side}cert-file": tls.cert, f"{side}key-file": tls.key, f"{side}trusted-ca-file": tls.ca}

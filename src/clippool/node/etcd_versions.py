@@ -3,9 +3,7 @@
 Version = tuple[int, ...]
 
 OLDEST = (3, 4, 14)
-NEWEST_MINOR = (3, 7)  # whose log `wal` is known to read
-_SAFE_STEP_TO_3_6 = (3, 5, 26)  # it repairs the member list that 3.6 relies on
-FRESH = _SAFE_STEP_TO_3_6  # a member with no data counts as last run by this version
+NEWEST_MINOR = (3, 5)  # that has been run, with its log read by `wal`
 
 
 def text(version: Version) -> str:
@@ -18,7 +16,7 @@ def why_refused(version: Version) -> str | None:
     if (3, 5, 0) <= version < (3, 5, 6):
         return "3.5.0 to 3.5.5 can lose or repeat committed writes in a crash"
     if version[:2] > NEWEST_MINOR:
-        return f"this release of clippool cannot read the log of one after {text(NEWEST_MINOR)}"
+        return f"clippool reads the log of etcd itself, and knows none after {text(NEWEST_MINOR)}"
     return None
 
 
@@ -27,15 +25,15 @@ def is_for_production(version: Version) -> bool:
     return version >= (3, 4, 22)
 
 
-def why_unfit(version: Version, ledger: Version | None, last_run: Version | None) -> str | None:
-    """`ledger` is the minor version of the ledger's data, and `last_run` the last etcd to open this copy."""
-    if ledger is None:
+def why_unfit(version: Version, ledger: Version | None) -> str | None:
+    """`ledger` is the minor version of the ledger's data."""
+    if ledger is None or version[:2] >= ledger:
         return None
+    advice = (
+        f"this release runs none after {text(NEWEST_MINOR)}, so go back to the last one, "
+        "take a backup, and restore it into a new cluster"
+        if ledger > NEWEST_MINOR
+        else "put a fitting etcd on PATH, and restart this node"
+    )
     has = f"the ledger is at etcd {text(ledger)}, and this is {text(version)}"
-    if version[:2] < ledger:
-        return f"{has}. etcd cannot be downgraded"
-    if version[:2] > (ledger[0], ledger[1] + 1):
-        return f"{has}. etcd upgrades by one minor version at a time"
-    if ledger == (3, 5) and version[:2] == (3, 6) and (last_run or ()) < _SAFE_STEP_TO_3_6:
-        return f"{has}. Each member must first run {text(_SAFE_STEP_TO_3_6)} or a later 3.5"
-    return None
+    return f"{has}. etcd cannot be downgraded: {advice}"

@@ -170,8 +170,7 @@ class LedgerProcess:
         if own and others and own > others:
             self._folder.set_ledger_aside("they give a version that the ledger has not reached")
             own = None
-        last_run = self._folder.known.etcd if own else etcd_versions.FRESH
-        chosen = etcd_program.choose(self._programs, own or others, last_run)
+        chosen = etcd_program.choose(self._programs, own or others)
         self._is_unfit = isinstance(chosen, str)
         if isinstance(chosen, str):
             return Wait(chosen)
@@ -282,6 +281,7 @@ class LedgerProcess:
                         await self._maintain(member, status)
                         maintained_at = status.raftAppliedIndex
                     if not caught_up and not status.isLearner:
+                        await asyncio.to_thread(self._folder.sync_ledger)
                         caught_up = True
                         self._folder.remember(etcd=self._etcd.version)
                         self._folder.set_waiting(None)

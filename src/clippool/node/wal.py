@@ -1,7 +1,7 @@
 """Reads how far an etcd member's write-ahead log goes, without starting the member.
 
 A segment is a run of frames: 8 bytes of length and padding, then a protobuf record of (type, CRC, data).
-The CRC rolls over all data so far. The format is the same from etcd 3.4 to 3.7.
+The CRC rolls over all data so far. The format is the same in etcd 3.4 and 3.5.
 """
 
 import errno

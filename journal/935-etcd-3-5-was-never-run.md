@@ -1,0 +1,13 @@
+# etcd 3.5 to 3.7 were accepted, and had never been run
+
+**Found by** a review of the known bugs, run by a model. This is row K41.
+
+**What could be had.** conda-forge stops at 3.4.16. Debian 13 has 3.5.16, which `clippool etcd` therefore installs there, and Debian's unstable suite has 3.5.30. Neither
+has a later one.
+
+**Run.** `tests/ledger`, `tests/node` and `tests/promises/test_ledger.py`, on 3.5.16 and on 3.5.30. A cluster also went from 3.4.23 to 3.5.16 and on to 3.5.30, a node at
+a time and with one disk wiped in each round, and then started cold. Nothing broke.
+
+**Fix.** 3.6 and 3.7 are refused, and the untried rules for stepping up to them are gone. A node that finds such a ledger says to go back, take a backup and restore it.
+
+**Test:** `tests/node/test_wal.py` now needs a log of each accepted version. That of 3.5 was written by one member of 3.5.30, in two runs of seven puts.
