@@ -47,6 +47,7 @@ LARGE = {
     "report, move, restart": f"{RESULT} REPORT ROUNDS=1 {MOVE} RESTARTS=1",
     "move, two restarts": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 {BARE}",
     "two moves": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=1 {BARE}",
+    "two moves, two wiped disks": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=2 MANY_WIPES {BARE}",
     "five slots, restart": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=1",
     "five slots, two restarts": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=2 {BARE}",
     "three slots to five": f"{ENTRY} ROUNDS=1 SPARES=2 RESIZES=2",
@@ -86,6 +87,8 @@ BUGS = {
         "reads_never_go_back",
     ),
     "EARLIER_NOT_AWAITED": (LARGE["two moves"], "reads_never_go_back"),
+    "NO_HOLDER_PASSES_ON": (LARGE["two moves"], "everyone_recovers"),
+    "ANY_HOLDER_PASSES_ON": (LARGE["two moves, two wiped disks"], "reads_never_go_back"),
     "NEWCOMER_ANSWERS": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "LEAVER_NOT_AWAITED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
     "DONORS_MAP_IGNORED": (f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1", "reads_never_go_back"),
@@ -104,6 +107,7 @@ BUGS = {
 # Left out of the tests.
 SLOW_BUGS = (
     "WIPED_DISK_REMEMBERS",
+    "ANY_HOLDER_PASSES_ON",
     "PROMISES_NOT_COPIED",
     "LEAVER_AFTER_RESTART",
     "NO_WAIT_TO_SETTLE",

@@ -75,6 +75,7 @@ typedef Process {
     bit unclaimed;       /* it has started, and gives copies, but has yet to change the map */
     bit skipped;         /* it has skipped prepare for this step */
     bit saw_move;        /* it has run since before it got its slot */
+    bit passed_on;       /* its leaver has said that it never voted in the slot */
     unsigned answered : 6;
     unsigned intact : 6; /* donors that were not BLANK */
     unsigned sure : 6
@@ -162,7 +163,7 @@ hidden byte one_decision, saved_counts_unless_redone, saved_job_exists, void_nev
 /* ---- The map ---- */
 
 inline forget_donors(n) {
-    process[n].answered = 0; process[n].intact = 0; process[n].sure = 0
+    process[n].answered = 0; process[n].intact = 0; process[n].sure = 0; process[n].passed_on = 0
 }
 
 inline adopt_next(n) {
@@ -407,6 +408,14 @@ inline confirm_report(n) {
 #define MAY_PULL(n, d) (IS_RECOVERING(n) && (d) != n && (HAS(SLOTS_OF(n), d) || leaver[n] == (d) || EARLIER(n) == (d)) \
     && (ANSWERS(d) || leaver[n] == (d) && WAS_REPLACED(d)) && HAS_NEWS(n, d))
 
+#if defined(BUG_ANY_HOLDER_PASSES_ON)
+#define PASSES_ON(d) true
+#elif defined(BUG_NO_HOLDER_PASSES_ON)
+#define PASSES_ON(d) false
+#else
+#define PASSES_ON(d) (disk[d].remembers && disk[d].standing == BLANK)
+#endif
+
 inline copy_register(n, d) {
 #ifndef BUG_PROMISES_NOT_COPIED
     disk[n].promised = (disk[d].promised > disk[n].promised -> disk[d].promised : disk[n].promised);
@@ -439,6 +448,7 @@ inline pull(n, d) {
         fi
     fi;
     process[n].answered = process[n].answered | BIT(d);
+    process[n].passed_on = process[n].passed_on || d == leaver[n] && WAS_REPLACED(d) && PASSES_ON(d);
     process[n].intact = process[n].intact | ((STANDING(d) != BLANK) << d);
     process[n].sure = process[n].sure | ((STANDING(d) == SURE) << d)
 }
@@ -456,8 +466,9 @@ inline pull(n, d) {
 #else
 #define NEVER_VOTED(n) disk[n].remembers
 #endif
-#define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, \
-    STANDING(n) != BLANK || NEVER_VOTED(n) && HAS(process[n].intact, leaver[n]))
+/* If the leaver's shows none either, the holder before it stands for the slot. */
+#define HAS_HISTORY(n) (HAS(process[n].intact, leaver[n]) || process[n].passed_on && HAS(process[n].intact, EARLIER(n)))
+#define INTACT_SLOTS(n) SLOTS_THAT(n, process[n].intact, STANDING(n) != BLANK || NEVER_VOTED(n) && HAS_HISTORY(n))
 #ifdef BUG_LEAVER_NOT_AWAITED
 #define LEAVER_ANSWERED(n) true
 #else
@@ -690,7 +701,8 @@ end:
 }
 
 #define WAITS(n) (HOLDS(n) && !process[(n) % NODES].voting)
-#define HAS_STAND_IN(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != BLANK)
+#define HAS_WHOLE_LEAVER(n) (disk[n].remembers && disk[leaver[n] % NODES].standing != BLANK)
+#define HAS_STAND_IN(n) (HAS_WHOLE_LEAVER(n) || disk[n].remembers && HAS_WHOLE_LEAVER(leaver[n] % NODES))
 #define IS_BLANK(n) ((HOLDS(n) || HAS(unsettled, n)) && disk[(n) % NODES].standing == BLANK && !HAS_STAND_IN((n) % NODES))
 #define HOW_MANY(are) (are(0) + are(1) + are(2) + are(3) + are(4) + are(5))
 
