@@ -1,6 +1,6 @@
 # Open: what disks and recovery still cannot do
 
-These are open. Each has a test in `tests/known_issues/test_storage.py`.
+The first is open, and has a test in `tests/known_issues/test_storage.py`.
 
 **A node that restarts while another is down waits.** No fix keeps the promises. Take nodes A, B and C, with C down. In one history, A restarts on its
 own disk. In another, B was cut off while a report was saved on A and C; then C went down, and A came back on a copy of its disk from before that report.
@@ -10,9 +10,6 @@ one, which is why a reducer's own restart does not wait.
 
 **Late reports that vanish from every replica at once** are now [called lost](930-late-reports-lost-whole.md).
 
-**A lost disk beside a slot that has changed hands twice,** before anyone had copied it, asks for `accept-loss` though nothing is lost. The holder in between
-is blank, and may have voted and then lost its disk. It would have to tell the newcomer that it never voted. That was designed and not built: a reducer
-that gets a slot back has had two tenures, and its disk speaks only for the last, so a simple rule would hide two lost disks. With no excuse for moves, the
-seeded simulation met this case once in about 300 schedules.
+**A lost disk beside a slot that has changed hands twice** now [needs no operator](934-a-slot-that-changed-hands-twice.md).
 
-**etcd 3.5 to 3.7** are accepted, but only 3.4 could be installed where the tests ran.
+**etcd 3.5** has [been run](935-etcd-3-5-was-never-run.md), and later ones are refused.

@@ -4,9 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.protocol.cluster import A, B, C
-from tests.protocol.test_newcomers import moved_twice, verdict
-from tests.protocol.test_recovery import BLANK, SURE, VOTE
 from tests.reducer.staging import report, restart, run, submit
 
 
@@ -24,8 +21,3 @@ def test_jobs_go_on_when_a_node_restarts_while_another_is_down():
         assert await report(world, "open", 0) == []
 
     run(scenario)
-
-
-@known("a blank holder in between cannot say that it never voted, so the first cannot stand for the slot")
-def test_one_wiped_disk_needs_no_operator_after_a_slot_has_changed_hands_twice():
-    assert verdict(moved_twice(4), {A: SURE, "d/0": BLANK, B: BLANK, C: SURE}, 0) == VOTE

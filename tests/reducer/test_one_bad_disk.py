@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from clippool.model.spec import key_of
-from tests.reducer.staging import finish, report, run, submit
+from clippool.reducer.rejoin import Rejoin
+from tests.reducer.staging import finish, report, restart, run, submit, until
 from tests.reducer.test_rejoin import JOBS, hang_disk, lacking, needing_an_operator, with_closed_jobs
 from tests.seeded.fakes import Disk
 
@@ -67,6 +68,36 @@ def test_a_wiped_newcomer_cannot_say_that_it_never_voted():
     async def scenario(world):
         await cut_power_in_a_move(world, "both")
         assert needing_an_operator(world)
+
+    run(scenario, nodes=4)
+
+
+@pytest.mark.parametrize("wiped", [["n0"], ["n1"], ["n3"], ["n0", "n1"]])
+def test_only_two_wiped_disks_need_an_operator_once_slots_have_changed_hands_twice(wiped, monkeypatch):
+    async def scenario(world):
+        def slots():
+            return [slot for one in world.map.placements for slot in one.slots]
+
+        for job_id in JOBS:
+            await submit(world, job_id)
+            assert await report(world, job_id, 0) == []
+        with monkeypatch.context() as patch:
+            patch.setattr(Rejoin, "_recover", lambda *_: asyncio.sleep(0))
+            for is_draining in True, False:
+                world.change_node("n3", draining=is_draining)
+                await asyncio.sleep(3)
+            assert any(not slot.leaver_settled for slot in slots())
+            for node in wiped:
+                restart(world, node, empty=True)
+            await until(lambda: all(process.reducer for process in world.processes.values()))
+        await asyncio.sleep(15)
+        if len(wiped) > 1:
+            assert needing_an_operator(world)
+            return
+        assert not world.waiting()
+        for key in map(key_of, JOBS):
+            states = await world.call(lambda one, key=key: one.jobs.look(key, "count"), "n1/0")
+            assert [state.count for state in states] == [1, 1]
 
     run(scenario, nodes=4)
 

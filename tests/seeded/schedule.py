@@ -145,15 +145,12 @@ class Schedule:
             return True
         if not reason.startswith("an operator"):
             return False
-        # A slot that changes hands is blank too. Nothing is lost then, but no replica can know that.
-        if not faults.lost_two_disks and not world.counts["map versions with a move"]:
+        if not faults.lost_two_disks:
             raise Violation("stuck: needs an operator, with one disk lost")
         world.trace("operator: accept loss")
-        world.counts[
-            f"operator accepted loss of {'two disks' if faults.lost_two_disks else 'one disk, in a move'}"
-        ] += 1
+        world.counts["operator accepted loss of two disks"] += 1
         for story in self._oracle.stories.values():
-            story.is_forfeit |= faults.lost_two_disks
+            story.is_forfeit = True
         world.change_map(PartitionMap.accept_loss)
         return True
 

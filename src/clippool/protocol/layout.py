@@ -14,6 +14,8 @@ from clippool.model.cluster import Node
 from clippool.model.spec import FORMAT
 from clippool.protocol.partitions import PARTITIONS, Placement, Slot, node_of
 
+TENURES_FORMAT = 5  # an earlier release would drop them from the map
+
 Target = tuple[str, ...]
 
 
@@ -115,6 +117,8 @@ def next_step(
             ):
                 earlier = (one for one in leaving.keepers.items() if one[0] not in (reducer, leaving.reducer))
                 new = replace(new, earlier=tuple(earlier))
+            if known_format >= TENURES_FORMAT and not leaving.settled:
+                new = replace(new, tenures=((leaving.reducer, leaving.since), *leaving.past))
             changed = [new if slot is leaving else slot for slot in slots]
         else:
             changed = [*slots, Slot(reducer, version, settled=False)]

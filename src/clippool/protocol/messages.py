@@ -357,6 +357,8 @@ class Donation(Message, tag=25):
     late: list[tuple[int, int, Reports]] = []  # not in its archive yet either
     start: int = 0  # with `next`, where the next page begins
     overlaps: list[tuple[int, Overlap]] = []  # each after its job's key
+    voted_since: list[int] = []  # by partition. With the next, it makes a `Memory`
+    remembers_from: int | None = None
 
 
 # The cluster

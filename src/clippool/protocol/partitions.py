@@ -15,6 +15,7 @@ from clippool.model.spec import FORMAT, Spec
 
 PARTITIONS = 1024
 PARTITION_SHIFT = 54  # leaves the top 10 bits of a job's key
+ADDED = "", 0  # in place of a holder, before a slot's first
 
 
 def partition_of(key: int) -> int:
@@ -40,6 +41,16 @@ class Slot(msgspec.Struct, frozen=True, omit_defaults=True):
     # Then these are the holders before it that may, each with its `since`. They keep their data too.
     # None if they are not known, as before format 4.
     earlier: tuple[tuple[str, int], ...] | None = None
+    # From format 5, after an unsettled leaver: each tenure that may have the slot's history, from the
+    # leaver's back. Unlike in `earlier`, a reducer may come twice. One of `ADDED` means that there was none.
+    tenures: tuple[tuple[str, int], ...] = ()
+
+    @property
+    def past(self) -> tuple[tuple[str, int], ...]:
+        """The tenures that have all of its history if its holder has not voted, latest first."""
+        if self.settled or self.renewed > self.since:
+            return ()
+        return self.tenures or ((self.leaver, self.leaver_since) if self.leaver else ADDED,)
 
     @property
     def keepers(self) -> dict[str, int]:

@@ -7,10 +7,12 @@ once they come from a majority of good disks. We assume that at most one disk is
 
 from collections.abc import Mapping
 from enum import IntEnum
+from types import MappingProxyType
+from typing import NamedTuple
 
 import msgspec
 
-from clippool.protocol.partitions import PartitionMap, Placement, Run, Slot
+from clippool.protocol.partitions import ADDED, PartitionMap, Placement, Run, Slot
 
 MAX_REMEMBERED_RUNS = 100
 
@@ -27,6 +29,27 @@ class Readiness(IntEnum):
     WAIT = 0  # for a reducer that has not answered
     ASK_OPERATOR = 1
     VOTE = 2
+
+
+class Memory(NamedTuple):
+    """What a disk shows of its reducer's votes in one partition."""
+
+    voted_since: int  # the `since` of the last slot in which it voted, or -1
+    remembers_from: int | None  # that of its `DiskHistory`
+
+
+def _inherited(slot: Slot, memories: Mapping[str, Memory]) -> Disk:
+    """Goes back through the slot's tenures, past each whose holder's disk shows that it never voted.
+
+    Like any disk, each of those may be an old copy.
+    """
+    for name, since in slot.past:
+        voted_since, remembers_from = memories.get(name) or (-1, None)
+        if (name, since) == ADDED or voted_since == since:
+            return Disk.UNSURE
+        if remembers_from is None or remembers_from >= since:
+            break
+    return Disk.BLANK
 
 
 def donors(placement: Placement, reducer: str) -> list[str]:
@@ -48,7 +71,8 @@ def missing_donors(
 ) -> list[str]:
     """The donors still to wait for. A blank newcomer is one, since it has yet to get its slot's history."""
     newcomers = {slot.reducer for slot in placement.slots if not slot.settled and slot.since > slot.renewed}
-    optional = set(partition_map.given_up).union(*map(_earlier, placement.slots))
+    unneeded = (_earlier(slot) for slot in placement.slots if copied.get(slot.leaver) != Disk.BLANK)
+    optional = set(partition_map.given_up).union(*unneeded)
     return [
         name
         for name in donors(placement, reducer)
@@ -63,19 +87,19 @@ def judge(
     own: Disk,
     copied: Mapping[str, Disk],
     remembers_from: int | None = None,
+    memories: Mapping[str, Memory] = MappingProxyType({}),
 ) -> Readiness:
     """`copied` is the disks of the `donors` whose copies this replica now has.
 
-    `remembers_from` is that of its `DiskHistory`.
+    `remembers_from` is that of its `DiskHistory`. `memories` is its own, and those that these donors gave.
     """
     slot = placement.slots[placement.reducers.index(reducer)]
     # The leaver has all of the slot's history only if no earlier process can have voted in it since.
     if slot.leaver in copied and slot.since > max(partition_map.run_of(reducer).incarnation, slot.renewed):
         own = max(own, copied[slot.leaver])
     # After a restart, a disk that would show such a vote says so. But like any disk, it may be an old copy.
-    elif not slot.settled and remembers_from is not None and slot.since > max(remembers_from, slot.renewed):
-        history = copied.get(slot.leaver, Disk.BLANK) if slot.leaver else Disk.UNSURE  # none, if added
-        own = max(own, min(history, Disk.UNSURE))
+    if slot.past and remembers_from is not None and slot.since > remembers_from:
+        own = max(own, min(copied.get(slot.leaver, Disk.BLANK), Disk.UNSURE), _inherited(slot, memories))
     disks = [own, *(copied[name] for name in placement.reducers if name in copied)]
     whole = sum(disk > Disk.BLANK for disk in disks)
     if disks.count(Disk.SURE) >= placement.quorum or whole > placement.quorum:
@@ -110,6 +134,9 @@ class DiskHistory(msgspec.Struct):
         if is_old := bool(self.whole and last.incarnation and last.id not in self.runs):
             self.whole = {}
         return is_old
+
+    def voted_since(self, partition: int) -> int:
+        return self.whole.get(partition, (-1, ""))[0]
 
     def disk(self, partition: int, since: int | None, supervision_id: str) -> Disk:
         known_since, known_supervision_id = self.whole.get(partition, (-1, ""))

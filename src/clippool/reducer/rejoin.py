@@ -5,13 +5,13 @@ import logging
 import math
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.donating import Receiver, donate
 from clippool.protocol.messages import Decide, Donation, Recover
 from clippool.protocol.partitions import Placement, node_of
-from clippool.protocol.recovery import Disk, DiskHistory, Readiness, donors, judge, missing_donors
+from clippool.protocol.recovery import Disk, DiskHistory, Memory, Readiness, donors, judge, missing_donors
 from clippool.protocol.timing import CALL_TIMEOUT_S, RETRY_S
 from clippool.protocol.values import Unreadable
 from clippool.reducer.archiver import Archiver
@@ -93,7 +93,10 @@ class Rejoin:
             return None
         self._driver.flush()
         donation = Donation(replica.map.version, run_id, self._disks(recover.partitions), [], [])
-        if recover.after is not None:
+        if recover.after is None:
+            donation.voted_since = list(map(self._history.voted_since, recover.partitions))
+            donation.remembers_from = self._history.remembers_from
+        else:
             donate(state, recover, recover.after, donation, now)
         return donation
 
@@ -126,14 +129,20 @@ class Rejoin:
     def _verdicts(
         self, placement: Placement, partitions: list[int], given: Mapping[str, Donation]
     ) -> list[Readiness]:
-        known: dict[tuple[Disk, ...], Readiness] = {}
-        combinations = list(zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True))
-        for own, *others in set(combinations):
-            copied = dict(zip(given, others, strict=True))
-            known[own, *others] = judge(
-                self._replica.map, placement, self._replica.name, own, copied, self._history.remembers_from
-            )
-        return [known[disks] for disks in combinations]
+        name, remembers_from = self._replica.name, self._history.remembers_from
+        tellers = {donor: one for donor, one in given.items() if one.voted_since}
+        starts = [remembers_from, *(one.remembers_from for one in tellers.values())]
+
+        @cache
+        def verdict(disks: tuple[Disk, ...], votes: tuple[int, ...]) -> Readiness:
+            copied = dict(zip(given, disks[1:], strict=True))
+            memories = dict(zip([name, *tellers], map(Memory, votes, starts), strict=True))
+            return judge(self._replica.map, placement, name, disks[0], copied, remembers_from, memories)
+
+        disks = zip(self._disks(partitions), *(one.disks for one in given.values()), strict=True)
+        own_votes = map(self._history.voted_since, partitions)
+        votes = zip(own_votes, *(one.voted_since for one in tellers.values()), strict=True)
+        return list(map(verdict, disks, votes))
 
     async def _recover(self, placement: Placement, partitions: list[int]) -> None:
         replica = self._replica
