@@ -1,5 +1,6 @@
 """A resumed Inspect run is the same run, and logs are merged only where they are of one task and model."""
 
+import json
 import shutil
 from pathlib import Path
 
@@ -9,13 +10,13 @@ from inspect_ai import Epochs, Task
 from inspect_ai.dataset import Sample
 from inspect_ai.log import ProvenanceData, invalidate_samples, write_eval_log
 from inspect_ai.model import ModelOutput, get_model
-from inspect_ai.scorer import Score, accuracy, aggregate, includes, match, mean, metric, scorer
+from inspect_ai.scorer import Score, accuracy, aggregate, includes, match, mean, metric, scorer, stderr
 from inspect_ai.solver import solver, system_message
 
 import clippool.inspect
 from clippool import formats
 from clippool.model.shard import Shard
-from tests.commands import run
+from tests.commands import as_json, run
 from tests.formats.inspect_tasks import MODEL
 from tests.formats.test_inspect_runs import SHARD
 from tests.formats.test_parts import write_lm_eval
@@ -152,6 +153,61 @@ def test_another_task_under_one_name_is_not_taken_for_a_rerun(options, second):
         read(options["log_dir"])
     assert len(read(options["log_dir"], repeats="apart").groups.names) == 2
     assert read(options["log_dir"], repeats="last").shards == 8
+
+
+@pytest.mark.parametrize("kinds", [("eval", "eval"), ("eval", "json")])
+@pytest.mark.parametrize("words", [60, 2000])
+def test_questions_are_told_apart_after_any_preamble(options, tmp_path, words, kinds):
+    def ask(topic, folder, log_format):
+        samples = [Sample(f"{'Think. ' * words}{topic} {at}", target="yes") for at in range(4)]
+        own = options | {"log_dir": str(tmp_path / folder), "log_format": log_format}
+        inspect_ai.eval(Task(samples, solver=says_yes(), scorer=match()), **own)
+
+    ask("algebra", "first", kinds[0])
+    ask("algebra", "again", kinds[1])
+    ask("biology", "other", kinds[1])
+    assert read(tmp_path / "first", tmp_path / "again").shards == 4
+    with pytest.raises(clippool.Invalid, match="has another input"):
+        read(tmp_path / "first", tmp_path / "other")
+
+
+def test_parts_that_share_no_sample_must_share_their_set_up(options):
+    inspect_ai.eval(task(), limit=(0, 3), **options)
+    inspect_ai.eval(task(), limit=(3, 6), max_connections=2, **options)
+    assert read(options["log_dir"]).shards == 6
+    inspect_ai.eval(task(), limit=(6, 8), temperature=1, **options)
+    with pytest.raises(clippool.Invalid, match="another temperature"):
+        read(options["log_dir"])
+
+
+@pytest.mark.parametrize("second", [2, Epochs(3, "max")])
+def test_scores_of_two_reducers_are_not_mixed(options, second):
+    inspect_ai.eval(task(), epochs=Epochs(2, "max"), **options)
+    inspect_ai.eval(task(), epochs=second, limit=4, **options)
+    with pytest.raises(clippool.Invalid, match="--reducer mean"):
+        read(options["log_dir"], repeats="last")
+    assert estimate(read(options["log_dir"], filter_name="mean")) == 0.75
+
+
+def test_a_run_that_was_replaced_whole_is_not_held_against_later_parts(options):
+    inspect_ai.eval(task(), epochs=Epochs(2, "max"), temperature=1, **options)
+    inspect_ai.eval(task(), **options)
+    inspect_ai.eval(task(), limit=4, **options)
+    assert estimate(read(options["log_dir"])) == 0.75
+
+
+def test_samples_weigh_alike_beside_clusters_whatever_their_epochs(options, cluster, client, name, tmp_path):
+    samples = [Sample(f"q{at}", target="no", metadata={"passage": at // 2}) for at in range(8)]
+    metrics = [accuracy(), stderr(cluster="passage")]
+    reading = Task(samples, solver=says_yes(), scorer=match(), metrics=metrics, name="reading")
+    logs = inspect_ai.eval([reading, task(name="maths", epochs=5)], **options)
+    assert as_json("pool", options["log_dir"])[0]["estimate"] == pytest.approx(0.375)
+    spec = run("pool", options["log_dir"], "--print-spec")[1]
+    job = client.submit(name, deadline_s=600, **json.loads(spec))
+    for log in logs:
+        code, _, error = run("report", log.location, "--job", name, env=cluster.env())
+        assert not code, error
+    assert job.result(timeout=60).estimate == pytest.approx(0.375)
 
 
 @scorer(metrics=[accuracy()])

@@ -74,6 +74,19 @@ def test_rows_of_two_models_are_refused_until_one_is_chosen(column):
     assert f"no row has {column}=tiny" in refusal("--where", f"{column}=tiny", stdin=text)
 
 
+@pytest.mark.parametrize("lost", [0, 2])
+@pytest.mark.parametrize("ids", ["rollout_id", "note"])
+def test_arms_are_refused_though_each_row_has_an_id_or_a_few_are_lost(ids, lost):
+    arms = [(task, arm, int(arm == "tools")) for task in range(30) for arm in ("plain", "tools") * 2]
+    rows = [(*row, 1000 + at) for at, row in enumerate(arms) if at not in (0, 51)[:lost]]
+    assert "--where 'variant=" in refusal(stdin=as_csv(f"task_id,variant,score,{ids}", rows))
+
+
+def test_another_name_for_the_epoch_is_no_arm():
+    rows = [(task, epoch, f"part-{'ab'[epoch]}", task % 2) for task in range(6) for epoch in range(2)]
+    assert pool("task_id,epoch,source,score", rows)[0]["rollouts"] == 12
+
+
 def test_files_of_two_models_are_refused(tmp_path):
     for name in ("big", "small"):
         (tmp_path / f"{name}.csv").write_text(as_csv("model,task_id,score", [(name, f"{name}1", 1)]))

@@ -26,14 +26,16 @@ class Tasks(NamedTuple):
     samples: Ints  # each report's `sample_key`, or 0
     past: Mask  # by shard: whether the job stopped before it
 
-    def keys_of_names(self) -> tuple[Ints, Ints] | None:
+    def keys_of_names(self, other: Spec) -> tuple[Ints, Ints] | None:
         """By shard: the name's key within its group, and as a whole. None if a counted shard has no name."""
         names, groups = self.spec.shard_names, list(self.spec.groups or [""])
         if not names or self.shards.max() >= len(names):
             return None
         keys = np.zeros((2, self.spec.shards), np.uint64)
-        for shard, (name, at) in enumerate(zip(names, self.spec.group_index().tolist(), strict=False)):
-            keys[:, shard] = sample_key(name.removeprefix(f"{groups[at]}/"), groups[at]), sample_key(name)
+        own = [groups[at] for at in self.spec.group_index().tolist()[: len(names)]]
+        whole = _with_suites(names, own, other) if self.spec.groups and other.groups else names
+        for shard, (name, group, full) in enumerate(zip(names, own, whole, strict=True)):
+            keys[:, shard] = sample_key(name.removeprefix(f"{group}/"), group), sample_key(full)
         return keys[0].view(np.int64), keys[1].view(np.int64)
 
     def keys_of_samples(self) -> Ints | None:
@@ -41,6 +43,21 @@ class Tasks(NamedTuple):
         keys = np.zeros(self.spec.shards, np.int64)
         keys[self.shards] = self.samples
         return keys if 2 * np.count_nonzero(self.samples) > len(self.samples) else None
+
+
+def _with_suites(names: list[str], groups: list[str], other: Spec) -> list[str]:
+    """Each name, with its group in front if it means a task only there.
+
+    That takes two of three signs: it is a mere number; the job has names that need their group, as where each
+    suite counts from 1; and the other job has groups of the same kind, not another cut of the same tasks.
+    """
+    own, theirs = set(groups), set(other.groups or ())
+    has_group = [name.startswith(f"{group}/") for name, group in zip(names, groups, strict=True)]
+    signs = any(has_group) + (bool(own & theirs) or len(own) == len(theirs) == 1)
+    return [
+        f"{group}/{name}" if not is_whole and signs + name.isdecimal() >= 2 else name
+        for name, group, is_whole in zip(names, groups, has_group, strict=True)
+    ]
 
 
 class Match(NamedTuple):
@@ -95,7 +112,10 @@ def match(a: Tasks, b: Tasks) -> Match:
 
 def _keys(a: Tasks, b: Tasks) -> Iterator[tuple[Ints, Ints]]:
     """The ways to read both jobs' names. Of those that match equally many tasks, the first is taken."""
-    names, samples = (a.keys_of_names(), b.keys_of_names()), (a.keys_of_samples(), b.keys_of_samples())
+    names, samples = (
+        (a.keys_of_names(b.spec), b.keys_of_names(a.spec)),
+        (a.keys_of_samples(), b.keys_of_samples()),
+    )
     if names[0] and names[1]:
         yield names[0][1], names[1][1]
     # A name may have a suite in only one job. Where both name their suites, math/7 is not swe/7.

@@ -7,7 +7,6 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
-from io import BytesIO
 from typing import Any, BinaryIO
 
 from clippool.formats import delimited, inspect_log, lm_eval, records, totals, unlike
@@ -95,7 +94,7 @@ def _naming(name: str) -> Iterator[None]:
 def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | Log | lm_eval.Task]:
     start = file.read(len(_ZIP_MAGIC))
     if start == _ZIP_MAGIC:
-        return _INSPECT, inspect_log.unpack(file if file.seekable() else BytesIO(start + file.read()), rules)
+        return _INSPECT, inspect_log.unpack(source, rules)
     text = _decode(start + file.read())
     found = records.flatten(records.parse(text), rules) if records.is_json(text) else None
     if found and found.values:

@@ -27,6 +27,7 @@ from clippool.model.spec import DEFAULT_MIN_COVERAGE, Spec
 _ADVICE = "`clippool pool --print-spec` gives a spec that fits"
 _PLAN = "rollouts_in_files"  # a key in a job's `params`
 _TOGETHER = "files_with_reruns"  # another, for the fingerprints of files that must be sent together
+_BY_SAMPLE = "rollouts_are_samples"  # and another, since a part may lack the tasks that made it so
 _MAX_TOGETHER = 1500
 _MAX_PLAN_BYTES = limits.MAX_SPEC_BYTES // 2
 _DOCUMENT = re.compile(r"(.*/)?\d+:(\w{8}|None)")  # as the reader of lm-eval's samples names them
@@ -46,6 +47,8 @@ def fields_for_parts(reports: FileReports, sources: Sequence[Source] = ()) -> di
     if reports.has_reruns and len(sources) > 1:
         together = sorted({source.fingerprint() for source in sources})[:_MAX_TOGETHER]
         fields.setdefault("params", {})[_TOGETHER] = together
+    if reports.by_sample:
+        fields.setdefault("params", {})[_BY_SAMPLE] = True
     least = min(metric_coverages(rows["values"][:, :, 2], rows["unscored"], reports.mentioned))
     if least < DEFAULT_MIN_COVERAGE:
         fields |= {"min_coverage": max(least - 1e-9, 1e-9), "close": "manual"}
@@ -90,6 +93,7 @@ def rules_for(spec: Spec, rules: Rules, by_name: bool) -> Rules:
         job_shards=spec.shards,
         job_names=frozenset(spec.shard_names or () if by_name else ()),
         job_groups=frozenset(spec.groups or ()),
+        by_sample=type(spec.params) is dict and spec.params.get(_BY_SAMPLE) is True,
     )
 
 

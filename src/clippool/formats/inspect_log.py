@@ -5,9 +5,11 @@ import math
 import sys
 import zlib
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
+from functools import cache, partial
 from statistics import fmean
-from typing import Any, BinaryIO
+from typing import Any
 
 from clippool.formats import inspect_tasks
 from clippool.formats.inspect_metrics import (
@@ -26,6 +28,7 @@ from clippool.formats.inspect_metrics import (
 from clippool.formats.inspect_scores import Reduction, Scores, run_of, scores_of
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.settings import check_one_model
+from clippool.formats.sources import Source
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
@@ -47,36 +50,29 @@ def is_log(document: Any) -> bool:
     return type(document) is dict and type(document.get("eval")) is dict and "version" in document
 
 
-def unpack(file: BinaryIO, rules: Rules) -> Log:
-    """The `.json` form of an `.eval` archive. Transcripts stay packed where the summaries will do."""
+class _Archive:
+    def __init__(self, archive: zipfile.ZipFile) -> None:
+        self._archive, self.names = archive, set(archive.namelist())
+
+    def load(self, name: str) -> Any:
+        if self._archive.getinfo(name).file_size > _MAX_MEMBER_BYTES:
+            raise ValueError(f"{name} is larger than {_MAX_MEMBER_BYTES:,} bytes")
+        return json.loads(self._archive.read(name))
+
+    def under(self, folder: str) -> list[str]:
+        names = (name for name in self.names if name.startswith(folder) and name.endswith(".json"))
+        return sorted(names, key=lambda name: (len(name), name))
+
+    def records(self) -> Iterator[Any]:
+        """Each sample whole, with its transcript."""
+        return map(self.load, self.under("samples/"))
+
+
+@contextmanager
+def _opened(source: Source) -> Iterator[_Archive]:
     try:
-        with zipfile.ZipFile(file) as archive:
-            names = set(archive.namelist())
-
-            def load(name: str) -> Any:
-                if archive.getinfo(name).file_size > _MAX_MEMBER_BYTES:
-                    raise ValueError(f"{name} is larger than {_MAX_MEMBER_BYTES:,} bytes")
-                return json.loads(archive.read(name))
-
-            if header := next(
-                (name for name in ("header.json", "_journal/start.json") if name in names), None
-            ):
-                # A run that is unfinished, or was killed, has only its journal of summaries.
-                journal = [name for name in names if name.startswith(_JOURNAL) and name.endswith(".json")]
-                parts = names & {"summaries.json"} or sorted(journal, key=lambda name: (len(name), name))
-                samples = [sample for part in parts for sample in load(part)]
-                reductions = load("reductions.json") if "reductions.json" in names else None
-                log: Log = {**load(header), "samples": samples, "reductions": reductions}
-                if _summaries_fall_short(log, rules):
-                    records = (
-                        name for name in names if name.startswith("samples/") and name.endswith(".json")
-                    )
-                    full = {
-                        run_of(record): {key: record.get(key) for key in _CUT_IN_SUMMARIES}
-                        for record in map(load, records)
-                    }
-                    log["samples"] = [sample | full.get(run_of(sample), {}) for sample in samples]
-                return log
+        with source.open() as file, zipfile.ZipFile(file) as archive:
+            yield _Archive(archive)
     except (
         zipfile.BadZipFile,
         zlib.error,
@@ -89,7 +85,31 @@ def unpack(file: BinaryIO, rules: Rules) -> Log:
         ValueError,
     ) as error:
         raise Invalid(f"the archive is damaged or cut short: {error}") from None
+
+
+def unpack(source: Source, rules: Rules) -> Log:
+    """The `.json` form of an `.eval` archive. Transcripts stay packed where the summaries will do."""
+    with _opened(source) as archive:
+        names, load = archive.names, archive.load
+        if header := next((name for name in ("header.json", "_journal/start.json") if name in names), None):
+            # A run that is unfinished, or was killed, has only its journal of summaries.
+            parts = names & {"summaries.json"} or archive.under(_JOURNAL)
+            samples = [sample for part in parts for sample in load(part)]
+            reductions = load("reductions.json") if "reductions.json" in names else None
+            log: Log = {**load(header), "samples": samples, "reductions": reductions}
+            if _summaries_fall_short(log, rules):
+                full = {
+                    run_of(record): {key: record.get(key) for key in _CUT_IN_SUMMARIES}
+                    for record in archive.records()
+                }
+                log["samples"] = [sample | full.get(run_of(sample), {}) for sample in samples]
+            return log | {inspect_tasks.WHOLE_INPUTS: cache(partial(_whole_inputs, source))}
     raise Invalid("it is a zip archive, but not an Inspect AI log; save a spreadsheet as CSV")
+
+
+def _whole_inputs(source: Source) -> dict[str, str]:
+    with _opened(source) as archive:
+        return {str(one["id"]): inspect_tasks.input_text(one.get("input")) for one in archive.records()}
 
 
 def _summaries_fall_short(log: Log, rules: Rules) -> bool:
@@ -131,9 +151,10 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
     notes: list[str] = []
     samples: list[_Sample] = []
     tasks: dict[str, Log] = {}  # each one's latest log
-    history: dict[str, list[tuple[str, Log]]] = {}
+    history: dict[str, list[tuple[str, Log]]] = {}  # each one's logs that still count
+    kept = inspect_tasks.in_order(logs, notes)
     task_of = inspect_tasks.name_tasks(logs, rules)
-    for name, log in inspect_tasks.in_order(logs, notes).items():
+    for name, log in kept.items():
         own_notes: list[str] = []
         task, reducer = task_of[name], _choose_reducer(log, rules.filter_name, own_notes)
         is_retry = task in tasks and tasks[task]["eval"].get("task_id") == log["eval"].get("task_id")
@@ -146,6 +167,8 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
         )
         notes += [f"{name}: {note}" for note in own_notes] if len(logs) > 1 else own_notes
         tasks[task] = log
+        if is_rerun and rules.repeats != "rollouts":
+            history[task] = [one for one in history[task] if not inspect_tasks.replaces(one[1], log)]
         history[task].append((name, log))
     count = len(samples)
     if rules.repeats != "rollouts":
@@ -153,18 +176,22 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
     first = tasks[task_of[next(iter(logs))]]
     metrics = _choose_metrics(first, samples, rules, notes)
     metrics = _without_converted(metrics, tasks, samples, rules, notes)
+    has_clusters = any(_cluster_key(log, metrics[0][1], rules) for log in tasks.values())
+    by_sample = rules.by_sample or (has_clusters and len({len(sample.runs) for sample in samples}) > 1)
+    for sample in samples if by_sample else ():
+        sample.runs = {"mean": _mean_of(list(sample.runs.values()))}
     runs = [(sample, epoch) for sample in samples for epoch in sample.runs]
 
     def place(row: int) -> str:
         sample, epoch = runs[row]
         return f"{f'{sample.log}, ' if len(logs) > 1 else ''}sample {shown(sample.id)}, epoch {epoch}"
 
-    table = Table({}, place, metrics=[asked for asked, _ in metrics], notes=notes)
-    table.has_reruns = len(samples) < count or sum(map(len, history.values())) < len(logs)
+    table = Table({}, place, metrics=[asked for asked, _ in metrics], notes=notes, by_sample=by_sample)
+    table.has_reruns = len(samples) < count or len(kept) < len(logs)
     for at, (_, metric) in enumerate(metrics):
         table.columns[table.column("score", at)] = [sample.runs[epoch].get(metric) for sample, epoch in runs]
     _add_ids(table, runs, rules, tasks, metrics[0][1])
-    if len(history) == len(history[next(iter(history))]) == 1:
+    if len(kept) == 1:
         table.harness_mean = own_mean(_figures(first, metrics[0][1], rules))
     for task, log in tasks.items():
         if figure := own_headline(log, metrics[0][1], _figures(log, metrics[0][1], rules)):
@@ -173,6 +200,26 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
                 "which need not be the mean of these scores"
             )
     return table
+
+
+def _mean_of(epochs: list[Scores]) -> Scores:
+    """Clusters weigh by their rows, so samples with unlike numbers of epochs must each be one row.
+
+    A sample that lacks an epoch's score is unscored, and a score that is no number stays, to be refused.
+    """
+    means: Scores = {}
+    for metric in dict.fromkeys(name for scores in epochs for name in scores):
+        values = [scores[metric] for scores in epochs if metric in scores]
+        if odd := [value for value in values if type(value) not in (int, float) or not abs(value) < 1e50]:
+            means[metric] = odd[0]
+        elif len(values) == len(epochs):
+            means[metric] = fmean(values)
+    return means
+
+
+def _cluster_key(log: Log, metric: str, rules: Rules) -> Any:
+    """Samples that one metric clusters are clustered for all metrics."""
+    return rules.shard_by or option([_figures(log, metric, rules), all_declared(log)], "cluster")
 
 
 def _has_own_reducer(task: str, task_of: dict[str, str], logs: dict[str, Log], reducer: str) -> bool:
@@ -320,11 +367,7 @@ def _add_ids(
     columns["task"] = [one.task for one, _ in runs]
     columns["id"] = columns["sample"] = [one.id for one, _ in runs]
     columns["rollout"] = [f"{one.id} {epoch}" for one, epoch in runs]
-    # Samples that one metric clusters are clustered for all metrics.
-    clusters = {
-        task: rules.shard_by or option([figures[task], all_declared(log)], "cluster")
-        for task, log in tasks.items()
-    }
+    clusters = {task: _cluster_key(log, metric, rules) for task, log in tasks.items()}
     if keys := dict.fromkeys(filter(None, clusters.values())):
         columns["sample"] = [
             " ".join(str(value).split())

@@ -15,9 +15,10 @@ from clippool.formats.settings import differing, telling
 from clippool.formats.table import shown
 from clippool.model.errors import Invalid
 
+WHOLE_INPUTS = "whole_inputs"  # in an archive's log, a function that reads each sample's whole text
 _LIMITS = ("message_limit", "token_limit", "turn_limit", "time_limit", "working_limit", "cost_limit")
 _MAX_TRIED_NAMES = 4096
-_COMPARED_CHARS = 200  # summaries cut a long input
+_MEDIUM = re.compile(r"\([A-Z][a-z_]+\)")  # as in "(Image)", which a summary has in place of one
 _OPTIONS = "Pass --repeats last if the later is a rerun, or --repeats apart if they are two tasks"
 
 
@@ -152,35 +153,64 @@ def _time_of(log: Log) -> tuple[float, str]:
 def is_unlike(earlier: tuple[str, Log], later: tuple[str, Log], rules: Rules) -> bool:
     """Whether the later log of a task ran something else under the same ids. Raises unless it is a rerun."""
     (old_file, old), (new_file, new) = earlier, later
-    before, after = _inputs(old), _inputs(new)
-    if not (shared := [id for id in before if id in after]):
+    if not (old.get("samples") and new.get("samples")):
         return False
-    changed = [id for id in shared if before[id] != after[id]]
+    shared = _ids(old) & _ids(new)
+    before, after = (_inputs(old), _inputs(new)) if shared else ({}, {})
+    changed = [id for id in before if id in shared and before[id] != after[id]]
+    is_whole = replaces(old, new)  # so nothing is mixed
+    is_reshuffled = is_whole and not rules.repeats and set(before.values()) <= set(after.values())
+    if changed and rules.repeats != "last" and not is_reshuffled:
+        raise Invalid(
+            f"sample {shown(changed[0])} has another input in {new_file} than in {old_file}, as after a "
+            f"shuffle of samples with no ids. {_OPTIONS}"
+        )
+    reducers = [_reduction_of(log, rules) for log in (old, new)]
+    if reducers[0] != reducers[1] and (not is_whole or rules.repeats == "rollouts"):
+        raise Invalid(
+            f"{old_file} reduces a sample's epochs by {reducers[0]}, and {new_file} by {reducers[1]}. "
+            "Pass --reducer mean to pool the epochs, or --repeats apart if they are two tasks"
+        )
     keys = [] if _share(old, new, "task_id") else differing([setup_of(old), setup_of(new)])
-    if changed and rules.repeats != "last":
-        is_reshuffled = len(shared) == len(before) and set(before.values()) <= set(after.values())
-        if not is_reshuffled or rules.repeats or new.get("status") != "success":
-            raise Invalid(
-                f"sample {shown(changed[0])} has another input in {new_file} than in {old_file}, as after a "
-                f"shuffle of samples with no ids. {_OPTIONS}"
-            )
-    is_whole = len(shared) == len(before) and new.get("status") == "success"  # so nothing is mixed
+    # Parts that share no sample may come from a file each.
+    keys = [key for key in keys if shared or key != "dataset"]
     solvers = [key for key in keys if key in ("solver", "dataset") or not (is_whole or key in _LIMITS)]
     if solvers and not rules.repeats:
         raise Invalid(f"{old_file} and {new_file} have one task's name, but another {solvers[0]}. {_OPTIONS}")
     return bool(changed)
 
 
+def replaces(old: Log, new: Log) -> bool:
+    """Whether the new log finished, with every sample of the old."""
+    return new.get("status") == "success" and _ids(old) <= _ids(new)
+
+
+def _reduction_of(log: Log, rules: Rules) -> str:
+    config = log["eval"].get("config") or {}
+    reducer = rules.filter_name or (config.get("epochs_reducer") or ["mean"])[0]
+    return "their mean" if reducer == "mean" else f"{shown(reducer)} of {config.get('epochs') or 1}"
+
+
+def _ids(log: Log) -> set[str]:
+    return {str(entry["id"]) for entry in log.get("samples") or []}
+
+
 def _inputs(log: Log) -> dict[str, str]:
-    return {
-        str(entry["id"]): _text(entry.get("input"))[:_COMPARED_CHARS] for entry in log.get("samples") or []
-    }
+    """Each sample's text. An archive's summaries cut a long one, which may leave only what all share."""
+    inputs = {str(entry["id"]): input_text(entry.get("input")) for entry in log.get("samples") or []}
+    if callable(whole := log.get(WHOLE_INPUTS)) and any(map(_may_be_cut, inputs.values())):
+        inputs |= whole()
+    return inputs
 
 
-def _text(value: Any) -> str:
+def _may_be_cut(text: str) -> bool:
+    return "..." in text or bool(_MEDIUM.search(text))
+
+
+def input_text(value: Any) -> str:
     """Of a string, a message, or a list of messages or of their parts."""
     if type(value) is list:
-        return "".join(map(_text, value))
+        return "".join(map(input_text, value))
     if type(value) is dict:
-        return _text(value.get("content") or value.get("text"))
+        return input_text(value.get("content") or value.get("text"))
     return value.strip() if type(value) is str else ""

@@ -53,6 +53,7 @@ class FileReports:
     weighting: Weighting  # the default for a file of this kind
     own_scores: bool  # the scores are the team's own, so none is a lie
     equal_groups: bool
+    by_sample: bool  # a rollout is the mean of a sample's epochs
     most_rollouts: int | None  # of any shard, where they were counted here; a report's own n is a claim
     has_loose_rollouts: bool  # a row is a rollout, so nothing shows that a shard has all of its own
     lone_rollout: str  # the id that all such rows have, as in the file of one epoch; else ""
@@ -183,6 +184,7 @@ def build(table: Table, rules: Rules) -> FileReports:
         groups=groups,
         own_scores=table.has_scores and not any(workers),
         equal_groups=table.equal_groups,
+        by_sample=table.by_sample,
         weighting="shards" if table.has_scores and not table.by_rollout else "auto",
         most_rollouts=int(sizes.max()) if table.has_scores else None,
         conflicting=ShardSet.of_sorted(np.union1d(shard[differing], shard[rivals])),

@@ -30,6 +30,7 @@ class Rules:
     job_shards: int | None = None
     job_names: frozenset[str] = frozenset()
     job_groups: frozenset[str] = frozenset()
+    by_sample: bool = False  # it takes the mean of a sample's epochs for one rollout
 
     def ranges(self, metrics: list[str]) -> list[tuple[float, float] | None]:
         return [self.value_range, *map(dict(self.later_ranges).get, metrics[1:])]

@@ -40,8 +40,10 @@ def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> 
     elif runs is not None and rules.repeats != "rollouts":
         keys.append(runs)  # `check_rivals` refuses those of one shard that differ
     order, starts = group(placed, keys)
-    if not (has_rollouts or table.origins or rules.repeats):
-        unlike.check_further_rollouts(check, order, starts, scores)
+    if not (table.origins or rules.repeats):
+        unlike.check_no_arms(check, order, starts)
+        if not has_rollouts:
+            unlike.check_further_rollouts(check, order, starts, scores)
     firsts, sizes = order[starts], np.diff(starts, append=len(order))
     for metric, column in enumerate(scores):
         rows["values"][firsts, metric] = _summaries(column[order], sizes)

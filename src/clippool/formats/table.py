@@ -28,6 +28,7 @@ class Table:
     is_log: bool = False  # of a harness, which lists every rollout that it planned
     has_reruns: bool = False  # some rows replace others, so its files mean something else one at a time
     by_rollout: bool = False  # the harness weighs rollouts alike, not shards
+    by_sample: bool = False  # each row is the mean of a sample's epochs
     equal_groups: bool = False  # the harness weighs groups alike
     harness_mean: float | None = None
     notes: list[str] = field(default_factory=list)

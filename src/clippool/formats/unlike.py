@@ -24,6 +24,7 @@ _SUBJECT = re.compile(
 _RUN = re.compile(r"run|seed|trial|repeat|attempt|sample|rollout|epoch|time|date")
 _MAX_ARMS = 100
 _MIN_CROSSED_SHARDS = 3
+_UNEVEN_SHARE = 0.1  # of tasks, which may have lost or gained a row
 _CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
 
 _OPTIONS = (
@@ -114,7 +115,6 @@ def check_further_rollouts(check: Checker, order: Ints, starts: Ints, scores: Fl
     if not len(sizes) or sizes.max() == 1:
         return
     shard = np.repeat(np.arange(len(starts)), sizes)
-    _check_no_arms(check.table, order, shard)
     if sizes.min() == sizes.max():
         _check_passes_agree(check.table, order.reshape(len(sizes), -1), scores[0])
     least, first = sizes.min(), order[starts][shard]
@@ -162,24 +162,29 @@ def _check_passes_agree(table: Table, rows: Ints, scores: Floats) -> None:
         )
 
 
-def _check_no_arms(table: Table, order: Ints, shard: Ints) -> None:
-    """Refuse a column of names that every task has equally often: those are an experiment's arms."""
-    shards = int(shard[-1]) + 1
-    if shards < _MIN_CROSSED_SHARDS or len(order) % shards:
+def check_no_arms(check: Checker, order: Ints, starts: Ints) -> None:
+    """Refuse a column of names that nearly every task has equally often: those are an experiment's arms."""
+    if len(starts) < _MIN_CROSSED_SHARDS or len(order) == len(starts):
         return
-    size = len(order) // shards
-    for heading, cells in table.by_heading(unread_only=True).items():
-        arms = Counter(_text(cells[row]) for row in order[:size].tolist())
-        are_names = all(any(map(str.isalpha, arm)) for arm in arms)
-        if not (1 < len(arms) <= _MAX_ARMS and are_names) or _RUN.search(plain(heading)):
+    rows, spans = order.tolist(), list(pairwise([*starts.tolist(), len(order)]))
+    rollout = check.labels("rollout")[0][order].tolist()
+    for heading, cells in check.table.by_heading(unread_only=True).items():
+        if _RUN.search(plain(heading)):
             continue
-        others = (order[start : start + size].tolist() for start in range(size, len(order), size))
-        if len(set(arms.values())) == 1 and all(
-            Counter(_text(cells[row]) for row in rows) == arms for rows in others
-        ):
+        texts = [_text(cells[row]) for row in rows]
+        if not 1 < len(names := set(texts)) <= _MAX_ARMS:
+            continue
+        [(usual, tasks)] = Counter(tuple(sorted(texts[start:end])) for start, end in spans).most_common(1)
+        arms = Counter(usual)
+        are_names = len(arms) > 1 and all(any(map(str.isalpha, arm)) for arm in arms)
+        is_crossed = len(set(arms.values())) == 1 and len(spans) - tasks <= _UNEVEN_SHARE * len(spans)
+        names_epochs = len(set(rollout)) == len(names) == len(set(zip(texts, rollout, strict=True)))
+        if are_names and is_crossed and not names_epochs:
+            found = [text for text in dict.fromkeys(texts) if text in arms]
             raise Invalid(
-                f"every task has rows for each {shown(heading)}: {listed(arms)}. "
-                f"{_how_to_part(heading, list(arms))}; --repeats rollouts pools them as one"
+                f"{'every' if tasks == len(spans) else 'nearly every'} task has rows for each "
+                f"{shown(heading)}: {listed(found)}. {_how_to_part(heading, found)}; "
+                "--repeats rollouts pools them as one"
             )
 
 
