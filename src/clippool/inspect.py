@@ -49,6 +49,7 @@ _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
 _DIFFERENCES = {
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
     "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
+    "reducer": "another way to reduce a sample's epochs",
 }
 
 
@@ -74,6 +75,8 @@ class _Plan:
         self.is_mean = (log.eval.config.epochs_reducer or ["mean"])[0] == "mean"
         if _converts_epochs(task, options):
             self.is_mean, self.header["converts_epochs"] = False, True
+        name = (log.eval.config.epochs_reducer or ["mean"])[0]
+        self.reducer = name if self.is_mean else f"{name} of {self.epochs}"
         # Any score but 0 or 1 will do here: those would show a range that the real scores may leave.
         scores = {name: {"value": 0.5} for name in rules.metrics or _declared_metrics(self.header)}
         samples = [
@@ -120,12 +123,10 @@ class _Plan:
 
     def params(self, known: Any) -> dict[str, Any]:
         """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
+        run = {"settings": self.settings, "reducer": self.reducer}
         if type(known) is not dict or known.get("model") != self.model:
-            return {"model": self.model, "samples": self.fingerprint_of_samples(), "settings": self.settings}
-        fingerprints = {
-            "samples": self.fingerprint_of_samples(known.get("samples")),
-            "settings": self.settings,
-        }
+            return {"model": self.model, "samples": self.fingerprint_of_samples(), **run}
+        fingerprints = {"samples": self.fingerprint_of_samples(known.get("samples")), **run}
         for key, own in fingerprints.items():
             if known.get(key, own) != own:
                 raise Conflict(
@@ -279,6 +280,8 @@ class _Live:
             scores = (table.columns[table.column("score", at)] for at in range(len(table.metrics)))
             if all(score is None for column in scores for score in column):
                 return
+        names = plan.reports.names or []  # a part of the task may name its shards otherwise
+        table.columns["sample"] = [names[plan.shard_of[id]] for id in table.columns["id"]]
         reports = build(table, plan.rules)
         metrics = sorted(reports.metrics)
         for _, rows in reports.by_worker([job_key(self._job)], 0, metrics):
@@ -384,7 +387,8 @@ class ShardFunction:
     def spec(self, model: str) -> dict[str, Any]:
         """The fields of a job for this model, all but `task`."""
         plan = self._plan(model)
-        fields = plan.spec() | {"params": {"model": model, "samples": plan.fingerprint_of_samples()}}
+        params = {"model": model, "samples": plan.fingerprint_of_samples(), "reducer": plan.reducer}
+        fields = plan.spec() | {"params": params}
         del fields["own_scores"]  # workers report them, and may be faulty
         return fields
 
@@ -392,6 +396,8 @@ class ShardFunction:
         plan = self._plan(model := shard.params["model"])
         if (known := shard.params.get("samples")) and known != plan.fingerprint_of_samples(known):
             raise RuntimeError(f"this worker has {_DIFFERENCES['samples']}")
+        if shard.params.get("reducer", plan.reducer) != plan.reducer:
+            raise RuntimeError(f"this worker has {_DIFFERENCES['reducer']}")
         log = _evaluate(self._task(), plan, [shard.index], self._options | {"model": model})
         errors = [log["error"]["message"]] if "error" in log else []
         errors += [entry["error"] for entry in log["samples"] if entry["error"]]

@@ -10,7 +10,18 @@ from inspect_ai import Epochs, Task
 from inspect_ai.dataset import Sample
 from inspect_ai.log import ProvenanceData, invalidate_samples, write_eval_log
 from inspect_ai.model import ModelOutput, get_model
-from inspect_ai.scorer import Score, accuracy, aggregate, includes, match, mean, metric, scorer, stderr
+from inspect_ai.scorer import (
+    Score,
+    accuracy,
+    aggregate,
+    grouped,
+    includes,
+    match,
+    mean,
+    metric,
+    scorer,
+    stderr,
+)
 from inspect_ai.solver import solver, system_message
 
 import clippool.inspect
@@ -82,6 +93,7 @@ def test_a_resumed_shuffle_asks_each_question(options, client, name):
         (range(7, -1, -1), {}),
         (range(8), {"model_args": {"model_path": "9000"}}),
         (range(8), {"temperature": 0.5}),
+        (range(8), {"epochs": Epochs(4, "max")}),
     ],
 )
 def test_another_run_does_not_join_the_job(options, client, name, order, more):
@@ -208,6 +220,40 @@ def test_samples_weigh_alike_beside_clusters_whatever_their_epochs(options, clus
         code, _, error = run("report", log.location, "--job", name, env=cluster.env())
         assert not code, error
     assert job.result(timeout=60).estimate == pytest.approx(0.375)
+
+
+def passages(lookups):
+    """Twenty passages of two questions. Only the first `lookups` are of that kind, and pass."""
+    samples = [
+        Sample(f"q{at}", target="yes" if is_so else "no", metadata={"passage": at // 2, "kind": str(is_so)})
+        for at, is_so in enumerate(at in lookups for at in range(40))
+    ]
+    metrics = [grouped(accuracy(), "kind", all="groups"), stderr(cluster="passage")]
+    return Task(samples, solver=says_yes(), scorer=match(), metrics=metrics)
+
+
+def test_groups_weigh_alike_though_a_passage_is_in_two(options, client, name):
+    job = clippool.inspect.run(passages(range(5)), name, client=client, **options)
+    assert job.result(timeout=60).estimate == as_json("pool", options["log_dir"])[0]["estimate"] == 0.5
+
+
+def test_groups_that_share_many_passages_are_refused_unless_they_are_of_one_size(options):
+    [even] = inspect_ai.eval(passages(range(0, 40, 2)), **options)
+    assert (read(even.location).shards, estimate(read(even.location))) == (20, 0.5)
+    [uneven] = inspect_ai.eval(passages(range(0, 20, 2)), **options)
+    with pytest.raises(clippool.Invalid, match="in several groups"):
+        read(uneven.location)
+
+
+def test_a_rerun_of_one_lm_eval_task_keeps_its_groups_weights(tmp_path):
+    write_lm_eval(tmp_path, {"large": [1] * 9 + [0], "small": [0, 0]})
+    [path] = tmp_path.glob("results*")
+    totals = json.loads(path.read_text()) | {"group_subtasks": {"suite": ["large", "small"]}}
+    totals["results"]["suite"] = {"acc,none": 0.45}
+    path.write_text(json.dumps(totals))
+    for day, tasks in enumerate([{"small": [0, 1]}, {"large": [1] * 9 + [0]}], 2):
+        write_lm_eval(tmp_path, tasks, f"2026-01-0{day}T00-00-00.000000")
+        assert as_json("pool", tmp_path)[0]["estimate"] == pytest.approx(0.7)
 
 
 @scorer(metrics=[accuracy()])

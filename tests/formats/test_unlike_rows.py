@@ -61,7 +61,7 @@ def test_a_later_metric_has_its_own_coverage_and_its_unscored_rollouts_are_named
     assert "no score for 'pass'" in notes and "(line 9)" in notes and "in the file: t3" in notes
 
 
-@pytest.mark.parametrize("column", ["model", "Agent Name", "arm"])
+@pytest.mark.parametrize("column", ["model", "Agent Name", "arm", "candidate", "pruning", "run_type"])
 def test_rows_of_two_models_are_refused_until_one_is_chosen(column):
     rows = [
         (name, task, int(task < passes)) for name, passes in (("big", 7), ("small", 2)) for task in range(8)
@@ -92,6 +92,14 @@ def test_files_of_two_models_are_refused(tmp_path):
         (tmp_path / f"{name}.csv").write_text(as_csv("model,task_id,score", [(name, f"{name}1", 1)]))
     assert "'big', 'small'" in refusal(tmp_path)
     assert as_json("pool", tmp_path, "--where", "model=big")[0]["rollouts"] == 1
+
+
+@pytest.mark.parametrize("headings", [("model", "Model"), ("model", "model_name"), ("variant", "Variant")])
+def test_two_files_need_not_spell_a_heading_alike(tmp_path, headings):
+    for name, heading in zip(("big", "small"), headings, strict=True):
+        rows = [(name, task if heading.endswith("t") else f"{name}{task}", task % 2) for task in range(4)]
+        (tmp_path / f"{name}.csv").write_text(as_csv(f"{heading},task_id,score", rows))
+    assert "'big', 'small'" in refusal(tmp_path)
 
 
 def test_named_runs_of_one_model_are_rollouts():

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any, BinaryIO
 
-from clippool.formats import delimited, inspect_log, lm_eval, records, totals, unlike
+from clippool.formats import delimited, inspect_archive, inspect_log, lm_eval, records, totals, unlike
 from clippool.formats.inspect_metrics import Log
 from clippool.formats.reports import FileReports, build
 from clippool.formats.rules import Rules
@@ -94,7 +94,7 @@ def _naming(name: str) -> Iterator[None]:
 def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | Log | lm_eval.Task]:
     start = file.read(len(_ZIP_MAGIC))
     if start == _ZIP_MAGIC:
-        return _INSPECT, inspect_log.unpack(source, rules)
+        return _INSPECT, inspect_archive.unpack(source, rules)
     text = _decode(start + file.read())
     found = records.flatten(records.parse(text), rules) if records.is_json(text) else None
     if found and found.values:

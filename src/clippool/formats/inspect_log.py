@@ -1,13 +1,9 @@
 """Inspect AI's logs. A sample is a shard, and its epochs are the shard's rollouts."""
 
-import json
 import math
-import sys
-import zlib
+from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
-from functools import cache, partial
 from statistics import fmean
 from typing import Any
 
@@ -20,109 +16,23 @@ from clippool.formats.inspect_metrics import (
     figures_of,
     metric_of,
     option,
-    options_in,
     own_headline,
     own_mean,
+    reducers_of,
     weighs_groups_alike,
 )
 from clippool.formats.inspect_scores import Reduction, Scores, run_of, scores_of
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.settings import check_one_model
-from clippool.formats.sources import Source
 from clippool.formats.table import Table, listed, shown
 from clippool.model.errors import Invalid
 
-if sys.version_info >= (3, 14):
-    import zipfile
-
-    from compression.zstd import ZstdError
-else:
-    from backports.zstd import ZstdError, zipfile
-
-_JOURNAL = "_journal/summaries/"
-_CUT_IN_SUMMARIES = ("invalidation", "metadata", "scores")
-_CUT_MARKS = ("...", "Key removed from summary (> 1k)")
-_MAX_MEMBER_BYTES = 2**31
 _MAX_PLANNED_ROLLOUTS = 10**7
+_MAX_SHARED = 0.1  # of rollouts. Parting their clusters in two narrows the interval by 5% at most
 
 
 def is_log(document: Any) -> bool:
     return type(document) is dict and type(document.get("eval")) is dict and "version" in document
-
-
-class _Archive:
-    def __init__(self, archive: zipfile.ZipFile) -> None:
-        self._archive, self.names = archive, set(archive.namelist())
-
-    def load(self, name: str) -> Any:
-        if self._archive.getinfo(name).file_size > _MAX_MEMBER_BYTES:
-            raise ValueError(f"{name} is larger than {_MAX_MEMBER_BYTES:,} bytes")
-        return json.loads(self._archive.read(name))
-
-    def under(self, folder: str) -> list[str]:
-        names = (name for name in self.names if name.startswith(folder) and name.endswith(".json"))
-        return sorted(names, key=lambda name: (len(name), name))
-
-    def records(self) -> Iterator[Any]:
-        """Each sample whole, with its transcript."""
-        return map(self.load, self.under("samples/"))
-
-
-@contextmanager
-def _opened(source: Source) -> Iterator[_Archive]:
-    try:
-        with source.open() as file, zipfile.ZipFile(file) as archive:
-            yield _Archive(archive)
-    except (
-        zipfile.BadZipFile,
-        zlib.error,
-        ZstdError,
-        AttributeError,
-        EOFError,
-        KeyError,
-        RuntimeError,
-        TypeError,
-        ValueError,
-    ) as error:
-        raise Invalid(f"the archive is damaged or cut short: {error}") from None
-
-
-def unpack(source: Source, rules: Rules) -> Log:
-    """The `.json` form of an `.eval` archive. Transcripts stay packed where the summaries will do."""
-    with _opened(source) as archive:
-        names, load = archive.names, archive.load
-        if header := next((name for name in ("header.json", "_journal/start.json") if name in names), None):
-            # A run that is unfinished, or was killed, has only its journal of summaries.
-            parts = names & {"summaries.json"} or archive.under(_JOURNAL)
-            samples = [sample for part in parts for sample in load(part)]
-            reductions = load("reductions.json") if "reductions.json" in names else None
-            log: Log = {**load(header), "samples": samples, "reductions": reductions}
-            if _summaries_fall_short(log, rules):
-                full = {
-                    run_of(record): {key: record.get(key) for key in _CUT_IN_SUMMARIES}
-                    for record in archive.records()
-                }
-                log["samples"] = [sample | full.get(run_of(sample), {}) for sample in samples]
-            return log | {inspect_tasks.WHOLE_INPUTS: cache(partial(_whole_inputs, source))}
-    raise Invalid("it is a zip archive, but not an Inspect AI log; save a spreadsheet as CSV")
-
-
-def _whole_inputs(source: Source) -> dict[str, str]:
-    with _opened(source) as archive:
-        return {str(one["id"]): inspect_tasks.input_text(one.get("input")) for one in archive.records()}
-
-
-def _summaries_fall_short(log: Log, rules: Rules) -> bool:
-    """Whether summaries will not do: they cut long metadata, and hide invalidated samples and edited
-    scores."""
-    keys = {rules.shard_by, rules.group_by}
-    keys.update(str(key) for name in ("cluster", "group_key") for key in options_in(all_declared(log), name))
-    values = ((sample.get("metadata") or {}).get(key) for sample in log["samples"] for key in keys if key)
-    return (
-        bool(log.get("invalidated"))
-        or any(type(value) is str and value.endswith(_CUT_MARKS) for value in values)
-        or any(Reduction(log, reducer).differing for reducer in _reducers(log))
-    )
 
 
 @dataclass
@@ -248,13 +158,8 @@ def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
     return list(latest.values())
 
 
-def _reducers(log: Log) -> list[str]:
-    """Those that the task names."""
-    return list(log["eval"].get("config", {}).get("epochs_reducer") or [])
-
-
 def _choose_reducer(log: Log, asked: str | None, notes: list[str]) -> str:
-    reducers = _reducers(log) or ["mean"]
+    reducers = reducers_of(log) or ["mean"]
     return choose("reducer", asked, reducers if asked is None else {*reducers, "mean"}, notes)
 
 
@@ -282,7 +187,9 @@ def _samples(
     for id, epoch in invalid:
         samples[id].invalid |= {epoch, reducer}
     # A maximum, a pass@k or a mean with its own conversion is no mean of the epochs' scores.
-    reduction = Reduction(log, reducer) if reducer in _reducers(log) and rules.filter_name != "mean" else None
+    reduction = (
+        Reduction(log, reducer) if reducer in reducers_of(log) and rules.filter_name != "mean" else None
+    )
     if reduction and (reducer != "mean" or not reduction.is_default or log.get("converts_epochs")):
         reduced, spoiled = reduction.by_sample(notes), {id for id, _ in invalid}
         for id, sample in samples.items():
@@ -388,3 +295,24 @@ def _add_ids(
     if not others and weighs_groups_alike(own) and rules.group_by in (None, option(own, "group_key")):
         table.equal_groups = True
         notes.append("the groups weigh alike, as in Inspect's headline")
+        if keys and not rules.may_lack_first:
+            _part_shared_clusters(table, listed(keys))
+
+
+def _part_shared_clusters(table: Table, key: str) -> None:
+    """A shard has one group. Parting a cluster hides that its samples go together, so only a few may be."""
+    pairs = list(zip(table.columns["sample"], table.columns["group"], strict=True))
+    groups_of = Counter(cluster for cluster, _ in {(cluster, str(group)) for cluster, group in pairs})
+    shared = [cluster for cluster, _ in pairs if groups_of[cluster] > 1]
+    if not shared or len(set(Counter(str(group) for _, group in pairs).values())) == 1:
+        return  # groups of one size weigh alike in any case
+    if len(shared) > _MAX_SHARED * len(pairs):
+        raise Invalid(
+            f"the groups weigh alike, but {len(shared):,} of the {len(pairs):,} rollouts are of a {key} that "
+            f"is in several groups, such as {shown(shared[0])}. Pass --shard-by with a key that lies within "
+            f"one group, or --group-by {key} to weigh samples alike"
+        )
+    table.columns["sample"] = [f"{one} in {group}" if groups_of[one] > 1 else one for one, group in pairs]
+    table.notes.append(
+        f"a {key} that is in several groups is a shard in each: {listed(dict.fromkeys(shared))}"
+    )

@@ -24,6 +24,11 @@ class Figure(NamedTuple):
         return self.name in _MEANS
 
 
+def reducers_of(log: Log) -> list[str]:
+    """Those that the task names."""
+    return list(log["eval"].get("config", {}).get("epochs_reducer") or [])
+
+
 def metric_of(summary: dict[str, Any]) -> str:
     scorer, name = summary.get("scorer"), summary["name"]
     return str(name) if scorer in (name, None) else f"{scorer}/{name}"

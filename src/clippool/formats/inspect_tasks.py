@@ -7,7 +7,7 @@ from itertools import combinations, islice, pairwise
 from pathlib import PurePath
 from typing import Any
 
-from clippool.formats.inspect_metrics import Log
+from clippool.formats.inspect_metrics import Log, reducers_of
 from clippool.formats.inspect_scores import run_of, scores_of
 from clippool.formats.numbering import group_name, short_name
 from clippool.formats.rules import Rules
@@ -187,7 +187,7 @@ def replaces(old: Log, new: Log) -> bool:
 
 def _reduction_of(log: Log, rules: Rules) -> str:
     config = log["eval"].get("config") or {}
-    reducer = rules.filter_name or (config.get("epochs_reducer") or ["mean"])[0]
+    reducer = rules.filter_name or (reducers_of(log) or ["mean"])[0]
     return "their mean" if reducer == "mean" else f"{shown(reducer)} of {config.get('epochs') or 1}"
 
 

@@ -4,6 +4,7 @@ import glob
 import json
 import math
 import re
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -131,7 +132,7 @@ def read(tasks: dict[str, Task], rules: Rules) -> Table:
     for at, metric in enumerate(metrics):
         table.columns[table.column("score", at)] = [one.scores.get(metric) for one in kept]
     if not rules.group_by:
-        _follow_group(table, kept)
+        _follow_group(table, kept, given.values())
     return table
 
 
@@ -172,28 +173,35 @@ def _is_subset(documents: list[_Document], rules: Rules) -> bool:
     return is_whole and is_all_planned and ids != set(map(str, range(len(ids))))
 
 
-def _follow_group(table: Table, documents: list[_Document]) -> None:
-    """Weigh the tasks as the harness's group of just these tasks does, if it has one."""
+def _follow_group(table: Table, documents: list[_Document], runs: Iterable[Task]) -> None:
+    """Weigh the tasks as the harness's group of just these tasks does, in the latest run that has one."""
     by_task: dict[str, list[float]] = {}
     for one in documents:
         if isinstance(score := one.scores.get(table.metrics[0]), int | float) and abs(score) < 1e50:
             by_task.setdefault(one.task.name, []).append(score)
-    totals = documents[0].task.totals or {}
     key = f"{table.metrics[0]},{documents[0].sample.get('filter', 'none')}"
-    members = totals.get("group_subtasks") or {}
-
-    def tasks_in(name: str, depth: int = 0) -> set[str]:
-        parts = members.get(name) if depth < _MAX_GROUP_DEPTH else None
-        return {task for part in parts for task in tasks_in(part, depth + 1)} if parts else {name}
-
-    for name in members if len(by_task) > 1 else ():
-        figure = totals["results"].get(name, {}).get(key)
-        if tasks_in(name) == by_task.keys() and isinstance(figure, int | float):
-            table.harness_mean = figure
-            by_document = fmean(score for scores in by_task.values() for score in scores)
-            if _is_close(fmean(map(fmean, by_task.values())), figure) and not _is_close(by_document, figure):
+    times = {one.task.time for one in documents}
+    all_totals = {one.time: one.totals for one in runs if one.totals} if len(by_task) > 1 else {}
+    for time, totals in sorted(all_totals.items(), reverse=True):
+        found = {name: own.get(key) for name, own in totals["results"].items() if type(own) is dict}
+        figures = {name: float(one) for name, one in found.items() if isinstance(one, int | float)}
+        members = totals.get("group_subtasks") or {}
+        groups = [name for name in members if name in figures and _tasks_in(name, members) == by_task.keys()]
+        # That run's own means, since a task may have run again.
+        means = [figures.get(name, fmean(scores)) for name, scores in by_task.items()]
+        by_document = fmean(means, list(map(len, by_task.values())))
+        for name in groups:
+            table.harness_mean = figures[name] if times == {time} else None
+            if _is_close(fmean(means), figures[name]) and not _is_close(by_document, figures[name]):
                 table.equal_groups = True
                 table.notes.append(f"the tasks weigh alike, as in the harness's group {shown(name)}")
+        if groups:
+            return
+
+
+def _tasks_in(name: str, members: dict[str, Any], depth: int = 0) -> set[str]:
+    parts = members.get(name) if depth < _MAX_GROUP_DEPTH else None
+    return {task for part in parts for task in _tasks_in(part, members, depth + 1)} if parts else {name}
 
 
 def _is_close(mean: float, figure: float) -> bool:

@@ -21,7 +21,11 @@ _SUBJECT = re.compile(
     r"(model|agent|llm|provider|checkpoint|policy|scaffold)(name|id|version|alias)?|promptidx"
 )
 # Headings of columns that tell one rollout from another.
-_RUN = re.compile(r"run|seed|trial|repeat|attempt|sample|rollout|epoch|time|date")
+_RUN = re.compile(
+    r"(.* )?((re)?run|seed|trial|repeat|attempt|sample|rollout|epoch|time(stamp)?|date(time)?)s?"
+    r" ?(u?u?id|name|label|tag|no|num|number|idx|index)?"
+)
+_WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _MAX_ARMS = 100
 _MIN_CROSSED_SHARDS = 3
 _UNEVEN_SHARE = 0.1  # of tasks, which may have lost or gained a row
@@ -57,8 +61,23 @@ def select(table: Table, conditions: tuple[tuple[str, str], ...]) -> Table:
     return take(table, rows)
 
 
-def check_one_subject(table: Table, wanted: Mask) -> None:
+def _unread(table: Table) -> dict[str, list[Any]]:
+    """The columns that are not read, with those that files head in different ways as one."""
+    columns: dict[str, list[Any]] = {}
+    firsts: dict[str, str] = {}
     for heading, cells in table.by_heading(unread_only=True).items():
+        subject = _SUBJECT.fullmatch(word := plain(heading))
+        first = firsts.setdefault((subject and subject[1]) or word, heading)
+        if first in columns and all(None in pair for pair in zip(columns[first], cells, strict=True)):
+            pairs = zip(columns[first], cells, strict=True)
+            columns[first] = [other if one is None else one for one, other in pairs]
+        else:
+            columns[heading] = cells
+    return columns
+
+
+def check_one_subject(table: Table, wanted: Mask) -> None:
+    for heading, cells in _unread(table).items():
         if _SUBJECT.fullmatch(plain(heading)) and cells.count(cells[0]) < len(cells):
             values = dict.fromkeys(_text(cells[row]) for row in np.flatnonzero(wanted).tolist())
             if len(found := [value for value in values if value]) > 1:
@@ -168,8 +187,8 @@ def check_no_arms(check: Checker, order: Ints, starts: Ints) -> None:
         return
     rows, spans = order.tolist(), list(pairwise([*starts.tolist(), len(order)]))
     rollout = check.labels("rollout")[0][order].tolist()
-    for heading, cells in check.table.by_heading(unread_only=True).items():
-        if _RUN.search(plain(heading)):
+    for heading, cells in _unread(check.table).items():
+        if _RUN.fullmatch(" ".join(_WORD.findall(heading)).lower()):
             continue
         texts = [_text(cells[row]) for row in rows]
         if not 1 < len(names := set(texts)) <= _MAX_ARMS:

@@ -1,0 +1,103 @@
+"""An Inspect AI log from its `.eval` archive."""
+
+import json
+import sys
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import cache, partial
+from typing import Any
+
+from clippool.formats import inspect_tasks
+from clippool.formats.inspect_metrics import Log, all_declared, options_in, reducers_of
+from clippool.formats.inspect_scores import Reduction, run_of
+from clippool.formats.rules import Rules
+from clippool.formats.sources import Source
+from clippool.model.errors import Invalid
+
+if sys.version_info >= (3, 14):
+    import zipfile
+
+    from compression.zstd import ZstdError
+else:
+    from backports.zstd import ZstdError, zipfile
+
+_JOURNAL = "_journal/summaries/"
+_CUT_IN_SUMMARIES = ("invalidation", "metadata", "scores")
+_CUT_MARKS = ("...", "Key removed from summary (> 1k)")
+_MAX_MEMBER_BYTES = 2**31
+
+
+class _Archive:
+    def __init__(self, archive: zipfile.ZipFile) -> None:
+        self._archive, self.names = archive, set(archive.namelist())
+
+    def load(self, name: str) -> Any:
+        if self._archive.getinfo(name).file_size > _MAX_MEMBER_BYTES:
+            raise ValueError(f"{name} is larger than {_MAX_MEMBER_BYTES:,} bytes")
+        return json.loads(self._archive.read(name))
+
+    def under(self, folder: str) -> list[str]:
+        names = (name for name in self.names if name.startswith(folder) and name.endswith(".json"))
+        return sorted(names, key=lambda name: (len(name), name))
+
+    def records(self) -> Iterator[Any]:
+        """Each sample whole, with its transcript."""
+        return map(self.load, self.under("samples/"))
+
+
+@contextmanager
+def _opened(source: Source) -> Iterator[_Archive]:
+    try:
+        with source.open() as file, zipfile.ZipFile(file) as archive:
+            yield _Archive(archive)
+    except (
+        zipfile.BadZipFile,
+        zlib.error,
+        ZstdError,
+        AttributeError,
+        EOFError,
+        KeyError,
+        RuntimeError,
+        TypeError,
+        ValueError,
+    ) as error:
+        raise Invalid(f"the archive is damaged or cut short: {error}") from None
+
+
+def unpack(source: Source, rules: Rules) -> Log:
+    """The `.json` form of an `.eval` archive. Transcripts stay packed where the summaries will do."""
+    with _opened(source) as archive:
+        names, load = archive.names, archive.load
+        if header := next((name for name in ("header.json", "_journal/start.json") if name in names), None):
+            # A run that is unfinished, or was killed, has only its journal of summaries.
+            parts = names & {"summaries.json"} or archive.under(_JOURNAL)
+            samples = [sample for part in parts for sample in load(part)]
+            reductions = load("reductions.json") if "reductions.json" in names else None
+            log: Log = {**load(header), "samples": samples, "reductions": reductions}
+            if _summaries_fall_short(log, rules):
+                full = {
+                    run_of(record): {key: record.get(key) for key in _CUT_IN_SUMMARIES}
+                    for record in archive.records()
+                }
+                log["samples"] = [sample | full.get(run_of(sample), {}) for sample in samples]
+            return log | {inspect_tasks.WHOLE_INPUTS: cache(partial(_whole_inputs, source))}
+    raise Invalid("it is a zip archive, but not an Inspect AI log; save a spreadsheet as CSV")
+
+
+def _whole_inputs(source: Source) -> dict[str, str]:
+    with _opened(source) as archive:
+        return {str(one["id"]): inspect_tasks.input_text(one.get("input")) for one in archive.records()}
+
+
+def _summaries_fall_short(log: Log, rules: Rules) -> bool:
+    """Whether summaries will not do: they cut long metadata, and hide invalidated samples and edited
+    scores."""
+    keys = {rules.shard_by, rules.group_by}
+    keys.update(str(key) for name in ("cluster", "group_key") for key in options_in(all_declared(log), name))
+    values = ((sample.get("metadata") or {}).get(key) for sample in log["samples"] for key in keys if key)
+    return (
+        bool(log.get("invalidated"))
+        or any(type(value) is str and value.endswith(_CUT_MARKS) for value in values)
+        or any(Reduction(log, reducer).differing for reducer in reducers_of(log))
+    )
