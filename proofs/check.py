@@ -14,12 +14,18 @@ RESULT = "FIRST_STEP=1"  # the job starts out accepted
 REDO = "FIRST_STEP=1 LAST_STEP=2"
 BARE = "DECIDED_FIRST NO_PREPARES BARE_QUORUM"  # one value on a bare quorum, and then the faults
 MOVE = "MOVES=1 SPARES=1"
+HELD_FRAME = "REPORT FENCES"
 
 SMALL = {
     "submit, restart": f"{ENTRY} RESTARTS=1",
     "report, close, restart": f"{RESULT} REPORT RESTARTS=1",
     "report, redo": f"{REDO} REPORT",
     "submit, withdraw": f"{ENTRY} WITHDRAW",
+    "submit, refuse": f"{ENTRY} REFUSE",
+    "one proposal, refuse, restart": f"{ENTRY} REFUSE ROUNDS=1 RESTARTS=1",
+    "held frame, submit, restart": f"{ENTRY} {HELD_FRAME} ROUNDS=1 RESTARTS=1",
+    "held frame, close, restart": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=1",
+    "held frame, redo": f"{REDO} {HELD_FRAME}",
     "close, redo": f"{REDO} CLOSE NO_READ",
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
 }
@@ -31,6 +37,11 @@ LARGE = {
     "move, two wiped disks": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 MANY_WIPES NO_PREPARES BARE_QUORUM",
     "three proposers, withdraw": f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ",
     "withdraw, restart": f"{ENTRY} WITHDRAW RESTARTS=1",
+    "refuse, restart": f"{ENTRY} REFUSE RESTARTS=1",
+    "refuse, two restarts": f"{ENTRY} REFUSE ROUNDS=1 RESTARTS=2",
+    "refuse, move": f"{ENTRY} REFUSE {MOVE}",
+    "refuse, five slots": f"{ENTRY} REFUSE SLOTS=5 ROUNDS=1",
+    "held frame, two restarts": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=2",
     "three proposers": f"{ENTRY} ROUNDS=3 RESTARTS=1",
     "submit, two restarts": f"{ENTRY} RESTARTS=2",
     "close, two restarts": f"{RESULT} REPORT ROUNDS=1 RESTARTS=2",
@@ -103,6 +114,14 @@ BUGS = {
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
     "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ", "one_decision"),
     "CLOSE_IN_ANY_GENERATION": (f"{REDO} CLOSE NO_READ", "redo_undoes_close"),
+    "RESULT_WITHOUT_FENCE": (f"{RESULT} {HELD_FRAME} ROUNDS=1", "answered_frame_is_spent"),
+    "NEWS_WITHOUT_EPOCH": (LARGE["held frame, two restarts"], "answered_frame_is_spent"),
+    "DONATION_WITHOUT_FENCE": (SMALL["held frame, submit, restart"], "answered_frame_is_spent"),
+    "PROPOSER_VOTES_FIRST": (f"{ENTRY} REFUSE", "refusal_leaves_no_job"),
+    "PROPOSER_CONFIRMS": (f"{ENTRY} REFUSE", "refusal_leaves_no_job"),
+    "QUORUM_CONFIRMS": (LARGE["refuse, five slots"], "refusal_leaves_no_job"),
+    "RESTART_LIFTS_FENCE": (SMALL["one proposal, refuse, restart"], "refusal_leaves_no_job"),
+    "SILENT_REPLICA_TRUSTED": (LARGE["refuse, restart"], "refusal_leaves_no_job"),
 }
 # Left out of the tests.
 SLOW_BUGS = (
@@ -112,6 +131,7 @@ SLOW_BUGS = (
     "LEAVER_AFTER_RESTART",
     "NO_WAIT_TO_SETTLE",
     "WITHDRAW_AFTER_PREPARE",
+    "SILENT_REPLICA_TRUSTED",
 )
 
 

@@ -78,7 +78,11 @@ typedef Process {
     bit passed_on;       /* its leaver has said that it never voted in the slot */
     unsigned answered : 6;
     unsigned intact : 6; /* donors that were not BLANK */
-    unsigned sure : 6
+    unsigned sure : 6;
+    bit heard;           /* with FENCES, it has answered the watched frame */
+    bit turns_away;      /* and it has learned a decision that fences that frame */
+    bit fences_id;       /* with REFUSE, it gives no first vote to the submit that came before the refusal */
+    unsigned unsure_of : 6 /* the others that may hold a proposal which it has forgotten */
 }
 
 #define UNUSED 0
@@ -98,6 +102,10 @@ typedef Round {
     bit ended;           /* a promise told of a `close` */
     bit refused;         /* its submitter was told 429 */
     bit withdrawn;
+    bit heard;           /* a promise told of the watched frame */
+    bit carries_fence;   /* an acceptor had refused it */
+    bit insists;         /* with REFUSE, its proposer had voted before, so another replica had too */
+    bit seconded;
     unsigned owner : 3;  /* with WITHDRAW, its proposer, and those that had nothing of the job when it reached them */
     unsigned fenced : 6;
     byte ballot;
@@ -131,7 +139,14 @@ byte restarts, moves, resizes, renewals;
 #define REPORTING 1
 #define SAVED 2
 #define READING 3
+#define TURNED_DOWN 4
+#define REFUSING 5
+#define REFUSED 6
 byte call, call_epoch, call_votes, call_generation, call_steps;
+
+/* With FENCES, who has refused the report as of no job or generation, and the first decision that fences its frame. */
+byte call_refusals;
+byte fenced_at = NOBODY;
 
 /* With CLOSE, the step that the job was at when its team called `close`. Any message of that call names one up to it. */
 byte close_asked_at;
@@ -143,7 +158,8 @@ byte copy_of = NOBODY;
 
 /* The name shows in Spin's message. */
 hidden byte one_decision, saved_counts_unless_redone, saved_job_exists, void_never_counts, redo_applies_once,
-    reads_never_go_back, closed_is_decided, refused_is_never_accepted, everyone_recovers, redo_undoes_close;
+    reads_never_go_back, closed_is_decided, refused_is_never_accepted, everyone_recovers, redo_undoes_close,
+    answered_frame_is_spent, refusal_leaves_no_job;
 #define REQUIRE(name, holds) name = (holds); assert(name)
 
 #define IS_CLOSED(step) ((step) > closed_at)
@@ -171,6 +187,14 @@ inline adopt_next(n) {
     if
     :: HAS(renewed[process[n].view], n) ->
         process[n].tenure = process[n].view; process[n].voting = 0; process[n].skipped = 0;
+#ifdef REFUSE
+#ifdef BUG_RESTART_LIFTS_FENCE
+        process[n].fences_id = 0;
+#else
+        process[n].fences_id = 1;
+#endif
+        process[n].unsure_of = (BIT(NODES) - 1) & ~BIT(n);
+#endif
         forget_donors(n)
     :: else
     fi
@@ -191,7 +215,7 @@ inline change_map(holders, starting) {
 
 /* ---- Registers ---- */
 
-inline learn(n, known) {
+inline learn_bare(n, known) {
     if
     :: disk[n].step < known ->
         disk[n].rows = (IS_CLOSED(known) || FLOOR(known) > FLOOR(disk[n].step) -> 0 : disk[n].rows);
@@ -202,16 +226,27 @@ inline learn(n, known) {
     fi
 }
 
+inline learn(n, known) {
+#ifdef FENCES
+    process[n].turns_away = process[n].turns_away || disk[n].step <= fenced_at && fenced_at < known;
+#endif
+    learn_bare(n, known)
+}
+
 inline start_round(n, first_phase, its_ballot) {
     round[rounds].phase = first_phase; round[rounds].ballot = its_ballot;
     round[rounds].step = disk[n].step; round[rounds].epoch = process[n].view;
-#ifdef WITHDRAW
+#if defined(WITHDRAW) || defined(REFUSE)
     round[rounds].owner = n;
+#endif
+#ifdef REFUSE
+    round[rounds].insists = disk[n].promised != 0;
 #endif
     rounds++
 }
 
-#define MAY_PROPOSE(n) (rounds < ROUNDS && IS_VOTER(n) && disk[n].step <= LAST_STEP && !IS_CLOSED(disk[n].step))
+#define IS_SHUT(n) (process[n].fences_id && disk[n].step == 0 && disk[n].promised == 0)
+#define MAY_PROPOSE(n) (rounds < ROUNDS && IS_VOTER(n) && disk[n].step <= LAST_STEP && !IS_CLOSED(disk[n].step) && !IS_SHUT(n))
 #ifdef BUG_SKIP_WHEN_NOT_EMPTY
 #define IS_EMPTY(n) (!process[n].skipped)
 #else
@@ -242,7 +277,14 @@ inline skip_prepare(n) {
 #define IS_SENT(r) ((r) < rounds)
 #endif
 #define REACHES(r, n) (IS_SENT(r) && VOTES_IN(n, round[r].epoch) && disk[n].step <= round[r].step)
-#define ALLOWS(r, n) (disk[n].step < round[r].step || disk[n].promised <= round[r].ballot)
+#ifndef REFUSE
+#define HAS_ITS_TURN(r, n) true
+#elif defined(BUG_PROPOSER_VOTES_FIRST)
+#define HAS_ITS_TURN(r, n) (round[r].insists || round[r].owner == n || !IS_SHUT(n))
+#else /* the proposer of a new job votes last, so whatever a replica holds has passed another's fence */
+#define HAS_ITS_TURN(r, n) (round[r].insists || (round[r].owner == n -> round[r].seconded : !IS_SHUT(n)))
+#endif
+#define ALLOWS(r, n) ((disk[n].step < round[r].step || disk[n].promised <= round[r].ballot) && HAS_ITS_TURN(r, n))
 #define IS_NEW(r, n, held) (disk[n].step < round[r].step || held != round[r].ballot)
 #define AWAITS(r, n, in_phase) (round[r].phase == in_phase && !HAS(round[r].votes, n))
 #define MAY_PROMISE(r, n) (REACHES(r, n) && !round[r].fast && ALLOWS(r, n))
@@ -257,6 +299,9 @@ inline skip_prepare(n) {
 
 inline promise(r, n) {
     learn(n, round[r].step);
+#ifdef REFUSE
+    round[r].seconded = 1;
+#endif
     disk[n].promised = round[r].ballot
 }
 
@@ -264,6 +309,9 @@ inline hear_promise(r, n) {
     round[r].votes = round[r].votes | BIT(n);
     round[r].rows = round[r].rows | disk[n].rows;
     round[r].ended = round[r].ended | disk[n].ended;
+#ifndef BUG_RESULT_WITHOUT_FENCE
+    round[r].heard = round[r].heard | process[n].heard;
+#endif
     if
     :: disk[n].accepted > round[r].best -> round[r].best = disk[n].accepted; round[r].value = disk[n].value
     :: else
@@ -273,6 +321,10 @@ inline hear_promise(r, n) {
 inline accept_value(r, n) {
     promise(r, n);
     disk[n].accepted = round[r].ballot; disk[n].value = round[r].value;
+#ifdef FENCES
+    round[r].carries_fence = round[r].carries_fence ||
+        round[r].phase == PROPOSING && process[n].heard && HAS(call_refusals, n);
+#endif
     round[r].votes = (round[r].phase == PROPOSING -> round[r].votes | BIT(n) : 0)
 }
 
@@ -316,13 +368,26 @@ inline check_result() {
     fi
 }
 
+/* A result keeps the fence of the round that made it up. News of any decision has its acceptors', and its epoch. */
+#ifdef BUG_NEWS_WITHOUT_EPOCH
+#define IS_OF_LATER_EPOCH(r) false
+#else
+#define IS_OF_LATER_EPOCH(r) (round[r].epoch > call_epoch)
+#endif
+#define FENCES_FRAME(r) (round[r].carries_fence || IS_OF_LATER_EPOCH(r) \
+    || KIND(round[r].value) == CLOSED && round[round[r].value - 1].heard)
+
 inline decide(r) {
     round[r].phase = DECIDED; round[r].votes = 0;
     if
     :: round[r].step < steps -> REQUIRE(one_decision, decision[round[r].step] == round[r].value)
     :: else ->
         REQUIRE(refused_is_never_accepted, !round[round[r].value - 1].refused);
+        REQUIRE(refusal_leaves_no_job, call != REFUSED);
         decision[steps] = round[r].value;
+#ifdef FENCES
+        fenced_at = (fenced_at == NOBODY && FENCES_FRAME(r) -> steps : fenced_at);
+#endif
         if
         :: KIND(round[r].value) == CLOSED -> closed_at = steps
         :: KIND(round[r].value) == REDO -> REQUIRE(redo_applies_once, redone_at == 0); redone_at = steps
@@ -374,13 +439,59 @@ inline decide(r) {
 inline confirm_report(n) {
     disk[n].rows = disk[n].rows | BIT(call_generation);
     call_votes = call_votes | BIT(n);
+#ifdef FENCES
+    process[n].heard = 1;
+#endif
     if
     :: QUORUM(call_votes, call_epoch) ->
-        call = SAVED; call_votes = 0; call_epoch = 0;
+        call = SAVED; call_votes = 0;
+#ifndef FENCES
+        call_epoch = 0;
+#endif
         REQUIRE(saved_job_exists, steps > 0);
         check_result()
     :: else
     fi
+}
+
+/* "No such job" or "no such generation". */
+#define TURNS_DOWN(n) (disk[n].step == 0 -> disk[n].accepted == 0 \
+    : !IS_CLOSED(disk[n].step) && !IS_SEALED(n) && call_generation >= disk[n].step)
+#define READS_FRAME(n) (VOTES_IN(n, call_epoch) && !HAS(call_refusals, n) && !process[n].turns_away)
+/* A replica that reads the frame after its sender was answered would count it, or keep it as late. */
+#define WOULD_KEEP(n) (IS_CLOSED(disk[n].step) || call == TURNED_DOWN && TAKES(n, call_generation))
+
+inline turn_down(n) {
+    process[n].heard = 1; call_refusals = call_refusals | BIT(n);
+    call = (QUORUM(call_refusals, call_epoch) -> TURNED_DOWN : call)
+}
+
+/* ---- A 429 ---- */
+
+/* Every round stands for a submit from before the refusal. A proposer remembers its own until it restarts. */
+#define HAS_OFFERED(n, r) ((r) < rounds && round[(r) % ROUNDS].owner == n && round[(r) % ROUNDS].epoch >= process[n].tenure)
+#ifdef BUG_PROPOSER_CONFIRMS
+#define HAS_OFFERS(n) false
+#else
+#define HAS_OFFERS(n) (HAS_OFFERED(n, 0) || HAS_OFFERED(n, 1) || HAS_OFFERED(n, 2))
+#endif
+#define MAY_CONFIRM(n) (IS_ASKED(n, REFUSING) && disk[n].step == 0 && disk[n].promised == 0 && !HAS_OFFERS(n))
+#ifdef BUG_QUORUM_CONFIRMS
+#define ENOUGH_CONFIRM QUORUM(call_votes, call_epoch)
+#else
+#define ENOUGH_CONFIRM (COUNT(members[call_epoch] & ~call_votes) <= 1)
+#endif
+/* In a heartbeat before the refusal, a replica has said that it holds nothing undecided from before that tenure. */
+#define MAY_CLEAR(n, d) (HAS(process[n].unsure_of, d) && process[d].view >= process[n].tenure && disk[d].promised == 0 \
+    && call_votes == 0)
+
+inline confirm_refusal(n) {
+    process[n].fences_id = 1; call_votes = call_votes | BIT(n);
+#ifndef BUG_SILENT_REPLICA_TRUSTED
+    call_refusals = call_refusals | process[n].unsure_of;
+#endif
+    call = (ENOUGH_CONFIRM && (call_refusals & members[call_epoch] & ~call_votes) == 0 -> REFUSED : call);
+    REQUIRE(refusal_leaves_no_job, call != REFUSED || steps == 0)
 }
 
 /* ---- Recovery ---- */
@@ -440,7 +551,11 @@ inline pull(n, d) {
     :: IS_CLOSED(disk[d].step)
 #endif
     :: else ->
+#ifdef BUG_DONATION_WITHOUT_FENCE
+        learn_bare(n, disk[d].step);
+#else
         learn(n, disk[d].step);
+#endif
         disk[n].rows = (IS_CLOSED(disk[n].step) -> 0 : VALID(disk[n].rows | disk[d].rows, disk[n].step));
         if
         :: disk[d].step == disk[n].step -> disk[n].ended = disk[n].ended | disk[d].ended; copy_register(n, d)
@@ -501,7 +616,7 @@ inline claim(n) {
 }
 
 inline restart(n) {
-    restarts++;
+    restarts++; process[n].heard = 0;
 #ifdef BUG_SEAL_NOT_SYNCED /* a promise leaves before it is on disk */
     disk[n].promised = disk[n].accepted;
 #endif
@@ -594,6 +709,7 @@ inline withdraw(n) {
     :: d_step { MAY_PROMISE(r, n) && IS_NEW(r, n, disk[n].promised) -> promise(r, n) } \
     :: d_step { MAY_ACCEPT(r, n) && (AWAITS(r, n, PROPOSING) || IS_NEW(r, n, disk[n].accepted)) -> accept_value(r, n) }
 #define PULLS_FROM(d) \
+    :: d_step { (d) < NODES && MAY_CLEAR(n, (d) % NODES) -> process[n].unsure_of = process[n].unsure_of & ~BIT(d) } \
     :: d_step { (d) < NODES && MAY_PULL(n, (d) % NODES) -> pull(n, (d) % NODES) }
 
 proctype replica(byte n) {
@@ -620,7 +736,15 @@ end:
     ROUND_REACHES(3)
 #endif
 
-    :: d_step { IS_ASKED(n, REPORTING) && TAKES(n, call_generation) -> confirm_report(n) }
+    :: d_step { IS_ASKED(n, REPORTING) && TAKES(n, call_generation) && READS_FRAME(n) -> confirm_report(n) }
+#ifdef FENCES
+    :: d_step { IS_ASKED(n, REPORTING) && TURNS_DOWN(n) && READS_FRAME(n) -> turn_down(n) }
+    :: d_step { (call == SAVED || call == TURNED_DOWN) && READS_FRAME(n) && WOULD_KEEP(n) ->
+        REQUIRE(answered_frame_is_spent, false) }
+#endif
+#ifdef REFUSE
+    :: d_step { MAY_CONFIRM(n) -> confirm_refusal(n) }
+#endif
     :: d_step { TAKES_CLOSE(n) && !disk[n].ended -> disk[n].ended = 1 }
     :: d_step { IS_ASKED(n, READING) && IS_BEHIND(n) ->
         call_votes = call_votes | BIT(n); REQUIRE(reads_never_go_back, !READ_IS_ANSWERED) }
@@ -715,6 +839,9 @@ init {
         for (k : 0 .. ROUNDS - 1) { run proposer(k) }
 #ifdef REPORT
         call = REPORTING; select (call_epoch : 0 .. EPOCHS - 1); select (call_generation : 0 .. LAST_STEP - 1)
+#endif
+#ifdef REFUSE
+        call = REFUSING; select (call_epoch : 0 .. EPOCHS - 1)
 #endif
     }
     do
