@@ -20,6 +20,7 @@ from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.redone import shards_of
 from clippool.protocol.register import Register
+from clippool.protocol.rivals import Outdated
 from clippool.protocol.setbacks import Setbacks, Step
 from clippool.protocol.tables import WHOLE, Table
 from clippool.protocol.timing import TAKEOVER_S
@@ -77,6 +78,7 @@ class JobReplica:
             if one.request:
                 self.notes.redos.pop(one.request, None)
                 self.table.redo(shards_of(one), now)
+                self.table.outdate(Outdated.by([one]))
         if self.table.generation > before:
             self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
             self.setbacks.clear()

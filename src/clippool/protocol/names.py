@@ -18,6 +18,10 @@ def distinct(numbers: NDArray[Any]) -> NDArray[Any]:
     return np.concatenate([ordered[:1], ordered[1:].compress(ordered[1:] != ordered[:-1])])
 
 
+def worker_key(name: str) -> int:
+    return key_of(name) if name else 0
+
+
 class Names:
     def __init__(self, known: Mapping[int, str] | None = None) -> None:
         self.by_key = {0: "", **(known or {})}

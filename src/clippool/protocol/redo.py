@@ -7,9 +7,8 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from clippool.model.shardset import ShardSet
-from clippool.model.spec import key_of
 from clippool.protocol.job import JobReplica
-from clippool.protocol.names import Names, distinct
+from clippool.protocol.names import Names, distinct, worker_key
 from clippool.protocol.redone import fields_of, paint, shards_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.tables import Table
@@ -17,6 +16,7 @@ from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
 
 BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
 EXACT_FORMAT = 4  # an earlier release would drop a redo's reports, so their shards are redone too
+OUTDATING_FORMAT = 5  # an earlier release would choose among rivals without `last_stamp`
 # A decision takes redos until their work reaches this. Work is in shards passed over.
 MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
 
@@ -51,6 +51,8 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
     is_batch, is_exact = known_format >= BATCH_FORMAT, known_format >= EXACT_FORMAT
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count = None, job.table.count
+    is_dated = known_format >= OUTDATING_FORMAT and any(one.workers for one in job.notes.redos.values())
+    last_stamp = job.table.last_stamp() if is_dated else 0
     decisions, work = list[RedoDecision](), 0
     for _, request in sorted(job.notes.redos.items()):
         named = shards_of(request)
@@ -58,7 +60,7 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
         void = np.zeros(end - first, bool)
         if request.workers:
             is_unsure = _unsure_winners(job.table, worker, promised) if is_unsure is None else is_unsure
-            keys = np.array([key_of(name) if name else 0 for name in request.workers], np.uint64)
+            keys = np.array(list(map(worker_key, request.workers)), np.uint64)
             void = left & (np.isin(worker, keys) if is_exact else np.isin(worker, keys) | is_unsure)
         paint(void, named, True, first)
         lost = worker[first:end].compress(void & left[first:end])
@@ -73,6 +75,7 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
                 without=request.workers if is_batch else [],
                 kept=count if is_exact else None,
                 packed=packed,
+                last_stamp=last_stamp if request.workers else 0,
             )
         )
         work += REDO_WORK + end - first + RANGE_WORK * (shards.range_count + len(request.workers))

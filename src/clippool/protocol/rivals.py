@@ -1,12 +1,38 @@
 """Which of a shard's reports counts: the one with the lowest attempt, and then the earliest stamp."""
 
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.protocol.names import distinct
-from clippool.protocol.values import CONFLICTING
+from clippool.protocol.names import distinct, worker_key
+from clippool.protocol.values import CONFLICTING, RedoDecision
 
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
+
+
+class Outdated(NamedTuple):
+    """A job's redone workers, each with the last stamp before its redo. Their older reports lose every tie.
+
+    A redo voids a worker's reports that count, and the others have lost. But a replica that was away may
+    hold an earlier try of one of those, with a stamp that would win after all.
+    """
+
+    last_stamps: dict[int, int]
+    start: int = 0  # the places of the job's cells
+    end: int = 2**62
+
+    @classmethod
+    def by(cls, redos: Iterable[RedoDecision]) -> "Outdated":
+        dated = sorted((one.last_stamp, name) for one in redos if one.last_stamp for name in one.without)
+        return cls({worker_key(name): stamp for stamp, name in dated})
+
+    def among(self, cells: NDArray[np.void], places: NDArray[np.int64]) -> NDArray[np.bool_]:
+        keys, stamps = np.array(sorted(self.last_stamps.items()), np.uint64).T
+        at = keys.searchsorted(workers := cells["row"]["worker"]).clip(max=len(keys) - 1)
+        is_older: NDArray[np.bool_] = (keys[at] == workers) & (cells["stamp"] <= stamps[at])
+        return is_older & (places >= self.start) & (places < self.end)
 
 
 def differ(ones: Cells, others: Cells) -> NDArray[np.bool_]:
@@ -16,7 +42,13 @@ def differ(ones: Cells, others: Cells) -> NDArray[np.bool_]:
     return differs
 
 
-def resolve(held: Cells, dtype: np.dtype[np.void], duplicates: Cells, bases: NDArray[np.int64] | int) -> None:
+def resolve(
+    held: Cells,
+    dtype: np.dtype[np.void],
+    duplicates: Cells,
+    bases: NDArray[np.int64] | int,
+    outdated: Sequence[Outdated] = (),
+) -> None:
     """Keep the winning report of each duplicated shard. `bases` is where each one's table starts."""
     wanted = duplicates.view(dtype)["row"]["shard"].astype(np.int64) + bases
     contested = distinct(wanted)
@@ -25,7 +57,8 @@ def resolve(held: Cells, dtype: np.dtype[np.void], duplicates: Cells, bases: NDA
         np.concatenate([contested, wanted]),
     )
     rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
-    order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), places))
+    are_outdated = [one.among(cells.view(dtype), places) for one in outdated if one.last_stamps]
+    order = np.lexsort((stamps, *are_outdated, rows["attempt"] & (CONFLICTING - 1), places))
     cells, places = cells.take(order), places.take(order)
     rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)
     winners = cells.take(starts)

@@ -23,8 +23,8 @@ from clippool.protocol._place import gather, malformed, place
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.redone import paint
-from clippool.protocol.rivals import Cells, resolve
-from clippool.protocol.values import Reports, row_dtype
+from clippool.protocol.rivals import Cells, Outdated, resolve
+from clippool.protocol.values import RedoDecision, Reports, row_dtype
 
 NEVER = 2**62
 WHOLE = slice(None)
@@ -219,8 +219,10 @@ class Tables:
     def _settle(self) -> None:
         """Resolve all jobs' duplicates at once. That is put off until a table with one is read."""
         duplicates, bases = b"".join(self._duplicates), np.array(self._duplicate_bases)
+        outdated = [self.by_handle[handle].outdated for handle in self._with_duplicates]
         self._duplicates, self._duplicate_bases, self._with_duplicates = [], [], set()
-        resolve(self._cells.array, self.cell_dtype, np.frombuffer(duplicates, self._cells.array.dtype), bases)
+        cells = self._cells.array
+        resolve(cells, self.cell_dtype, np.frombuffer(duplicates, cells.dtype), bases, outdated)
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have changed and reached their `wake_at_count`, which is then cleared."""
@@ -255,6 +257,7 @@ class Table:
         "generation",
         "handle",
         "key",
+        "outdated",
         "shards",
         "tables",
     )
@@ -262,6 +265,7 @@ class Table:
     def __init__(self, tables: Tables, key: int, handle: int, base: int, shards: int) -> None:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation, self._open_from = 0, NEVER
+        self.outdated = Outdated({}, base, base + shards)
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
 
@@ -320,6 +324,16 @@ class Table:
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
         return int(np.count_nonzero((stamps == 0) & self._own(self.tables._seen)))
 
+    def last_stamp(self) -> int:
+        self._settle()
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
+        return int(stamps.max(where=self._own(self.tables._seen), initial=0))
+
+    def outdate(self, more: Outdated) -> None:
+        self._settle()
+        known = self.outdated.last_stamps
+        known |= {key: max(stamp, known.get(key, 0)) for key, stamp in more.last_stamps.items()}
+
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
 
@@ -353,8 +367,8 @@ class Table:
             duplicates := duplicates.compress(
                 duplicates != self._own(tables._cells).take(shards[is_duplicate])
             )
-        ):
-            resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base)  # few cells differ, if any
+        ):  # few cells differ, if any
+            resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
         tables._edit += 1
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
@@ -463,7 +477,7 @@ def reports_of(rows: Rows, names: Names, stamps: bytes = b"") -> Reports:
     return Reports(packed, names.of(distinct(rows["worker"])), rows.dtype["values"].shape[0], stamps)
 
 
-def merged(sets: Sequence[Reports]) -> Reports | None:
+def merged(sets: Sequence[Reports], redos: Sequence[RedoDecision] = ()) -> Reports | None:
     """The sets, merged as a table would. Between reports with no stamps, the earlier set's wins."""
     by_content = {(one.rows, one.stamps): one for one in sets if one.rows}  # replicas mostly agree
     if len(sets := list(by_content.values())) < 2:
@@ -473,6 +487,7 @@ def merged(sets: Sequence[Reports]) -> Reports | None:
     _, firsts, places = np.unique(shards, return_index=True, return_inverse=True)
     held = cells.take(firsts)
     if (differs := cells != held.take(places)).any():
-        resolve(held, dtype, cells.compress(differs), (places - shards).compress(differs))
+        bases = (places - shards).compress(differs)
+        resolve(held, dtype, cells.compress(differs), bases, [Outdated.by(redos)])
     names = Names({key: name for one in sets for key, name in one.names.items()})
     return reports_of(held.view(dtype)["row"].copy(), names, held.view(dtype)["stamp"].tobytes())

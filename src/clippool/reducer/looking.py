@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 from clippool.model.coverage import are_short
 from clippool.protocol.messages import Detail, JobState, ReadJob
 from clippool.protocol.tables import merged
-from clippool.protocol.values import Closed, Reports
+from clippool.protocol.values import Closed, RedoDecision, Reports
 from clippool.reducer.handover import contents_of, room_for
 from clippool.reducer.quorum import Quorum
 
@@ -33,7 +33,7 @@ async def look(quorum: Quorum, key: int, detail: Detail, shard: int | None) -> C
             names, page = dict[int, str](), first
             while page[0].step == first[0].step:  # after a redo, it starts again
                 end = min((one.next for one in page if one.next), default=len(seen))
-                part = _merged_before(page, end, seen.view(bool))
+                part = _merged_before(page, end, seen.view(bool), first[0].redos)
                 rows.write(part.rows)
                 names |= part.names
                 if end == len(seen):
@@ -73,7 +73,9 @@ def _step_of(state: JobState) -> int:
     return state.step
 
 
-def _merged_before(page: list[JobState], end: int, seen: NDArray[np.bool_]) -> Reports:
+def _merged_before(
+    page: list[JobState], end: int, seen: NDArray[np.bool_], redos: list[RedoDecision]
+) -> Reports:
     sets: list[Reports] = []
     for reports in (one.reports for one in page if one.reports):
         shards = reports.array["shard"]
@@ -82,8 +84,8 @@ def _merged_before(page: list[JobState], end: int, seen: NDArray[np.bool_]) -> R
             reports = replace(reports, rows=reports.array.compress(wanted).tobytes(), stamps=stamps)
         if not sets or reports.rows != sets[0].rows:
             sets.append(reports)
-    return merged(sets) or sets[0]
+    return merged(sets, redos) or sets[0]
 
 
 def reports_in(states: list[JobState]) -> Reports:
-    return merged([one.reports for one in states if one.reports]) or Reports()
+    return merged([one.reports for one in states if one.reports], states[0].redos) or Reports()

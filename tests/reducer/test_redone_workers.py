@@ -1,0 +1,45 @@
+"""A redo of a worker leaves none of its saved reports to count."""
+
+import asyncio
+
+import pytest
+
+from clippool.model.spec import key_of
+from clippool.protocol.values import CONFLICTING
+from tests.reducer.staging import links_of, restart, run, until
+from tests.reducer.test_generations import Team
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_earlier_try_on_a_replica_that_was_away_does_not_beat_the_report_that_won(restarts):
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        world.cuts.update(links_of(world, "n2"))
+        assert await Team(world, via="n2/0").report([0], worker="broken") == ["unavailable"]
+        for worker in "good", "broken":
+            assert await team.report([0], worker=worker) == []
+        await team.call("redo", [], ["broken"])
+        for node in ("n0", "n1", "n2") if restarts else ():
+            restart(world, node)
+        world.cuts.clear()
+        await asyncio.sleep(1)
+        await until(lambda: not world.waiting())
+        await asyncio.sleep(15)
+        assert [job.table.column("worker").tolist() for job in team.replicas()] == [[key_of("good")]] * 3
+
+    run(scenario)
+
+
+def test_the_redone_worker_wins_later_ties_as_any_other():
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        await team.report([0], worker="mended")
+        await team.call("redo", [], ["mended"])
+        for worker in "mended", "backup":
+            assert await team.report([0], generation=1, worker=worker) == []
+        closed = await team.call("cancel")
+        counted = await world.call(lambda reducer: reducer.jobs.counted(closed), team.via)
+        assert counted.array["worker"].tolist() == [key_of("mended")]
+        assert counted.array["attempt"][0] < CONFLICTING
+
+    run(scenario)
