@@ -40,7 +40,7 @@ LARGE = {
     "refuse, restart": f"{ENTRY} REFUSE RESTARTS=1",
     "refuse, two restarts": f"{ENTRY} REFUSE ROUNDS=1 RESTARTS=2",
     "refuse, move": f"{ENTRY} REFUSE {MOVE}",
-    "refuse, five slots": f"{ENTRY} REFUSE SLOTS=5 ROUNDS=1",
+    "refuse, five slots": f"{ENTRY} REFUSE SLOTS=5",
     "held frame, two restarts": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=2",
     "three proposers": f"{ENTRY} ROUNDS=3 RESTARTS=1",
     "submit, two restarts": f"{ENTRY} RESTARTS=2",
@@ -119,7 +119,7 @@ BUGS = {
     "DONATION_WITHOUT_FENCE": (SMALL["held frame, submit, restart"], "answered_frame_is_spent"),
     "PROPOSER_VOTES_FIRST": (f"{ENTRY} REFUSE", "refusal_leaves_no_job"),
     "PROPOSER_CONFIRMS": (f"{ENTRY} REFUSE", "refusal_leaves_no_job"),
-    "QUORUM_CONFIRMS": (LARGE["refuse, five slots"], "refusal_leaves_no_job"),
+    "QUORUM_CONFIRMS": (f"{ENTRY} REFUSE SLOTS=5", "refusal_leaves_no_job"),
     "RESTART_LIFTS_FENCE": (SMALL["one proposal, refuse, restart"], "refusal_leaves_no_job"),
     "SILENT_REPLICA_TRUSTED": (LARGE["refuse, restart"], "refusal_leaves_no_job"),
 }

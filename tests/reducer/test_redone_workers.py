@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from clippool.model.errors import Invalid
 from clippool.model.spec import key_of
 from clippool.protocol.values import CONFLICTING
 from tests.reducer.staging import links_of, restart, run, until
@@ -41,5 +42,21 @@ def test_the_redone_worker_wins_later_ties_as_any_other():
         counted = await world.call(lambda reducer: reducer.jobs.counted(closed), team.via)
         assert counted.array["worker"].tolist() == [key_of("mended")]
         assert counted.array["attempt"][0] < CONFLICTING
+
+    run(scenario)
+
+
+def test_a_redo_that_names_only_workers_with_no_report_is_refused_and_changes_nothing():
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        await team.report([0], worker="w88")
+        await team.call("end_map")
+        refusal = await team.call("redo", [], ["w8B"])
+        assert isinstance(refusal, Invalid) and "no report from 'w8B'" in str(refusal)
+        assert (await team.read()).progress.map_ended
+        assert list((await team.call("redo", [], ["w88", "idle"])).shards) == [0]
+        for process in world.processes.values():
+            process.reducer.state.names.by_key.pop(key_of("w88"))
+        assert (await team.call("redo", [], ["w88"])).generation == 2
 
     run(scenario)

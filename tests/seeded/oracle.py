@@ -84,7 +84,7 @@ class Oracle:
     def _on_entry(self, story, entry):
         self._world.trace(f"DECIDED {story.id}: accepted")
         story.entry, story.accepted_at = entry, self._world.now
-        require(story.submits, "wrong refusal", story, "was accepted, and every submit got 429")
+        require(story.submits, "wrong refusal", story, "was accepted, though a 429 ruled out every submit")
         if old := story.forerunner:
             late = {report.shard for report, at in old.late if at < story.submitted_at}
             left_out = {
@@ -113,6 +113,8 @@ class Oracle:
         theirs = {report.shard for report in reports if report.worker in workers}
         require(set(asked) <= shards <= {*asked, *theirs}, "wrong redo", story, redo)
         story.redone.append(Redone(redo.request, shards, self._world.now))
+        if story.plain_closes:
+            story.close_named.add(len(story.redone))
 
     def _on_closed(self, story, closed):
         job, result, now = closed.job, closed.job.result, self._world.now

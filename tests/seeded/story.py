@@ -67,7 +67,8 @@ class Story:
     close_named: set = field(default_factory=set)  # the generations that its team asked to close
     generation: int = 0  # the latest that its team was told
     mishaps: Counter = field(default_factory=Counter)  # by shard: attempts of our workers that failed or died
-    submits: int = 0  # those not refused with 429
+    submits: list = field(default_factory=list)  # the callers of those that no 429 has ruled out
+    plain_closes: int = 0  # those under way that name no generation
     creators: int = 0
 
     # More was destroyed than the promises cover.

@@ -141,13 +141,19 @@ class Teams:
 
     async def submit(self, story):
         async def submit(reducer):
-            story.submits, asked_at = story.submits + 1, self._world.now
+            asked_at, caller = self._world.now, self._world.caller
+            story.submits.append(caller)
             try:
-                is_new, found = await reducer.jobs.submit(story.id, story.submission)
+                is_new, found = await reducer.jobs.submit(story.id, story.submission, presence=caller)
             except Overloaded:
                 self._world.counts["submits refused"] += 1
                 require(story.accepted_at >= asked_at, "wrong refusal", story, "exists, and got 429")
-                story.submits -= not self._world.repeats_frames  # a repeat is judged afresh
+                is_spent = not self._world.repeats_frames  # a repeat is judged afresh
+                story.submits = [
+                    one
+                    for one in story.submits
+                    if one.left_at >= asked_at and not (one is caller and is_spent)
+                ]
                 raise
             story.creators += is_new
             require(story.creators < 2, "lost job", story, "was created twice")
@@ -180,8 +186,21 @@ class Teams:
         generation = len(story.redone)
         story.asked.setdefault("close", self._world.now)
         self._world.trace(f"team: close {story.id}, expecting {story.expect}")
-        if isinstance(later := await self._close_in(story, 0, confirm), int):
+        if story.key % 3 == 0:
+            await self._close_plainly(story, confirm)
+        elif isinstance(later := await self._close_in(story, 0, confirm), int):
             await self._close_in(story, later, confirm)
+
+    async def _close_plainly(self, story, confirm):
+        """It may end any generation that its caller waits in, and no later one."""
+
+        def close(reducer):
+            return reducer.jobs.end_map(story.id, story.expect, None, self._world.caller)
+
+        story.close_named.add(len(story.redone))
+        story.plain_closes += 1
+        await self._ask(story, close, confirm)
+        story.plain_closes -= 1
 
     async def _close_in(self, story, generation, confirm):
         """The first copy of the request is held up, and reaches some node long after the second."""
@@ -204,17 +223,19 @@ class Teams:
         shards, workers = random.choice(((shard, []), ([], worker), (shard, worker)))
         story.redo_requests[request] = shards, workers, self._world.now
         self._world.trace(f"team: redo {story.id} {request} {shards} {workers}")
+        may_be_mistyped = not shards and not story.spec.task
+        may_be_mistyped &= not any(one.worker in workers for one in story.standing())
         for _ in range(random.choice((1, 1, 2))):
             answer = await self._ask(
                 story,
                 lambda reducer: reducer.jobs.redo(story.id, shards, workers, request),
                 lambda _, redone, __: answers.check_redo(story, request, redone),
-                allowed=[Conflict],
+                allowed=[Conflict, Invalid] if may_be_mistyped else [Conflict],
             )
             if isinstance(answer, Conflict):
                 is_right = story.closed and request not in [one.request for one in story.redone]
                 require(is_right, "changed redo", story, "was refused")
-            elif answer and not isinstance(answer, Unavailable):
+            elif answer and not isinstance(answer, Unavailable | Invalid):
                 story.generation = max(story.generation, answer.generation)
                 for shard in answer.shards:
                     self._spawn(self._work(story, shard, random.choice((0, 0.3)), answer.generation))

@@ -1,9 +1,11 @@
 """Machines that run real reducers on the fakes."""
 
 import asyncio
+import math
 from collections import Counter
 from contextlib import suppress
 from random import Random
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -14,6 +16,7 @@ from clippool.ledger.store import MEMBERSHIP_KEY, Txn
 from clippool.model.cluster import Membership, Node, Tuning
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Unavailable
+from clippool.model.presence import Presence
 from clippool.protocol.messages import decode_envelope
 from clippool.reducer.ports import Ports
 from clippool.reducer.process import Reducer
@@ -108,6 +111,16 @@ def describe(placement):
     return f"{' '.join(slots)} -> {' '.join(placement.target)}"
 
 
+class Caller(Presence):
+    """Of one call. It hangs up once it has its answer, or gives up."""
+
+    left_at = math.inf
+
+    async def confirm(self, *, is_thorough=True):
+        if self.left_at < math.inf:
+            raise Unavailable("the caller has gone")
+
+
 class World:
     def __init__(self, seed, on_trace=None):
         self.seed, self.random = seed, (random := Random(seed))
@@ -130,6 +143,7 @@ class World:
         self.routes = {}  # of scheduling, by reducer
         self.cuts = Counter()  # by (sending machine, receiving machine)
         self.counts = Counter()
+        self._callers = WeakKeyDictionary()  # by the task that serves the call
         self.on_activity = lambda process, kind: None
         self.on_start = lambda process: None
         self._on_trace = on_trace
@@ -225,6 +239,11 @@ class World:
     def any_reducer(self):
         return self.random.choice(list(self.processes) or [None])
 
+    @property
+    def caller(self):
+        """Of the call that is being served."""
+        return self._callers[asyncio.current_task()]
+
     async def call(self, work, name=None):
         """Run `work(reducer)` in some reducer's process. Returns its value, or its error."""
         process, answer = self.process_at(name or self.any_reducer()), self.loop.create_future()
@@ -232,6 +251,7 @@ class World:
             return Unavailable("connection refused")
 
         async def serve():
+            self._callers[asyncio.current_task()] = caller
             try:
                 outcome = await work(process.reducer)
             except ClippoolError as error:
@@ -239,5 +259,8 @@ class World:
             if process.loop.alive:
                 resolve(answer, (outcome,))
 
+        caller = Caller()
         process.loop.spawn(serve())
-        return (await within(CLIENT_TIMEOUT_S, answer) or [Unavailable("no answer")])[0]
+        outcome = (await within(CLIENT_TIMEOUT_S, answer) or [Unavailable("no answer")])[0]
+        caller.left_at = self.now
+        return outcome

@@ -17,6 +17,7 @@ from clippool.dispatch.schedulers import Schedulers
 from clippool.model.codec import from_json, to_json
 from clippool.model.errors import BY_CODE, ClippoolError, Overloaded, Unavailable
 from clippool.model.fleet import Verdict, WorkerChoice, WorkerList, WorkerStatus
+from clippool.model.presence import PRESENT, Presence
 from clippool.model.spec import Spec
 from clippool.wire.work import MAX_POLL_S, Order, Take, TaskName, Tell, WorkerInfo, encode
 
@@ -282,18 +283,19 @@ class Scheduling:
         workers.sort(key=lambda worker: (worker.task or "", worker.name))
         return to_json(WorkerList(workers, is_partial))
 
-    async def ban(self, body: bytes, nonce: str = "") -> bytes:
+    async def ban(self, body: bytes, nonce: str = "", presence: Presence = PRESENT) -> bytes:
         worker, at_ms = from_json(body, WorkerChoice).worker, int(self._port.wall_s() * 1000)
         verdict = Verdict(worker=worker, kind="banned", reason="by an operator", at_ms=at_ms)
-        return await self._change(worker, verdict, nonce)
+        return await self._change(worker, verdict, nonce, presence)
 
-    async def clear(self, body: bytes, nonce: str = "") -> bytes:
-        return await self._change(from_json(body, WorkerChoice).worker, None, nonce)
+    async def clear(self, body: bytes, nonce: str = "", presence: Presence = PRESENT) -> bytes:
+        return await self._change(from_json(body, WorkerChoice).worker, None, nonce, presence)
 
-    async def _change(self, worker: str, verdict: Verdict | None, nonce: str) -> bytes:
+    async def _change(self, worker: str, verdict: Verdict | None, nonce: str, presence: Presence) -> bytes:
         """All tries of one call have the same nonce, and only the first is carried out."""
         call = ascii((worker, bool(verdict), nonce or self._random.getrandbits(128))).encode()
-        ruling = await self._verdicts.rule(worker, verdict, hashlib.sha256(call).hexdigest()[:32].encode())
+        request = hashlib.sha256(call).hexdigest()[:32].encode()
+        ruling = await self._verdicts.rule(worker, verdict, request, PRESENT if nonce else presence)
         if self._verdicts.has_older_peers:
             await self._ask_all(_Changed(worker, ruling.verdict))
         await self._verdicts.spread(ruling)

@@ -14,6 +14,7 @@ import msgspec
 from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
+from clippool.model.presence import Presence
 from clippool.protocol.timing import RETRY_S
 from clippool.protocol.values import Decision, Entry
 from clippool.protocol.verdicts import voiding_note
@@ -147,14 +148,14 @@ class Verdicts:
 
     # Ruling
 
-    async def rule(self, worker: str, verdict: Verdict | None, request: bytes) -> Ruling:
+    async def rule(self, worker: str, verdict: Verdict | None, request: bytes, presence: Presence) -> Ruling:
         """Store an operator's ban or clear, unless this request has been. Returns the ruling that holds."""
 
         def change(stored: Ruling | None) -> Ruling:
             self._rulings.merge([stored] if stored else [])
             return self._rulings.by_operator(worker, verdict, self._wall_ms())
 
-        if not (stored := await change_ruling(self._store, (worker, None), change, request)):
+        if not (stored := await change_ruling(self._store, (worker, None), change, request, presence)):
             raise Unavailable(f"the stored ruling on {worker} cannot be read")
         self._learn([stored])
         return self._rulings.latest[worker, None]

@@ -7,6 +7,7 @@ import msgspec
 
 from clippool.ledger.store import PAST_ALL, Store, Txn
 from clippool.model.fleet import Ruling, Subject, Verdict
+from clippool.model.presence import PRESENT, Presence
 
 VERDICTS = b"scheduling/verdicts/"  # each is followed by the worker's name
 CLEARED = b"scheduling/cleared/"
@@ -49,7 +50,11 @@ async def read_rulings(store: Store) -> dict[Subject, Ruling]:
 
 
 async def change_ruling(
-    store: Store, subject: Subject, change: Callable[[Ruling | None], Ruling | None], request: bytes = b""
+    store: Store,
+    subject: Subject,
+    change: Callable[[Ruling | None], Ruling | None],
+    request: bytes = b"",
+    presence: Presence = PRESENT,
 ) -> Ruling | None:
     """Apply `change` to the stored ruling until it gives None, or once for all calls with this `request`.
 
@@ -66,4 +71,5 @@ async def change_ruling(
         key, other = keys[:2] if ruling.verdict else keys[1::-1]
         guards = {each: one.revision if one else 0 for each, one in zip(keys, found, strict=True)}
         puts = {key: msgspec.json.encode(record)} | dict.fromkeys(keys[2:], b"1")
+        await presence.confirm()
         found = await store.commit(Txn(guards, puts, [other]))

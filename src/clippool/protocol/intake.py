@@ -77,7 +77,8 @@ def _take_frame(replica: Replica, frame: Append, now: float) -> Ack | Nothing:
             list(compress(said, votes)),
             list(filter(None, votes)),
         )
-    return Ack(left, votes, said, conflicting)
+    fence_ns = replica.state.outlines.highest_fence_ns
+    return Ack(left, votes, said, conflicting, fence_ns if frame.sent_ns <= fence_ns else 0)
 
 
 def _take_late(replica: Replica, frame: Append, places: list[int]) -> tuple[list[Any], int]:
@@ -178,7 +179,11 @@ def take_rivals(
         is_new = differs | (rows["attempt"] != held["attempt"] & (CONFLICTING - 1))
         for field in "shard", "worker", "sample":
             is_new |= rows[field] != held[field]
-    if count := int(is_new.sum()):
+    if outline.is_past(frame):
+        ack.fence_ns = max(ack.fence_ns, outline.fence_ns)
+        for at in compress(numbers, is_new):
+            ack.votes[at] = Vote.RETRY
+    elif count := int(is_new.sum()):
         replica.state.names.learn(frame.names)  # they may have been pruned since the frame came
         keys, times = array("Q", [key] * count).tobytes(), array("Q", [outline.closed_ms] * count).tobytes()
         _keep_late(replica, frame, keys, times, rows[is_new].tobytes(), len(metrics) or 1)

@@ -19,7 +19,7 @@ from clippool.protocol.names import Names
 from clippool.protocol.notes import Notes
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.redone import shards_of
-from clippool.protocol.register import Register
+from clippool.protocol.register import Proposal, Register
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.setbacks import Setbacks, Step
 from clippool.protocol.tables import WHOLE, Table
@@ -49,12 +49,18 @@ class JobReplica:
         self.step = 0
         self.register = Register()
         self.register_changed_at = now
+        self.offered: Proposal | None = None  # for a new job: what this replica proposes, and votes for last
+        self.first_vote_in = 0  # the map version of this replica's first vote on the job, if that is known
         self.notes, self.noted_at = Notes(), -math.inf
         self.segment: float = math.inf  # the oldest log segment that it needs
 
     @property
     def is_sealed(self) -> bool:
         return not self.register.is_empty
+
+    @property
+    def carried_bytes(self) -> int:
+        return max(self.register.carried_bytes, self.offered.carried_bytes if self.offered else 0)
 
     def open(self, entry: Entry, table: Table, disturbance: Disturbance, now: float) -> None:
         self._disturbance, self._disturbed_at = disturbance, now
@@ -86,7 +92,7 @@ class JobReplica:
 
     def _next_step(self) -> None:
         self.step += 1
-        self.register = Register()
+        self.register, self.offered = Register(), None
 
     def start_map(self, now: float) -> None:
         """Start timing a map phase afresh, since reports already held say nothing about its pace."""

@@ -111,7 +111,7 @@ class Judge:
                 return _void(job.id, floor)
             if not job.is_missing(shard):
                 return _COUNTED
-            return Verdict(_LATE, job.late_detail, job)
+            return _RETRY if job.is_past(frame) else Verdict(_LATE, job.late_detail, job)
         if generation > job.table.generation:
             if job.is_sealed:  # the redo that starts that generation may be decided elsewhere
                 return _RETRY

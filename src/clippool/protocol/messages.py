@@ -73,6 +73,7 @@ class Ack(Message, tag=2):
     votes: list[int] = []
     details: list[str] = []
     conflicting: list[int] = []  # saved rows that differ from the report that their shard had
+    fence_ns: int = 0  # if a closed job's may be why some rows must be retried. See `fences`
 
 
 class Late(Message, tag=3):
@@ -129,6 +130,7 @@ class Promise(Message, tag=6):
     end_in_s: float = 0  # until this replica too would infer that the map phase has ended
     overlap: Overlap | None = None
     rulings: list[Ruling] = []  # if they differ from the proposer's
+    heard_ns: int = 0  # see `fences`
 
 
 class Accept(Message, tag=7):
@@ -164,6 +166,7 @@ class Decide(Message, tag=10):
     step: int
     value: Decision
     fence_ns: int = 0
+    epoch: int = 0  # no earlier than the decision's. See `fences`
 
 
 class Working(Message, tag=50):
@@ -245,6 +248,7 @@ class ReadJob(Message, tag=13):
     shard: int | None = None  # with "reports": only this one's
     start: int | None = None  # one slice of the reports, from this shard on
     refused_ms: int = 0  # a submit of that time was refused, so if the job is unknown, fence its id
+    workers: list[str] = []  # for `knows_workers`
 
 
 class JobState(Message, tag=14):
@@ -261,6 +265,7 @@ class JobState(Message, tag=14):
     next: int = 0  # the first shard of the next slice of reports, if there is one
     is_sealed: bool = False  # then it may hold reports that the coming result leaves out
     setback: str = ""  # with "progress": an error of the service's that holds the job up
+    knows_workers: bool = False  # it has had a report from one of those that were asked about
 
 
 class Watch(Message, tag=15):
@@ -312,6 +317,7 @@ class Copy(Message, tag=20):
     age_s: float
     register: Register | None = None
     fence_ns: int = 0
+    epoch: int = 0  # as in `Decide`
 
 
 class Fingerprints(Message, tag=21):
@@ -386,6 +392,8 @@ class Heartbeat(Message, tag=26):
     broken_links: int = 0  # how many of those others have long been in touch with
     refused_ms: int = 0  # its latest fence of a refused id
     doubts_late: bool = False  # damage may have cost it late reports, so leavers must keep theirs
+    clock_ms: int = 0  # its `SharedClock`
+    settled_version: int = 0  # as its `Replica` has it
 
 
 class GetMap(Message, tag=27):
@@ -411,6 +419,7 @@ class Nothing(Message, tag=31):
     """The receiver cannot answer, or cannot do that now."""
 
     fence_ns: int = 0  # for an `Append` that was sent no later than this
+    is_under_way: bool = False  # for a `ReadJob` of a refused id: another submit may yet make the job
 
 
 # Only logged

@@ -84,6 +84,11 @@ class Outline(msgspec.Struct, frozen=True, gc=False):
     redone: bytes  # as `_floors_of` gives it
     owner: str | None
     format: int
+    fence_ns: int
+
+    def is_past(self, frame: Append) -> bool:
+        """Whether the frame's sender may have had its answer before the job closed. See `fences`."""
+        return 0 < frame.sent_ns <= self.fence_ns
 
     @property
     def edges(self) -> memoryview:
@@ -125,7 +130,7 @@ class Outlines:
         self._outlines: OrderedDict[int, Outline] = OrderedDict()
         self._gates: dict[int, tuple[bytes, str]] = {}  # with the detail of a late report's refusal
         self._rules: dict[bytes, tuple[Spec, bytes]] = {}
-        self._size_bytes = 0
+        self._size_bytes = self.highest_fence_ns = 0
 
     def get(self, key: int) -> Outline | None:
         if (outline := self._outlines.get(key)) or not (closed := self._closed(key)):
@@ -142,7 +147,9 @@ class Outlines:
             _floors_of(body.result.redone, spec.shards),
             body.owner,
             closed.format,
+            closed.fence_ns,
         )
+        self.highest_fence_ns = max(self.highest_fence_ns, closed.fence_ns)
         if not outline.redone:
             self._gates[key] = outline.gate, outline.late_detail
         self._size_bytes += outline.size_bytes
@@ -167,6 +174,8 @@ class Outlines:
 
         Gives a detail for each place, which is None if it was not taken, and the columns of `LateRows`.
         """
+        if 0 < frame.sent_ns <= self.highest_fence_ns:  # a gate has no fence
+            return [None] * len(places), b"", b"", b""
         known = len(frame.metrics) or 1, self._gates, epochs, PARTITION_SHIFT
         given = places, frame.rows, frame.workers, frame.teams
         return take_late(*known, *given, kind, frame.assigned, frame.version)

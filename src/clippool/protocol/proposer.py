@@ -17,6 +17,7 @@ from clippool.protocol.looks import Reading
 from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.parcels import PARCEL_FORMAT
+from clippool.protocol.refused_ids import VOTES_LAST_FORMAT
 from clippool.protocol.register import NO_BALLOT, Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Phase, Round, Work
@@ -31,7 +32,9 @@ WORKING_EVERY_S = TAKEOVER_S / 3
 MAX_DOUBLINGS = 3  # of any wait
 # Heavy pooling can stall a proposer's heartbeats, so wait this share of the pooling's time for a silent one.
 STALL_SHARE = 0.5
-INSIST_AFTER_S = 10.0  # on a new job that some replicas fence off, while the others are silent
+INSIST_AFTER_S = (
+    10.0  # on a new job that some replicas fence off, while the others are silent. Before format 5
+)
 
 
 @dataclass
@@ -85,6 +88,7 @@ class Proposer:
         self._ended: set[int] = set()  # those whose map phase has ended, and that still wait for reports
         self._sealing = _Sealing()
         self._withdrawn: dict[int, Ballot] = {}  # by key: a ballot must never be used for two values
+        self._in_doubt: set[int] = set()  # withdrawn, though a silent replica may have voted for them
         # Jobs that wait for room to be sealed, and since when.
         self._queue: OrderedDict[int, float] = OrderedDict()
 
@@ -118,6 +122,12 @@ class Proposer:
             and key not in self._queue
         ]
 
+    def may_make(self, key: int) -> bool:
+        """Whether this replica knows of a submit that may yet make the job."""
+        if job := self._state.jobs.get(key):
+            return not job.entry
+        return key in self._in_doubt
+
     # Events
 
     def submit(self, key: int, submitted: Proposal, now: float) -> None:
@@ -126,7 +136,7 @@ class Proposer:
         turn = self._turn(job)
         turn.submitted = turn.submitted or submitted
         if isinstance(submitted.value, Entry):
-            turn.asked_ms = max(turn.asked_ms, submitted.value.accepted_ms)
+            turn.asked_ms = max(turn.asked_ms, submitted.value.stamp_ms)
         self._out.changed[key] = job
 
     def wake(self, now: float) -> None:
@@ -143,6 +153,7 @@ class Proposer:
 
     def forget(self, key: int) -> None:
         self._turns.pop(key, None)
+        self._in_doubt.discard(key)
         self._due.discard(key)
         self._ended.discard(key)
         self._sealing.discard(key)
@@ -176,10 +187,10 @@ class Proposer:
             turn.highest = max(turn.highest, reject.promised)
             own.on_reject(sender, reject)
 
-    def on_fenced(self, sender: str, fenced: Fenced, now: float) -> bool:
-        """Whether this replica has now withdrawn its proposal. See `refused_ids`."""
+    def on_fenced(self, sender: str, fenced: Fenced, now: float) -> None:
+        """See `refused_ids`."""
         if not (own := self._round_of(fenced)):
-            return False
+            return
         job, turn = own.job, self._turns[fenced.key]
         turn.refused_ms, turn.fenced_at = max(turn.refused_ms, fenced.refused_ms), min(turn.fenced_at, now)
         own.rejected.add(sender)
@@ -187,13 +198,17 @@ class Proposer:
         self._out.changed[job.key] = job
         # A value that was proposed after a prepare rests on this replica's promise, which must then stand.
         may_forget = job.register.promised == own.ballot and (own.phase is Phase.SEALING or not own.ballot[1])
-        if not may_forget or not own.fenced_by.issuperset(self._replica.siblings(job.key)):
-            return False
+        if (may_forget or not job.is_sealed) and own.fenced_by.issuperset(self._replica.siblings(job.key)):
+            self._withdraw(turn, own)
+
+    def _withdraw(self, turn: Turn, own: Round) -> None:
+        job = own.job
         self._withdrawn[job.key] = own.ballot
-        self._out.records.append(Withdraw(job.key))
+        if job.is_sealed:
+            self._out.records.append(Withdraw(job.key))
         self._state.drop(job)
         self.forget(job.key)
-        return True
+        self.work.withdrawn.append(Fenced(job.key, own.ballot, turn.refused_ms))
 
     def on_working(self, sender: str, working: Working, now: float) -> None:
         job = self._state.jobs.get(working.key)
@@ -279,7 +294,11 @@ class Proposer:
         turn.round = own = Round(replica, job, turn.highest, self.work, now)
         own.pooled, turn.working = turn.pooled, ""
         is_asked_again = turn.asked_ms >= turn.refused_ms > 0
-        own.prepare(turn.submitted, now, insists=is_asked_again or now > turn.fenced_at + INSIST_AFTER_S)
+        is_due = is_asked_again or now > turn.fenced_at + INSIST_AFTER_S
+        insists = (
+            not job.entry and job.is_sealed and (is_due or replica.map.known_format >= VOTES_LAST_FORMAT)
+        )
+        own.prepare(turn.submitted, now, insists=insists)
         if _is_light(job):
             own.pool_ahead()
             self._sealing.add(job.key, costs.pooling_s(job.spec, job.table.count))
@@ -315,6 +334,9 @@ class Proposer:
     def _fail(self, turn: Turn, own: Round, now: float) -> float:
         """End the round and back off, by a time that differs by slot so that proposers do not duel."""
         own.end()
+        if own.fenced_by and not own.job.is_sealed:
+            self._withdraw(turn, own)
+            self._in_doubt.add(own.job.key)
         turn.failures += 1
         place = own.placement.reducers.index(self._replica.name)
         turn.not_before = now + backoff_s(turn.failures, TAKEOVER_S) * (1 + place)
@@ -368,7 +390,7 @@ def _stall_s(job: JobReplica, replica: Replica) -> float:
     if not job.entry and replica.map.known_format >= PARCEL_FORMAT:
         return 0
     if not job.entry:
-        return job.register.carried_bytes * TRANSFER_S_PER_BYTE
+        return job.carried_bytes * TRANSFER_S_PER_BYTE
     return 0 if _is_light(job) else STALL_SHARE * costs.pooling_s(job.spec, job.table.count)
 
 

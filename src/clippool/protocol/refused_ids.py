@@ -1,38 +1,50 @@
 """Keeps an earlier submit from making a job after its id was refused with 429.
 
-The earlier one may be stuck at a replica that is cut off, paused or down. So each replica of the quorum that
-confirms the id as unused also *fences* it: while it knows nothing of that job, it will not vote for a
-proposal that was made before the refusal. A proposer that every other replica fences off withdraws its
-proposal, which nobody can have chosen.
+The earlier one may be stuck at a replica that is cut off, paused or down. So all replicas but one confirm
+that they know nothing of the id, and each of them *fences* it: it will not give its first vote to a submit
+that was made before the refusal. A restart forgets the fences, and so fences every id.
 
-A fence only withholds votes, so it may be forgotten, shared by two ids, or overridden, and no register is the
-worse for it. A proposer does override it if it can neither win nor withdraw, since its value may be chosen.
+A proposer votes for a new job only after another replica has. So one that is stuck holds its proposal only in
+memory, and gives it up when it meets a fence. Any proposal that has a vote is known to two replicas, the
+voter and the proposer, so no refusal can have missed it, and it is finished whatever the fences say. If the
+proposer has restarted since, see `Replica.settled_version`.
+
+A fence only withholds votes, so two ids may share one. A submit that meets one is made again with a later
+time, if its caller still waits.
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.protocol.messages import Accept, Fenced, Prepare, Submit
 from clippool.protocol.register import NO_BALLOT
 from clippool.protocol.replica import Replica
+from clippool.protocol.shared_clock import SharedClock
 from clippool.protocol.values import Entry
 
 FENCING_FORMAT = 4
+VOTES_LAST_FORMAT = 5  # an earlier release's proposer votes first, and goes by the wall clock
 SLOTS = 2**19  # ids share them, so that any number of refusals takes 4 MB
 
 
+def stamped(entry: Entry, stamp_ms: int, known_format: int) -> Entry:
+    if known_format >= VOTES_LAST_FORMAT:
+        return replace(entry, asked_ms=stamp_ms)
+    return replace(entry, accepted_ms=stamp_ms)
+
+
 class RefusedIds:
-    def __init__(self, replica: Replica) -> None:
-        self._replica, self._refused_ms = replica, np.zeros(SLOTS, np.int64)
-        self.latest_ms = self._of_all_ms = 0
+    def __init__(self, replica: Replica, clock: SharedClock) -> None:
+        self._replica, self._clock, self._refused_ms = replica, clock, np.zeros(SLOTS, np.int64)
+        self.latest_ms, self._recovered_at = 0, clock.now()
 
     def fence(self, key: int, refused_ms: int) -> None:
-        if self._replica.map.known_format >= FENCING_FORMAT:
-            self._refused_ms[key % SLOTS] = max(self._refused_ms.item(key % SLOTS), refused_ms)
-            self.latest_ms = max(self.latest_ms, refused_ms)
+        self._refused_ms[key % SLOTS] = max(self._refused_ms.item(key % SLOTS), refused_ms)
+        self.latest_ms = max(self.latest_ms, refused_ms)
 
-    def fence_all(self, refused_ms: int) -> None:
-        """After a restart, in place of the fences that it may have had."""
-        self._of_all_ms, self.latest_ms = max(self._of_all_ms, refused_ms), max(self.latest_ms, refused_ms)
+    def fence_all(self) -> None:
+        """After a recovery, in place of the fences that its slots' earlier holders had."""
+        self._recovered_at = self._clock.now()
 
     def answer_to(self, request: Submit | Prepare | Accept) -> Fenced | None:
         """None unless the request is for a proposal that is fenced off."""
@@ -41,11 +53,12 @@ class RefusedIds:
         else:
             value = request.value if isinstance(request, Accept) else request.proposal.value
         key, replica = request.key, self._replica
-        refused_ms = max(self._refused_ms.item(key % SLOTS), self._of_all_ms)
-        if not isinstance(value, Entry) or value.accepted_ms >= refused_ms:
+        if not isinstance(value, Entry) or replica.map.known_format < FENCING_FORMAT:
             return None
+        refused_ms = max(self._refused_ms.item(key % SLOTS), self._clock.ms(self._recovered_at))
         if (
-            key in replica.state.jobs
+            value.stamp_ms >= refused_ms
+            or ((job := replica.state.jobs.get(key)) and (job.entry or job.is_sealed))
             or not replica.votes_on(key, request.version)
             or not replica.needs_job(key)
         ):

@@ -34,6 +34,7 @@ from clippool.protocol.messages import (
     Record,
     Reject,
 )
+from clippool.protocol.names import worker_key
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, Placement, partition_of
 from clippool.protocol.redone import paint
 from clippool.protocol.register import NO_BALLOT, Proposal
@@ -68,6 +69,7 @@ class Replica:
         self.rulings = Rulings()
         self.spared: set[int] = set()  # partitions whose new jobs it leaves to the others, to spare its disk
         self._disk_works = True
+        self._undecided: dict[int, JobReplica] = {}  # new jobs that it voted on under an earlier map
 
     # Where it votes
 
@@ -103,7 +105,22 @@ class Replica:
 
     def adopt(self, partition_map: PartitionMap) -> None:
         self.map = partition_map
+        self._undecided = {
+            key: job for key, job in self.state.jobs.items() if not job.entry and job.is_sealed
+        }
         self._find_epochs()
+
+    @property
+    def settled_version(self) -> int:
+        """It has no vote on an undecided new job from before this version of the map, and will cast none.
+
+        So a replica that has held its slot since then has forgotten no proposal that only this one has.
+        """
+        jobs = self.state.jobs
+        self._undecided = {
+            key: job for key, job in self._undecided.items() if not job.entry and jobs.get(key) is job
+        }
+        return min((job.first_vote_in for job in self._undecided.values()), default=self.map.version)
 
     def recover(self, partitions: Iterable[int], tenure: int) -> None:
         self.recovered.update(dict.fromkeys(partitions, tenure))
@@ -303,6 +320,7 @@ class Replica:
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
             state = JobState(job.step, entry, redos, table.count, now - job.opened_at)
             state.is_sealed = job.is_sealed
+            state.knows_workers = any(worker_key(name) in self.state.names.by_key for name in look.workers)
             if look.detail in ("progress", "reports"):
                 state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)
                 state.setback = job.setbacks.describe()

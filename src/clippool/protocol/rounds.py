@@ -4,21 +4,23 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 
 import numpy as np
+from msgspec.structs import replace
 
 from clippool.model.job import Cause
 from clippool.model.note import Note
 from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
+from clippool.protocol.fences import RESULT_FENCE_FORMAT
 from clippool.protocol.job import JobReplica, Reason, step_for
 from clippool.protocol.looks import Reading
-from clippool.protocol.messages import Accept, Copy, Decide, Message, Prepare, Promise, Reject
+from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.redo import Holders, decide_redos
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.replica import Replica
 from clippool.protocol.setbacks import Step
 from clippool.protocol.timing import TAKEOVER_S
-from clippool.protocol.values import Closed, RedoDecision, Reports
+from clippool.protocol.values import Closed, Entry, RedoDecision, Reports
 
 MAX_END_GAP_S = 0.2  # replicas agree on an inferred end if their times are this close
 
@@ -39,6 +41,7 @@ class Work:
     # Run the table's `snapshot_in_slices`, then call `on_copied`.
     to_copy: list["Round"] = field(default_factory=list)
     to_read: list[tuple[JobReplica, Reading]] = field(default_factory=list)  # for `Proposer.on_read`
+    withdrawn: list[Fenced] = field(default_factory=list)  # for those who submitted the jobs
 
 
 class Round:
@@ -70,6 +73,7 @@ class Round:
         self._holders: dict[str, Holders] = {}
         self._sealed: Sealed | None = None  # what it last wanted pooled
         self._proposal: Proposal
+        self._owes_vote = False
 
     @property
     def is_current(self) -> bool:
@@ -88,11 +92,30 @@ class Round:
     def end(self) -> None:
         self.phase, self._out.changed[self.job.key] = Phase.ENDED, self.job
 
-    def _ask_all(self, request: Prepare | Accept, own_vote: Message, now: float) -> None:
+    def _ask_all(self, request: Prepare | Accept, proposal: Proposal | None, now: float) -> None:
+        """It gives its first vote to a new job only once another replica has. See `refused_ids`."""
         self._request, self.asked_at, self.told_at, self.repeats = request, now, now, 0
         self.answered, self.rejected = set(), set()
         self._out.messages += [(name, request) for name in self._others()]
-        self._out.votes.append((self._replica.name, own_vote))
+        is_new = proposal and isinstance(proposal.value, Entry) and not self.job.is_sealed
+        self._owes_vote = True
+        if is_new and self.placement.quorum > 1:
+            self.job.offered = proposal
+        else:
+            self._vote(now)
+
+    def _vote(self, now: float) -> None:
+        if not self._owes_vote:
+            return
+        replica, request, self._owes_vote = self._replica, self._request, False
+        vote = (
+            replica.on_prepare(request, now)
+            if isinstance(request, Prepare)
+            else replica.on_accept(request, now)
+        )
+        if isinstance(vote, Reject) and vote.why == "lacks_reports":
+            vote = replica.on_accept(self._accept(with_reports=True), now)
+        self._out.votes.append((replica.name, vote))
 
     def ask_again(self, now: float) -> None:
         self.asked_at, self.repeats = now, self.repeats + 1
@@ -127,13 +150,13 @@ class Round:
             self._checksum, self._have = job.table.checksum(), to_bitmap(job.table.seen())
             self._prepared_edit = job.table.edit
             self._prepared_holders = Holders.of(job.table) if self._reason == "redo" else None
-        submitted = job.register.submitted or submitted or (None if job.entry else job.register.accepted)
+        submitted = job.register.submitted or (None if job.entry else job.register.accepted) or submitted
         prepare = Prepare(
             replica.map.version, job.key, job.step, self.ballot, self._checksum, submitted, self._have
         )
         prepare.insists = insists
         prepare.rulings = replica.rulings.digest if job.entry and job.spec.task else b""
-        self._ask_all(prepare, replica.on_prepare(prepare, now), now)
+        self._ask_all(prepare, submitted, now)
 
     def pool_ahead(self) -> None:
         """Start pooling before the promises arrive, since they seldom add any reports."""
@@ -145,6 +168,7 @@ class Round:
         if self.phase is Phase.POOLING or self.phase is Phase.ACCEPTING:
             self._on_late_promise(sender, promise)
             return
+        self._vote(now)
         if job.entry and sender != self._replica.name:
             self._replica.rulings.merge(promise.rulings)
             if promise.overlap and not holds(job.table, promise.overlap):
@@ -305,6 +329,8 @@ class Round:
         if isinstance(closed, Exception):
             self._set_back(step_for(self._sealed.cause), closed, now)
         else:
+            if self._replica.map.known_format >= RESULT_FENCE_FORMAT:
+                closed = replace(closed, fence_ns=max(one.heard_ns for one in self._promises.values()))
             is_unchanged = self.job.table.edit == self._prepared_edit
             self.propose(Proposal(closed, self._sealed.reports), now, self._checksum if is_unchanged else b"")
 
@@ -315,10 +341,7 @@ class Round:
         accept = self._accept(
             with_reports=not self.job.entry or isinstance(proposal.value, RedoDecision), checksum=checksum
         )
-        vote = self._replica.on_accept(accept, now)
-        if isinstance(vote, Reject) and vote.why == "lacks_reports":
-            vote = self._replica.on_accept(self._accept(with_reports=True), now)
-        self._ask_all(accept, vote, now)
+        self._ask_all(accept, proposal, now)
         self._out.changed[self.job.key] = self.job
 
     def _accept(self, *, with_reports: bool, checksum: bytes = b"") -> Accept:
@@ -330,6 +353,7 @@ class Round:
 
     def on_accepted(self, sender: str, now: float) -> None:
         if self.phase is Phase.ACCEPTING:
+            self._vote(now)
             self.answered.add(sender)
             if len(self.answered) >= self.placement.quorum:
                 decide = Decide(self.job.key, self.step, self._proposal.value)

@@ -166,6 +166,8 @@ class State:
             self.names.keep_only([job.table.column("worker") for job in self.jobs.values() if job.entry])
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
+        if not job.entry and not job.is_sealed:
+            job.first_vote_in = prepare.version
         if granted := job.register.promise(prepare.ballot):
             job.register.submitted, job.register_changed_at = job.register.submitted or prepare.submitted, now
         return granted
@@ -181,6 +183,8 @@ class State:
         return Proposal(value, reports) if reports else None
 
     def accept(self, job: JobReplica, accept: Accept, proposal: Proposal, now: float) -> None:
+        if not job.entry and not job.is_sealed:
+            job.first_vote_in = accept.version
         job.register.accept(accept.ballot, proposal)
         if isinstance(proposal.value, Entry) and not job.entry:
             self.expected.add(job.key, cells_of(proposal.value.stored))

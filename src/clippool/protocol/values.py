@@ -63,10 +63,16 @@ class Entry(msgspec.Struct, frozen=True, tag=1):
     digest: bytes = NO_REPORTS  # of the reports that it takes over from an earlier job
     task_code: dict[str, list[str]] = {}  # what the workers of those reports ran
     taken_over: int = 0  # how many those reports are. 0 before format 4
+    asked_ms: int = 0  # by the `SharedClock`, when its caller was last known to wait. 0 before format 5
 
     @property
     def spec(self) -> Spec:
         return self.stored.spec
+
+    @property
+    def stamp_ms(self) -> int:
+        """What orders its submit with the refusals of its id."""
+        return self.asked_ms or self.accepted_ms
 
 
 class RedoDecision(msgspec.Struct, frozen=True, tag=2):
@@ -99,6 +105,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     format: int = FORMAT  # of the release that accepted it
     redo_requests: list[str] = []  # of each of the result's `redone`, so that a repeat gets the same answer
     only_task_code: str = ""  # if all its workers ran the same, which the result then does not show
+    fence_ns: int = 0  # no frame that was sent by then adds a late report to it. See `fences`
 
     @property
     def job(self) -> Job:

@@ -75,9 +75,9 @@ class Answers:
             reply(Nothing())
         elif fenced := self._driver.refused_ids.answer_to(submit):
             reply(fenced)
-        elif not job and (busy := self._refusal(submit)):
+        elif not job and not self._driver.proposer.may_make(key) and (busy := self._refusal(submit)):
             if isinstance(submit.proposal.value, Entry):
-                self._driver.refused_ids.fence(key, submit.proposal.value.accepted_ms)
+                self._driver.refused_ids.fence(key, submit.proposal.value.stamp_ms)
             reply(busy)
         else:
             self._submitters[0].setdefault(key, []).append(reply)
@@ -109,7 +109,8 @@ class Answers:
         for key in watch.keys:
             with suppress(Unreadable):
                 if closed := self._state.closed(key):
-                    self._peers.tell(sender, Decide(key, 0, closed))
+                    self._driver.fences.attach(decide := Decide(key, 0, closed))
+                    self._peers.tell(sender, decide)
                 else:
                     self._watchers[0].setdefault(key, set()).add(sender)
 

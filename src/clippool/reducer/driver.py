@@ -68,10 +68,10 @@ class Driver:
     ) -> None:
         self.replica, self.proposer, self.gaps = replica, Proposer(replica, peers), Gaps(replica)
         self.pooler = Pooler(self._on_pooled, ports, tasks)
-        self._snapshots, self._fences = Snapshots(replica.state, tasks), Fences()
         self._courier = Courier(replica, peers, ports, tasks, self.flush, self.durable)
         self._fillings = Fillings(replica.state, tasks, ports.clock.now)
-        self.refused_ids = RefusedIds(replica)
+        self._snapshots, self.fences = Snapshots(replica.state, tasks), Fences(replica)
+        self.refused_ids = RefusedIds(replica, peers.clock)
         self.on_withdrawn: Callable[[Fenced], None] = lambda fenced: None
         self.on_decided: list[Callable[[int, Decision], None]] = []
         self.on_counted: Callable[[Append, Ack, Reply], None]  # finishes an answer that needs the archive
@@ -110,7 +110,7 @@ class Driver:
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
             Reject: hear(proposer.on_reject),
-            Fenced: hear(self._on_fenced),
+            Fenced: hear(proposer.on_fenced),
             Working: hear(proposer.on_working),
             Fingerprints: hear(gaps.on_fingerprints),
             Pull: hear(gaps.on_pull),
@@ -129,24 +129,20 @@ class Driver:
     def _on_read_job(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, read: ReadJob, reply: Reply
     ) -> None:
-        if not (job := self.replica.state.jobs.get(read.key)):
+        if read.refused_ms and self.proposer.may_make(read.key):
+            reply(Nothing(is_under_way=True))
+        elif read.key not in self.replica.state.jobs:
             # An unknown or closed job needs no sync, and each refused submit reads one.
             self.refused_ids.fence(read.key, read.refused_ms)
             reply(self.replica.on_read_job(read, self._now()))
-        elif read.refused_ms and not job.entry:  # a submit is under way, so the id is not unused
-            reply(Nothing())
         else:
             self._step(step, sender, read, reply)
-
-    def _on_fenced(self, sender: str, fenced: Fenced, now: float) -> None:
-        if self.proposer.on_fenced(sender, fenced, now):
-            self.on_withdrawn(fenced)
 
     def _step(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
     ) -> None:
         self._take_frames()  # frames that arrived earlier must be handled first
-        self._fences.learn(message)
+        self.fences.learn(message)
         step(sender, message, reply, self._now())
         self.flush_soon()
 
@@ -190,8 +186,8 @@ class Driver:
     def _on_append(self, _sender: str, frame: Append, reply: Reply) -> None:
         if self._log.backlog_bytes > MAX_LOG_BACKLOG_BYTES:
             reply(Nothing())
-        elif fence_ns := self._fences.in_the_way_of(frame):
-            reply(Nothing(fence_ns))
+        elif fenced := self.fences.answer_to(frame):
+            reply(fenced)
         else:
             self._frames.append((frame, reply))
             self.flush_soon()
@@ -201,7 +197,7 @@ class Driver:
             waiting, self._frames = self._frames, []
             acks = take_frames(self.replica, [frame for frame, _ in waiting], self._now())
             for (frame, reply), ack in zip(waiting, acks, strict=True):
-                self._fences.note_votes(frame, ack)
+                self.fences.note_votes(frame, ack)
                 if isinstance(ack, Ack) and Vote.COUNTED in ack.votes:
                     self.on_counted(frame, ack, reply)
                 else:
@@ -224,7 +220,7 @@ class Driver:
         out.records.clear()
         self.replica.state.segment = self._log.segment
         for _, message in out.messages + out.votes:
-            self._fences.attach(message)
+            self.fences.attach(message)
         messages, decided, answers = out.messages[:], out.decided[:], self._answers
         answers += [(partial(self._peers.tell, name), vote) for name, vote in out.votes]
         self._answers = []
@@ -240,6 +236,8 @@ class Driver:
         self._peers.tell_each(messages)
         if answers:
             self._log.when_durable(partial(_send, answers))
+        while proposer.work.withdrawn:
+            self.on_withdrawn(proposer.work.withdrawn.pop())
         while proposer.work.to_copy:
             asker = proposer.work.to_copy.pop()
             self._snapshots.when_ready(asker.job.key, partial(self._on_snapshot, asker))

@@ -277,7 +277,7 @@ class Ingest:
             self._leave_window(batch)
 
     def _on_answer(self, batch: Batch, reducer: str, parts: list[Part], answer: object) -> None:
-        if isinstance(answer, Nothing) and answer.fence_ns:
+        if isinstance(answer, Ack | Nothing) and answer.fence_ns:
             self._sending.pass_fence(answer.fence_ns, self._clock.wall_ns())
         if batch in self._batches:
             if parts[0].is_relayed and isinstance(answer, Ack):

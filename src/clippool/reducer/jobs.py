@@ -1,11 +1,14 @@
 """What a team can do with a job, from any reducer."""
 
 import asyncio
+import hashlib
 import io
+import itertools
 from collections import OrderedDict
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
+from typing import cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,12 +18,12 @@ from clippool.model.cluster import Tuning
 from clippool.model.errors import Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.job import Failure
 from clippool.model.note import Note, RedoRequest, keep_end
+from clippool.model.presence import PRESENT, Presence
 from clippool.model.ranges import Ranges, shard_set
 from clippool.model.result import Redone
 from clippool.model.spec import FORMAT, Spec, StoredSpec, check_job_id, key_of
 from clippool.model.submission import Submission, check_goal
 from clippool.model.takeover import check_rollouts, spec_taking_over
-from clippool.protocol.admission import RETRY_AFTER_S
 from clippool.protocol.closing import check_expected
 from clippool.protocol.judging import out_of_range
 from clippool.protocol.messages import (
@@ -34,10 +37,12 @@ from clippool.protocol.messages import (
     JobState,
     ReadJob,
     Submit,
+    encode,
 )
 from clippool.protocol.names import distinct
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.redone import fields_of
+from clippool.protocol.refused_ids import stamped
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import State
 from clippool.protocol.taking_over import TakenOver, taken_over
@@ -47,6 +52,7 @@ from clippool.protocol.timing import (
     RETRY_S,
     TRANSFER_S_PER_BYTE,
     TRANSFER_S_PER_SHARD,
+    backoff_s,
 )
 from clippool.protocol.values import NO_REPORTS, SLICE_BYTES, Closed, Entry, Reports, Unreadable
 from clippool.reducer.late import LateReads
@@ -60,10 +66,14 @@ from clippool.reducer.sharing import SharedReads
 from clippool.stopping import Scores, check_baseline, earlier_results, with_baseline
 
 MAX_CACHED_ENTRY_BYTES, ENTRY_OVERHEAD_BYTES = 16 * 2**20, 1000
+MAX_OFFERS = 4
+KNOWN_WORKERS_FORMAT = 5  # an earlier release does not say whether it knows a worker
 
 
-class _SurelyNew(Overloaded):
-    """The job is refused, and a quorum has confirmed that its id is unused."""
+class _Fenced(Unavailable):
+    def __init__(self, refused_ms: int, is_in_doubt: bool) -> None:
+        super().__init__("a submit of this id was refused meanwhile", 0)
+        self.refused_ms, self.is_in_doubt = refused_ms, is_in_doubt
 
 
 def _cached_bytes(entry: Entry) -> int:
@@ -100,6 +110,7 @@ class Jobs:
         self._entry_bytes = 0
         self._redo_polls = SharedReads[Closed | list[JobState]]()
         self._late, self._refusals = late, Refusals(ports.clock)
+        peers.on_heartbeat = self._refusals.hear
 
     # Finding
 
@@ -139,10 +150,10 @@ class Jobs:
         if cached := self._entries.pop(key, None):
             self._entry_bytes -= _cached_bytes(cached[1])
 
-    async def _look_up(self, key: int, refused_ms: int = 0) -> Entry | Closed | None:
+    async def _look_up(self, key: int) -> Entry | Closed | None:
         answer = await self._quorum.ask(
             key,
-            lambda version: ReadJob(version, key, "entry", refused_ms=refused_ms),
+            lambda version: ReadJob(version, key, "entry"),
             lambda one: not one.step,
         )
         found = answer if isinstance(answer, Closed) else answer[0].entry
@@ -160,21 +171,25 @@ class Jobs:
     # Submitting
 
     async def submit(
-        self, job_id: str, asked: Submission, owner: str | None = None, nonce: int | None = None
+        self,
+        job_id: str,
+        asked: Submission,
+        owner: str | None = None,
+        nonce: int | None = None,
+        presence: Presence = PRESENT,
     ) -> tuple[bool, Entry | Closed]:
         """Whether this call or one with the same nonce created the job, and the job as `find` gives it."""
         key, nonce = key_of(check_job_id(job_id)), nonce or self._random.getrandbits(63)
         if not (found := self._known(key)):
-            if (job := self._state.jobs.get(key)) and job.register.carried_bytes > SLICE_BYTES:
+            if (job := self._state.jobs.get(key)) and job.carried_bytes > SLICE_BYTES:
                 raise Unavailable(
                     f"job {job_id} is still taking over its reports", 1
                 )  # do not send them again
             try:
                 await self._refusals.gather()
-                found = await self._decide_first(key, await self._proposal(job_id, asked, owner, nonce))
-            except (Overloaded, Expired, Invalid) as error:  # a repeat of an existing job must not be refused
-                refused_ms = self._clock.wall_ns() // 10**6 if isinstance(error, Overloaded) else 0
-                if isinstance(error, _SurelyNew) or not (found := await self._look_up(key, refused_ms)):
+                found = await self._offer(key, await self._proposal(job_id, asked, owner, nonce), presence)
+            except (Expired, Invalid):  # a repeat of an existing job must not be refused
+                if not (found := await self._look_up(key)):
                     raise
             self._remember(key, found)
         if found.nonce != nonce:
@@ -240,7 +255,27 @@ class Jobs:
         taken = await self._offload(partial(taken_over, spec, counted, late, self._maps.current.known_format))
         return spec, taken, task_code_of(old, taken.workers)
 
+    async def _offer(self, key: int, proposal: Proposal, presence: Presence) -> Entry | Closed:
+        """Stamp the proposal while its caller waits, and again whenever a refusal of its id is later."""
+        entry, stamp_ms, is_in_doubt = cast(Entry, proposal.value), self._peers.clock.ms(), False
+        is_suspect = self._refusals.may_have_overtaken(stamp_ms)
+        for _ in range(MAX_OFFERS):
+            await presence.confirm(is_thorough=is_suspect)
+            entry = stamped(entry, stamp_ms, self._maps.current.known_format)
+            try:
+                return await self._decide_first(key, replace(proposal, value=entry), is_in_doubt)
+            except _Fenced as fenced:
+                stamp_ms, is_suspect = max(self._peers.clock.ms(), fenced.refused_ms), True
+                is_in_doubt |= fenced.is_in_doubt
+        raise Unavailable("other submits of this id are being refused", 0)
+
+    def _witnesses(self, key: int, stamp_ms: int) -> Witnesses:
+        self._quorum.placement(key)  # raises until there is a map
+        return Witnesses(self._peers, self._refusals, self._maps.current, key, stamp_ms)
+
     async def _decide_first(self, key: int, proposal: Proposal, is_in_doubt: bool = False) -> Entry | Closed:
+        stamp_ms = proposal.value.stamp_ms if isinstance(proposal.value, Entry) else 0
+        witnesses = self._witnesses(key, stamp_ms)
         call = Call(
             self._quorum,
             key,
@@ -248,20 +283,11 @@ class Jobs:
             in_turn=True,
             size_s=proposal.carried_bytes * TRANSFER_S_PER_BYTE,
         )
-        made_ms = proposal.value.accepted_ms if isinstance(proposal.value, Entry) else 0
-        witnesses = Witnesses(self._peers, key, call, made_ms) if self._refusals.are_likely else None
+        if self._refusals.are_likely:
+            witnesses.ask_beside(call)
         answers = [first := await call.answer()]
         if isinstance(first, Fenced):
-            is_in_doubt |= call.may_have_acted or bool(call.poll.awaited)
-            # Only a refusal that seems to lie in the future surely came before this call, by another clock.
-            if not made_ms or first.refused_ms <= max(made_ms, self._clock.wall_ns() // 10**6):
-                if made_ms and self._refusals.are_likely and not is_in_doubt:
-                    raise Overloaded(
-                        "jobs are being refused, as another submit of this id was", RETRY_AFTER_S
-                    )
-                raise Unavailable("a submit of this id was refused meanwhile", 0)
-            renewed = replace(proposal, value=replace(proposal.value, accepted_ms=first.refused_ms))
-            return await self._decide_first(key, renewed, is_in_doubt)
+            raise _Fenced(first.refused_ms, is_in_doubt or call.may_have_acted or bool(call.poll.awaited))
         if isinstance(first, Busy):  # 429 promises that no job was made, so every replica asked must refuse
             self._refusals.note()
             async for answer in call.poll:
@@ -272,57 +298,79 @@ class Jobs:
             return last.value
         if is_in_doubt or call.poll.awaited:
             raise Unavailable(first.detail, first.retry_after_s)
-        if call.may_have_acted or None in answers:  # it cannot be refused now, so have it taken
-            return await self._decide_first(key, proposal, is_in_doubt=True)
-        is_new = await (witnesses or Witnesses(self._peers, key, call, made_ms)).lack_the_job()
-        raise (_SurelyNew if is_new else Overloaded)(first.detail, first.retry_after_s)
+        if not call.may_have_acted and None not in answers:
+            refusal = Overloaded(first.detail, first.retry_after_s)
+            if await witnesses.confirm_beside(call):
+                raise refusal
+            if found := await self._refuse(key, stamp_ms, refusal, call.silence_s):
+                return found
+        return await self._decide_first(key, proposal, is_in_doubt=True)  # it cannot be refused now
+
+    async def _refuse(
+        self, key: int, stamp_ms: int, why: Overloaded, silence_s: float
+    ) -> Entry | Closed | None:
+        """Raises, unless the job exists, or with None, another submit of it is under way."""
+        give_up_at = self._clock.now() + CALL_TIMEOUT_S
+        for tries in itertools.count(1):
+            witnesses = self._witnesses(key, stamp_ms)
+            if await witnesses.confirm_with_all(tries * silence_s):
+                raise why
+            if witnesses.know_a_submit:
+                return None
+            if witnesses.know_the_job or witnesses.are_too_few or self._clock.now() > give_up_at:
+                break
+            await asyncio.sleep(backoff_s(tries))
+        if not (found := await self._look_up(key)):
+            raise Unavailable(f"{why}, and too few replicas answer to rule out an earlier submit", 1)
+        return found
 
     # Notes
 
-    async def note(self, key: int, note: Note, generation: int | None = None) -> Closed | None:
+    async def note(self, key: int, note: Note, generation: int = 0) -> Closed | None:
         """Returns once a quorum has it, or the job is closed."""
         answer = await self._add(key, note, generation)
         return answer if isinstance(answer, Closed) else None
 
-    async def _add(self, key: int, note: Note, generation: int | None) -> Closed | int:
-        """Add the note to that generation, or failures with none to the present one, which it returns.
-
-        Every message names a generation, so a copy that is held up cannot act after a redo. A quorum knows
-        of each redo that was decided before the call, so one more try is enough.
-        """
-        named = replace(note, generation=generation or 0)
+    async def _add(self, key: int, note: Note, generation: int) -> Closed | int:
+        """Returns the job's generation. Since every message names one, no copy can act after a redo."""
+        named = replace(note, generation=generation)
         answer = await self._quorum.ask(key, lambda version: AddNote(version, key, named, True))
-        if isinstance(answer, Closed):
-            return answer
-        present: int = max(one.generation for one in answer)
-        if present and generation is None and note.failures:
-            return await self._add(key, note, present)
-        return present
+        return answer if isinstance(answer, Closed) else int(max(one.generation for one in answer))
 
-    async def _note_in(self, key: int, note: Note, generation: int | None) -> int | None:
+    async def _note_in(self, key: int, note: Note, generation: int | None, presence: Presence) -> int | None:
         """Returns the job's generation, if that is later than the one that a client named."""
-        named = generation
-        # A close learns its generation before it acts, or it could act both before a redo and after it.
-        if generation or (generation is None and note.map_ended):
+        named = generation or 0
+        if generation != 0:
             if isinstance(states := await self.look(key, "count"), Closed):
                 return None
             present = len(redone(states[0].redos))
             if (named := present if generation is None else generation) > present:
                 raise Invalid(f"generation is {generation}, and the job's is only {present}")
+        await presence.confirm(is_thorough=generation is None)
         found = await self._add(key, note, named)
         return found if generation is not None and isinstance(found, int) and found > generation else None
 
     async def end_map(
-        self, job_id: str, expect: int | Ranges | None = None, generation: int | None = None
+        self,
+        job_id: str,
+        expect: int | Ranges | None = None,
+        generation: int | None = None,
+        presence: Presence = PRESENT,
     ) -> int | None:
         found = await self.find(job_id)
         check_expected(expect, found.spec.shards)
         if isinstance(found, Closed):
             return None
-        return await self._note_in(key_of(job_id), Note(map_ended=True, expect=expect), generation)
+        return await self._note_in(key_of(job_id), Note(map_ended=True, expect=expect), generation, presence)
 
     async def record_failure(
-        self, job_id: str, failure: Failure, generation: int | None = None, *, dry_run: bool = False
+        self,
+        job_id: str,
+        failure: Failure,
+        generation: int | None = None,
+        *,
+        dry_run: bool = False,
+        presence: Presence = PRESENT,
     ) -> int | None:
         check_shard((await self.find(job_id)).spec, failure.shard)
         if not 0 <= failure.attempt <= limits.MAX_ATTEMPT:
@@ -330,10 +378,13 @@ class Jobs:
         failure = replace(
             failure, error=keep_end(failure.error), worker=failure.worker[: limits.MAX_WORKER_CHARS]
         )
-        return await self._note_in(key_of(job_id), Note(failures=[] if dry_run else [failure]), generation)
+        if dry_run:
+            return await self._note_in(key_of(job_id), Note(), generation, PRESENT)
+        return await self._note_in(key_of(job_id), Note(failures=[failure]), generation, presence)
 
-    async def cancel(self, job_id: str) -> Closed:
+    async def cancel(self, job_id: str, presence: Presence = PRESENT) -> Closed:
         key, shards = key_of(job_id), (await self.find(job_id)).spec.shards
+        await presence.confirm()
         closed = await self.note(key, Note(cancelled=True))
         if closed := closed or await self._quorum.wait_closed(
             key, CALL_TIMEOUT_S + shards * TRANSFER_S_PER_SHARD
@@ -341,12 +392,43 @@ class Jobs:
             return closed
         raise self._quorum.unavailable(key)
 
-    async def redo(self, job_id: str, shards: Ranges, workers: Sequence[str], request: str = "") -> Redone:
-        key, total = key_of(job_id), (await self.find(job_id)).spec.shards
+    async def _check_workers(self, job_id: str, workers: Sequence[str]) -> None:
+        """A mistyped name would quietly keep the very reports that the team meant to discard."""
+        key, names = key_of(job_id), list(workers)
+        states = await self._quorum.ask(key, lambda version: ReadJob(version, key, "count", workers=names))
+        if not isinstance(states, Closed) and not any(
+            one.knows_workers or any(not set(redo.without).isdisjoint(names) for redo in one.redos)
+            for one in states
+        ):
+            raise Invalid(f"workers: job {job_id} has no report from {names[0][:200]!r}")
+
+    async def _request_for(self, key: int, asked: RedoRequest) -> str:
+        """For a redo that has none. Any copy of the call that is under way by then has the same."""
+        alike = hashlib.blake2b(encode(asked), digest_size=12).hexdigest()
+        if isinstance(states := await self.look(key, "count"), Closed):
+            return alike
+        return f"{alike} {sum(one.request.startswith(alike) for one in states[0].redos)}"
+
+    async def redo(
+        self,
+        job_id: str,
+        shards: Ranges,
+        workers: Sequence[str],
+        request: str = "",
+        presence: Presence = PRESENT,
+    ) -> Redone:
+        key, spec = key_of(job_id), (await self.find(job_id)).spec
+        total, known_format = spec.shards, self._maps.current.known_format
         if not shards and not workers:
             raise Invalid("redo needs shards or workers")
-        ranges, packed = fields_of(shard_set(shards, total, "shards"), self._maps.current.known_format)
-        asked = RedoRequest(request or f"{self._random.getrandbits(64):x}", ranges, list(workers), packed)
+        ranges, packed = fields_of(shard_set(shards, total, "shards"), known_format)
+        # With a task, naming a worker also keeps it from the job's later shards.
+        if not shards and not spec.task and known_format >= KNOWN_WORKERS_FORMAT:
+            await self._check_workers(job_id, workers)
+        asked = RedoRequest(request, ranges, list(workers), packed)
+        if not request:
+            asked = replace(asked, request=await self._request_for(key, asked))
+        await presence.confirm(is_thorough=not request)
 
         async def poll() -> Closed | list[JobState]:
             await asyncio.sleep(RETRY_S)

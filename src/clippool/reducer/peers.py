@@ -26,6 +26,7 @@ from clippool.protocol.messages import (
     decode_envelope,
     encode,
 )
+from clippool.protocol.shared_clock import SharedClock
 from clippool.protocol.timing import CALL_TIMEOUT_S, FAILURE_TIMEOUT_S, SLOW_TICK_S
 from clippool.reducer.links import Links
 from clippool.reducer.ports import Ports
@@ -66,6 +67,8 @@ class Peers:
         # For large proposals. `unwrap` calls back with the whole message, or with None if it cannot get that.
         self.wrap: Callable[[Message], Message] = lambda message: message
         self.unwrap: Callable[[str, Parcelled, Reply], None] = lambda sender, message, then: then(None)
+        self.on_heartbeat: Callable[[str, Heartbeat], None] = lambda sender, heartbeat: None
+        self.clock = SharedClock(ports.clock.now, ports.clock.wall_ns())
         self._on_change = on_change  # gets a reducer that came, went, or votes in other partitions
         self._network, self._now, self._tasks = ports.network, ports.clock.now, tasks
         self._heard_at: dict[str, float] = {}
@@ -258,7 +261,9 @@ class Peers:
         unheard = [name for name in self.everyone if name not in self._live]
         witnesses = [self.heartbeats[name] for name in self.siblings & self._live] if unheard else []
         self.links.review(unheard, witnesses, (3 * turns + 1) * SLOW_TICK_S, now)
-        heartbeat = replace(heartbeat, unheard=unheard, broken_links=len(self.links.broken))
+        heartbeat = replace(
+            heartbeat, unheard=unheard, broken_links=len(self.links.broken), clock_ms=self.clock.ms()
+        )
         self._on_heartbeat(self.name, heartbeat, _ignore)
         for reducer in self.everyone if to_everyone else self.siblings:
             self._note_arriving(reducer, now)
@@ -319,6 +324,8 @@ class Peers:
     def _on_heartbeat(self, sender: str, heartbeat: Heartbeat, _reply: Reply) -> None:
         last = self.heartbeats.get(sender) if sender in self._abstains else None
         self.heartbeats[sender] = heartbeat
+        self.clock.hear(heartbeat.clock_ms)
+        self.on_heartbeat(sender, heartbeat)
         if sender not in self._heard:  # answer at once, so that it learns that the link works
             self._heard.add(sender)
             self.tell(sender, self.heartbeats[self.name])

@@ -63,7 +63,7 @@ class Reducer:
         self.state = state = State(ports.archive.lookup)
         state.segment = ports.log.oldest_segment
         records, is_log_whole = ports.log.replay()
-        self.started_at, self._started_ms = self._now(), ports.clock.wall_ns() // 10**6
+        self.started_at = self._now()
         history, misfits = replay(
             state, map(decode_record, records), self.started_at, ports.archive.can_read_counted
         )
@@ -202,8 +202,7 @@ class Reducer:
             self.driver.flush_soon()
 
     def _on_recovered(self) -> None:
-        refused_ms = max(heartbeat.refused_ms for heartbeat in self.peers.heartbeats.values())
-        self.driver.refused_ids.fence_all(min(refused_ms, self._started_ms))
+        self.driver.refused_ids.fence_all()
         self._catch_up.on_recovered()
         self._beat(0, to_everyone=True)
 
@@ -294,5 +293,6 @@ class Reducer:
             cpus=self.ports.processor.cpus,
             doubts_late=self.ports.archive.doubts_late,
             refused_ms=self.driver.refused_ids.latest_ms,
+            settled_version=replica.settled_version,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

@@ -98,6 +98,8 @@ class Rejoin:
             donation.remembers_from = self._history.remembers_from
         else:
             donate(state, recover, recover.after, donation, now)
+        for copy in donation.copies:
+            self._driver.fences.attach(copy)
         return donation
 
     def waiting_for(self) -> str | None:
@@ -227,6 +229,8 @@ class Rejoin:
     async def _page(self, donor: str, request: Recover) -> Donation:
         if not (donation := await self._ask(donor, request)):
             raise Unavailable(f"reducer {donor} did not give what is in its log")
+        for copy in donation.copies:
+            self._driver.fences.learn(copy)
         return donation
 
     async def _copy_late(self, standing_in: Collection[str], donor: str, partitions: list[int]) -> None:

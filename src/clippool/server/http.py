@@ -15,6 +15,7 @@ from clippool.model.errors import Malformed, TooLarge
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.buffers import Buffers
+from clippool.server.presence import AwaitingHttp
 from clippool.server.routing import Router, problem
 from clippool.wire.stream import NONCE_HEADER
 
@@ -96,9 +97,12 @@ class Http:
         method = "GET" if request.method == "HEAD" else request.method
         body = partial(self._read, request) if request.body_exists else b""
         nonce = request.headers.get(NONCE_HEADER, "")
+        presence = AwaitingHttp(request.transport)
         response = await self._router.serve(
-            credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes
+            credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes, presence=presence
         )
+        if presence.sent_bytes:
+            _leave_out(request, presence.sent_bytes)
         headers = {"Content-Type": response.content_type, "X-Content-Type-Options": "nosniff"}
         if response.retry_after_s is not None:
             headers["Retry-After"] = str(math.ceil(response.retry_after_s))
@@ -155,6 +159,12 @@ class Http:
         finally:
             self._router.arriving.release(abort)
             parts.clear()  # an error's traceback would keep them until the next collection
+
+
+def _leave_out(request: web.BaseRequest, size: int) -> None:
+    """That much of the answer's status line has been sent."""
+    write = request.writer.write_headers
+    request.writer.write_headers = lambda line, headers: write(line[size:], headers)  # type: ignore[method-assign, assignment]
 
 
 def _parsed_bytes(head: object, body: object) -> int:

@@ -114,11 +114,12 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             raise Invalid(
                 f"a job's id cannot be {job_id!r}, which browsers and most clients take out of a URL"
             )
-        asked = Submission.parse(request.body)
-        created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request))
+        asked, began_ms = Submission.parse(request.body), reducer.peers.clock.ms()
+        created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request), request.presence)
         if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
             raise Conflict(f"job {job_id} exists, and belongs to another token; choose another id")
-        if created and isinstance(job, Entry) and not job.spec.from_job:
+        # An earlier try with the same nonce may have made the job long ago.
+        if created and isinstance(job, Entry) and not job.spec.from_job and job.stamp_ms >= began_ms:
             return Response(await _body(with_progress(job, [])), 201)
         return Response(await status_of(job_id, job), 201 if created else 200)
 
@@ -130,26 +131,26 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
 
     async def close(request: Request) -> Response:
         job_id, asked = await owned(request), from_json(request.body or b"{}", Close)
-        return Response(to_json(Noted(await jobs.end_map(job_id, asked.expect, asked.generation))), 202)
+        later = await jobs.end_map(job_id, asked.expect, asked.generation, request.presence)
+        return Response(to_json(Noted(later)), 202)
 
     async def cancel(request: Request) -> Response:
-        return Response((await jobs.cancel(await owned(request))).body)
+        return Response((await jobs.cancel(await owned(request), request.presence)).body)
 
     async def redo(request: Request) -> Response:
-        asked = from_json(request.body, Redo)
-        return Response(
-            to_json(await jobs.redo(await owned(request), asked.shards, asked.workers, asked.request))
-        )
+        asked, job_id = from_json(request.body, Redo), await owned(request)
+        done = await jobs.redo(job_id, asked.shards, asked.workers, asked.request, request.presence)
+        return Response(to_json(done))
 
     async def fail(request: Request) -> Response:
         job_id, one, team = request.params["id"], from_json(request.body, FailedAttempt), request.caller.team
         if team and not may_report(team, owner := owner_of(await jobs.find(job_id))):
             raise Forbidden(why_not_theirs(job_id, owner))
         failure = Failure(one.shard, one.error, one.worker, one.attempt)
-        return Response(
-            to_json(Noted(await jobs.record_failure(job_id, failure, one.generation, dry_run=one.dry_run))),
-            202,
+        later = await jobs.record_failure(
+            job_id, failure, one.generation, dry_run=one.dry_run, presence=request.presence
         )
+        return Response(to_json(Noted(later)), 202)
 
     async def counted(request: Request) -> Response:
         closed = await reading.with_reports(job_id := request.params["id"])

@@ -12,6 +12,7 @@ import msgspec
 
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, NotFound, Unavailable
+from clippool.model.presence import PRESENT, Presence
 from clippool.model.tokens import Caller
 from clippool.server.auth import NOBODY, Auth, Needed
 from clippool.server.bodies import SLICE_BYTES, Body
@@ -28,6 +29,7 @@ class Request(NamedTuple):
     caller: Caller = NOBODY
     labels: tuple[str, ...] = ()  # each `label` of the query, the one parameter that may repeat
     nonce: str = ""  # which the SDK chooses for a submit
+    presence: Presence = PRESENT
 
     def number(self, name: str, default: float, low: float, high: float) -> float:
         try:
@@ -130,6 +132,7 @@ class Router:
         turn: Callable[[], AbstractAsyncContextManager[object]] = nullcontext,
         nonce: str = "",
         head_bytes: int = 0,
+        presence: Presence = PRESENT,
     ) -> Response:
         """A body that has yet to arrive is read only once the caller has proved its role.
 
@@ -141,7 +144,7 @@ class Router:
             caller = self.auth.require(credential, route.role)
             parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
-            request = Request(params, parameters, content, caller, labels, nonce)
+            request = Request(params, parameters, content, caller, labels, nonce, presence)
             with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes):
                 if not route.bulky:
                     return await route.handler(request)

@@ -16,6 +16,7 @@ from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.polling import READ_BYTES, Poller
+from clippool.server.presence import Connected
 from clippool.server.recounting import save_recounted
 from clippool.server.reports import check_records
 from clippool.server.routing import Response, Router, problem
@@ -188,8 +189,9 @@ class Stream(Framed):
         self.send_frame(encode(Saved(request_id, refused, conflicting)))
 
     async def _serve(self, call: Call) -> None:
+        asked, presence = (call.method, call.target, call.body), Connected(self._socket)
         response = await self._router.serve(
-            self._credential, call.method, call.target, call.body, self._turn, call.nonce
+            self._credential, *asked, self._turn, call.nonce, presence=presence
         )
         self._answer(call.id, response)
 

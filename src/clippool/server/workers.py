@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable
 
 from clippool.dispatch.scheduling import Scheduling
+from clippool.model.presence import Presence
 from clippool.server.routing import Request, Response, Route
 
 
@@ -26,8 +27,10 @@ def _for_worker(
     return handle
 
 
-def _handler(call: Callable[[bytes, str], Awaitable[bytes]]) -> Callable[[Request], Awaitable[Response]]:
+def _handler(
+    call: Callable[[bytes, str, Presence], Awaitable[bytes]],
+) -> Callable[[Request], Awaitable[Response]]:
     async def handle(request: Request) -> Response:
-        return Response(await call(request.body, request.nonce))
+        return Response(await call(request.body, request.nonce, request.presence))
 
     return handle

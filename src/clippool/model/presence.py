@@ -1,0 +1,20 @@
+"""Whether a call's caller still waits for its answer.
+
+A paused node, or one behind a cut link, may read a request long after its caller gave up, repeated it
+elsewhere, and went on to later calls. So a call that changes something first learns the state that it is for,
+then asks for its caller, and acts only on that state. A caller who still waits has made no later call.
+"""
+
+
+class Presence:
+    """This one is of a caller inside the service."""
+
+    async def confirm(self, *, is_thorough: bool = True) -> None:
+        """Raises `Unavailable` if the caller has gone.
+
+        What has reached this machine shows a hang-up from while the process was paused. One that is still on
+        its way takes a round trip, which only a thorough look waits for.
+        """
+
+
+PRESENT = Presence()

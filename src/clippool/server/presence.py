@@ -1,0 +1,62 @@
+"""Tells from a client's socket whether it still waits. See `model/presence.py`."""
+
+import asyncio
+import fcntl
+import select
+import termios
+
+from clippool.model.errors import Unavailable
+from clippool.model.presence import Presence
+from clippool.protocol.timing import CALL_TIMEOUT_S, backoff_s
+
+FIRST_LOOK_S = 0.001
+ANY_ANSWER = b"HTTP/1."  # begins with this
+
+
+class Connected(Presence):
+    """On a stream. The SDK names the state that each call is for, so no round trip is needed."""
+
+    def __init__(self, transport: asyncio.Transport | None) -> None:
+        self._transport = transport
+
+    def _descriptor(self) -> int:
+        transport = self._transport
+        connection = transport and not transport.is_closing() and transport.get_extra_info("socket")
+        if not connection or (descriptor := int(connection.fileno())) < 0:
+            raise Unavailable("the caller has gone")
+        return descriptor
+
+    async def confirm(self, *, is_thorough: bool = True) -> None:
+        self._check()
+
+    def _check(self) -> None:
+        events = select.poll()
+        events.register(self._descriptor(), select.POLLRDHUP)
+        if events.poll(0):
+            raise Unavailable("the caller has gone")
+
+
+class AwaitingHttp(Connected):
+    """The round trip is a byte of the answer, sent early. An open socket acknowledges it, and a closed one
+    resets the connection. No client or proxy can tell it from an answer that comes slowly."""
+
+    sent_bytes = 0
+
+    async def confirm(self, *, is_thorough: bool = True) -> None:
+        self._check()
+        if not is_thorough:
+            return
+        if not self._transport or self.sent_bytes == len(ANY_ANSWER):
+            raise Unavailable("other calls keep changing what this one is for", 0)
+        self._transport.write(ANY_ANSWER[self.sent_bytes :][:1])
+        self.sent_bytes += 1
+        loop, looks = asyncio.get_running_loop(), 0
+        give_up_at = loop.time() + CALL_TIMEOUT_S
+        while loop.time() < give_up_at:
+            await asyncio.sleep(backoff_s(looks, CALL_TIMEOUT_S / 100) if looks else FIRST_LOOK_S)
+            unacknowledged = fcntl.ioctl(self._descriptor(), termios.TIOCOUTQ, bytes(4))
+            self._check()
+            if not any(unacknowledged) and not self._transport.get_write_buffer_size():
+                return
+            looks += 1
+        raise Unavailable("the caller's machine does not answer")
