@@ -1,11 +1,13 @@
 """The client port with TLS, which a cluster on loopback does not use by itself."""
 
+import asyncio
 import contextlib
 import json
 import socket
 import ssl
 
 import pytest
+import uvloop
 
 import clippool
 from clippool.node import config
@@ -59,3 +61,19 @@ def test_a_handshake_that_began_before_a_busy_node_accepted_the_connection_is_fi
             tls.do_handshake()
             tls.sendall(b"GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
             assert tls.recv(100).startswith(b"HTTP/1.1 ")
+
+
+def test_a_burst_of_calls_to_a_node_that_has_just_died_fills_no_log(tmp_path, caplog):
+    cluster = LocalCluster(tmp_path, reducers=1)
+    path = tmp_path / "cluster.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"tls": True}))
+
+    async def burst():
+        async with clippool.AsyncClient(cluster.urls, cluster.token, ca=cluster.config.ca) as client:
+            await client.cluster()
+            cluster.kill(cluster.names[cluster.urls.index(client._channel._current.address.url)])
+            return await asyncio.gather(*(client.call("GET", "/healthz") for _ in range(200)))
+
+    with cluster:
+        assert {answer.status for answer in uvloop.run(burst())} == {200}
+    assert len([record for record in caplog.records if record.name == "asyncio"]) <= 1

@@ -12,6 +12,7 @@ from clippool.cli import render
 from clippool.client import AsyncClient
 from clippool.client.errors import Undelivered, Unsaved
 from clippool.client.names import job_key
+from clippool.client.reporter import NOBODY
 from clippool.formats import FileReports, Rules, Source, fitting
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Forbidden, Invalid, NotFound
@@ -141,7 +142,7 @@ async def _send(
     async def drain(client: AsyncClient) -> None:
         nonlocal saved, conflicting
         for name, rows in batches:
-            reporter = client.reporter(name or worker, wait_for_job_s=0)
+            reporter = client.reporter(name or worker or NOBODY, wait_for_job_s=0)
             rows["generation"] = generation
             reporter.report_records(rows, metrics, unscored_of=unscored_of)
             try:

@@ -16,7 +16,7 @@ from clippool.client.errors import error_of
 from clippool.client.plain import GATEWAY_STATUSES, PlainHttp
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
-from clippool.wire.frames import Framed
+from clippool.wire.frames import Framed, with_length
 from clippool.wire.stream import FORMAT_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
 PING_ID = 0
@@ -45,11 +45,25 @@ class _Stream(Framed):
     def __init__(self, link: "Link", transport: asyncio.Transport) -> None:
         super().__init__()
         self._link = link
+        self._held: list[bytes] | None = None  # frames that follow a write in this turn of the loop
         self.connection_made(transport)
         transport.set_protocol(self)
 
     def send(self, message: Records | Call | Ping) -> None:
-        self.send_frame(encode(message))
+        """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
+        frame = encode(message)
+        if self._held is not None:
+            self._held.append(with_length(frame))
+            return
+        self.send_frame(frame)
+        if self._link.address.tls:
+            self._held = []
+            asyncio.get_running_loop().call_soon(self._send_held)
+
+    def _send_held(self) -> None:
+        held, self._held = self._held, None
+        if held and not self.transport.is_closing():
+            self.transport.write(b"".join(held))
 
     def close(self) -> None:
         self.transport.abort()

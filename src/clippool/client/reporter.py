@@ -32,7 +32,16 @@ Values = Sequence[Any] | Mapping[str, Any]  # an estimate, a precision and an n
 _pack_plain = packed(1).pack
 
 
+class _Nobody(str):
+    __slots__ = ()
+
+
+NOBODY = _Nobody()  # as a reporter's worker: its reports name none. A plain "" is more often a mistake
+
+
 def worker_name(worker: str | None) -> str:
+    if worker is NOBODY:
+        return ""
     if worker is None:
         return f"{socket.gethostname()[:100]}-{os.getpid()}"
     if not (isinstance(worker, str) and 0 < len(worker) <= limits.MAX_WORKER_CHARS and worker.isprintable()):
