@@ -24,6 +24,9 @@
 #ifndef RESTARTS
 #define RESTARTS 0
 #endif
+#ifndef BAD_DISKS  /* at a time */
+#define BAD_DISKS 1
+#endif
 #ifndef MOVES
 #define MOVES 0
 #endif
@@ -131,7 +134,7 @@ byte decision[LAST_STEP + 2];
 byte steps = FIRST_STEP;
 byte closed_at = NOBODY;
 byte redone_at;       /* the watched shard's floor, from that step on */
-byte bad_disk = NOBODY;
+byte bad_disks;
 byte restarts, moves, resizes, renewals;
 
 /* A run follows one call: with REPORT a report, else a read that starts after a decision. */
@@ -600,8 +603,13 @@ inline pull(n, d) {
 #else
 #define ENOUGH_INTACT(n) (INTACT_SLOTS(n) >= MAJORITY(process[n].view))
 #endif
+#ifdef BUG_ONE_SPARE_DISK_IS_ENOUGH
+#define ALL_INTACT(n) (INTACT_SLOTS(n) > MAJORITY(process[n].view))
+#else
+#define ALL_INTACT(n) (INTACT_SLOTS(n) == COUNT(SLOTS_OF(n)))
+#endif
 #define MAY_VOTE(n) (IS_RECOVERING(n) && (SURE_SLOTS(n) >= MAJORITY(process[n].view) \
-    || INTACT_SLOTS(n) > MAJORITY(process[n].view) || ENOUGH_INTACT(n) && ALL_ANSWERED(n)))
+    || ALL_INTACT(n) || ENOUGH_INTACT(n) && ALL_ANSWERED(n)))
 
 inline erase(n, as) {
     disk[n].remembers = 0;
@@ -635,7 +643,7 @@ inline restart(n) {
 #define IS_TRIED(n) (latest > 0 || n < 2)
 #endif
 #define MAY_RESTART(n) (restarts < RESTARTS && n < spare && IS_TRIED(n))
-#define MAY_GO_BAD(n) (MAY_RESTART(n) && (bad_disk == NOBODY || bad_disk == n))
+#define MAY_GO_BAD(n) (MAY_RESTART(n) && COUNT(bad_disks | BIT(n)) <= BAD_DISKS)
 
 inline settle(n) {
     unsettled = unsettled & ~BIT(n);
@@ -643,7 +651,7 @@ inline settle(n) {
     if
     :: leaver[n] != NOBODY ->
         adopt(leaver[n], latest); erase(leaver[n], BLANK);
-        bad_disk = (bad_disk == leaver[n] -> NOBODY : bad_disk);
+        bad_disks = bad_disks & ~BIT(leaver[n]);
         leaver[n] = NOBODY
     :: else
     fi
@@ -758,7 +766,7 @@ end:
     PULLS_FROM(5)
     :: d_step { MAY_VOTE(n) ->
         process[n].voting = 1; disk[n].standing = SURE; forget_donors(n);
-        bad_disk = (bad_disk == n -> NOBODY : bad_disk) }
+        bad_disks = bad_disks & ~BIT(n) }
 
     /* The supervisor vouches for the log; the power failed; the disk is wiped; it is an old copy. */
 #ifdef BUG_VOUCH_BEFORE_RECOVERY
@@ -770,10 +778,10 @@ end:
 #ifdef MANY_WIPES
     :: d_step { MAY_RESTART(n) -> erase(n, BLANK); restart(n) }
 #else
-    :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, BLANK); restart(n) }
-    :: d_step { MAY_GO_BAD(n) -> bad_disk = n; erase(n, UNSURE); restart(n) }
+    :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, BLANK); restart(n) }
+    :: d_step { MAY_GO_BAD(n) -> bad_disks = bad_disks | BIT(n); erase(n, UNSURE); restart(n) }
     :: d_step { MAY_GO_BAD(n) && leaver[n] != NOBODY -> /* a copy from before its first vote */
-        bad_disk = n; erase(n, BLANK); disk[n].remembers = 1; restart(n) }
+        bad_disks = bad_disks | BIT(n); erase(n, BLANK); disk[n].remembers = 1; restart(n) }
 #endif
     :: d_step { process[n].unclaimed -> claim(n) }
 #ifdef OLD_COPIES
@@ -781,7 +789,7 @@ end:
         copy_of = n; copy.step = disk[n].step; copy.rows = disk[n].rows; copy.value = disk[n].value;
         copy.promised = disk[n].promised; copy.accepted = disk[n].accepted }
     :: d_step { MAY_GO_BAD(n) && copy_of == n ->
-        bad_disk = n; disk[n].step = copy.step; disk[n].rows = copy.rows; disk[n].value = copy.value;
+        bad_disks = bad_disks | BIT(n); disk[n].step = copy.step; disk[n].rows = copy.rows; disk[n].value = copy.value;
         disk[n].promised = copy.promised; disk[n].accepted = copy.accepted; disk[n].standing = UNSURE;
         restart(n) }
 #endif
@@ -854,7 +862,7 @@ init {
 #endif
     :: d_step { resizes < RESIZES && spare < NODES && COUNT(members[latest]) < 5 && SETTLED_BUT(NOBODY) ->
         resizes++; join(NOBODY) }
-    /* Every action changes something, so each run ends. Only two blank disks may leave a replica waiting. */
-    :: timeout -> REQUIRE(everyone_recovers, HOW_MANY(WAITS) == 0 || HOW_MANY(IS_BLANK) > 1); break
+    /* Every action changes something, so each run ends. Only too many blank disks may leave a replica waiting. */
+    :: timeout -> REQUIRE(everyone_recovers, HOW_MANY(WAITS) == 0 || HOW_MANY(IS_BLANK) > BAD_DISKS); break
     od
 }
