@@ -1,3 +1,5 @@
+import itertools
+
 import pytest
 
 from clippool.protocol.partitions import PARTITIONS, Placement, Run, Slot
@@ -55,6 +57,19 @@ def test_five_replicas_outlive_two_lost_disks():
     five = first_map([*NAMES, "d/0", "e/0"])
     assert verdict(BLANK, {B: BLANK, C: SURE, "d/0": SURE}, five) == WAIT
     assert verdict(BLANK, {B: BLANK, C: SURE, "d/0": SURE, "e/0": SURE}, five) == VOTE
+
+
+@pytest.mark.parametrize(("slots", "may_be_bad"), [(3, 1), (4, 1), (5, 2)])
+def test_a_replica_votes_only_once_it_has_copied_a_good_disk_of_every_quorum(slots, may_be_bad):
+    names = [*NAMES, "d/0", "e/0"][:slots]
+    partition_map = first_map(names)
+    for disks in itertools.product([BLANK, UNSURE, SURE], *[[None, BLANK, UNSURE, SURE]] * (slots - 1)):
+        heard = {name: disk for name, disk in zip(names, disks, strict=True) if disk is not None}
+        blank, unsure = disks.count(BLANK), disks.count(UNSURE)
+        may_lack = disks.count(None) + blank + min(unsure, max(may_be_bad - blank, 0))
+        given = verdict(heard.pop(A), heard, partition_map)
+        assert given != VOTE or may_lack < partition_map.placement(0).quorum, disks
+        assert given == VOTE or None in disks or blank > may_be_bad, disks
 
 
 def test_the_leaver_stands_for_its_slot_only_until_the_newcomer_restarts():

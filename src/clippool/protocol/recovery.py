@@ -2,7 +2,8 @@
 
 It first copies from other disks, whose reducers leave the old epoch before they answer. Whatever was
 saved, promised or accepted in an earlier epoch is on a majority of the slots. So the copies hold all of it
-once they come from a majority of good disks. We assume that at most one disk is bad without our knowing.
+once they come from a majority of good disks. Any minority of them may be old without our knowing, so short
+of a majority that are sure, every disk is needed.
 """
 
 from collections.abc import Mapping
@@ -102,7 +103,7 @@ def judge(
         own = max(own, min(copied.get(slot.leaver, Disk.BLANK), Disk.UNSURE), _inherited(slot, memories))
     disks = [own, *(copied[name] for name in placement.reducers if name in copied)]
     whole = sum(disk > Disk.BLANK for disk in disks)
-    if disks.count(Disk.SURE) >= placement.quorum or whole > placement.quorum:
+    if disks.count(Disk.SURE) >= placement.quorum or whole == len(placement.slots):
         return Readiness.VOTE
     if missing_donors(partition_map, placement, reducer, copied):
         return Readiness.WAIT
@@ -110,7 +111,7 @@ def judge(
     asked_all = slot.earlier is not None and _earlier(slot) <= {*copied, *partition_map.given_up}
     skipped_a_holder = not slot.leaver_settled and copied.get(slot.leaver) == Disk.BLANK and not asked_all
     is_loss_accepted = partition_map.epoch(placement) < partition_map.accept_loss_before
-    if (whole == placement.quorum and not skipped_a_holder) or is_loss_accepted:
+    if whole >= placement.quorum + skipped_a_holder or is_loss_accepted:
         return Readiness.VOTE
     return Readiness.ASK_OPERATOR
 
