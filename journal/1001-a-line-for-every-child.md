@@ -15,6 +15,7 @@ opens one. The settings are `Process._config`, which is private, and the same in
 - The handler had reports saved by the time that a pool had ended. So calls on a job now first wait for children's reports, for up to 2 s.
 - If no ancestor takes the news, a daemonic worker's `report` waits for its answer, and raises in an outage. Nothing else keeps the rule: the worker can be killed
   once `report` returns, and no other process knows of the report.
+- A parent would have raised refusals that a spawned worker had caught, a while after they came. It now drops those that it hears were raised.
 - If the parent never closes a client, no caller is left to tell. What is unsaved after its flush at exit is logged, as for any reporter left open.
 
 **Rejected unbuilt.** An address in the environment misses a fork server that is already running. Making every worker wait for answers stalls them all in an outage.

@@ -159,6 +159,36 @@ async def test_a_flush_covers_the_reporter_that_workers_open_at_import(nodes, tm
     assert (done.stdout, done.stderr) == ("4\n", "")
 
 
+HANDLED = """
+import multiprocessing, sys, time, clippool
+def work(both):
+    reporter = clippool.Client(sys.argv[1], "secret").reporter()
+    reporter.report("j", 0, 0.5, 10, 20)
+    both.wait(), both.wait()
+    try:
+        reporter.flush()
+    except clippool.Undelivered:
+        reporter.report("j", 1, 0.5, 10, 20)
+if __name__ == "__main__":
+    spawning, client = multiprocessing.get_context("spawn"), clippool.Client(sys.argv[1], "secret")
+    (child := spawning.Process(target=work, args=[both := spawning.Barrier(2)])).start()
+    both.wait()
+    while not clippool.client.process._stand_ins:
+        time.sleep(0.01)
+    both.wait(), child.join()
+    try:
+        client.close()
+    except clippool.Undelivered as error:
+        print(*(one.shard for one in error.refused))
+"""
+
+
+@on_fakes(1)
+async def test_a_parent_raises_only_the_refusals_that_its_child_has_not(nodes, tmp_path):
+    nodes[0].refuse = {0: "invalid", 1: "invalid"}
+    assert (await run_main(tmp_path, HANDLED, nodes[0].url)).stdout == "1\n"
+
+
 CANCELLING = """
     from clippool.client import relay
     relay.TAKE_OVER_S = 600

@@ -11,6 +11,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Coroutine
+from contextlib import suppress
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -204,6 +205,7 @@ def _renew_exit_hook(_: object) -> None:
 
 @atexit.register  # also, since the hook of `multiprocessing` stops at a child that it cannot join
 def _at_exit() -> None:
+    global _has_exit_hook
     if not _has_exit_hook:
         return
     for reporter in list(reporters.values()):
@@ -212,6 +214,7 @@ def _at_exit() -> None:
     try:
         background().run(_flush_all(), patience_s)
     except Stuck as error:
+        _has_exit_hook = False  # so that the other hook does not wait as long again
         for reporter in list(reporters.values()):
             reporter._sender.undelivered(math.inf, str(error))  # which logs them
 
@@ -281,10 +284,15 @@ def _count_saved(owner: Owner, count: int) -> None:
         reporter._sender.saved += count
 
 
+def _note_told(owner: Owner, source: Source, records: bytes) -> None:
+    with suppress(Invalid):  # then they were not taken over
+        (_counterpart(owner) or _heir(owner))._sender.note_raised_elsewhere(source, records)
+
+
 def listen(reading: socket.socket) -> None:
     """`lineage` calls this once the process has a child."""
     global _children
-    _children = Children(background().loop, reading, _take_over, _count_saved)
+    _children = Children(background().loop, reading, _take_over, _count_saved, _note_told)
     flush_at_exit()
 
 

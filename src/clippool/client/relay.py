@@ -106,8 +106,10 @@ class Children:
         reading: socket.socket,
         take_over: Callable[[Owner, Source | None, str, bytes], None],
         count_saved: Callable[[Owner, int], None],
+        note_told: Callable[[Owner, Source, bytes], None],
     ) -> None:
         self._loop, self._take_over, self._count_saved = loop, take_over, count_saved
+        self._note_told = note_told
         self._reading = reading
         # `socket.recv` gives up the GIL, and beside a busy thread gets it back only 200 times a second.
         self._receive = ctypes.PyDLL(None).recv
@@ -156,10 +158,15 @@ class Children:
             self._newer.setdefault(group, Counter()).update(items)
             return
         done, counters = 0, [age[group] for age in (self._older, self._newer) if group in age]
+        taken_over = []
         for item in items:
             if counter := next((one for one in counters if one[item]), None):
                 counter[item] -= 1
                 done += 1
+            else:
+                taken_over.append(item[1])
+        if taken_over and news.source and news.kind == "told":
+            self._note_told(news.owner, news.source, b"".join(taken_over))
         if done and news.source and news.kind == "saved":
             self._count_saved(news.owner, done)
 

@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -41,6 +42,11 @@ OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
 log = logging.getLogger("clippool.reporter")
 
 
+def _identity(report: Unsaved) -> str:
+    """As text, since a NaN equals nothing."""
+    return repr(report._replace(code="", detail=""))
+
+
 class Sender:
     def __init__(
         self,
@@ -67,6 +73,7 @@ class Sender:
         self._error: ClippoolError | None = None  # why some reports are being sent again
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
+        self._raised_elsewhere: Counter[str] = Counter()  # since the last flush, by `_identity`
         self._untold: list[tuple[Source, bytes]] = []  # refused reports that a parent process answers for
         self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_done)
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -170,6 +177,23 @@ class Sender:
         while self._untold and self.outbox.parent:
             source, records = self._untold.pop()
             self.outbox.parent.tell("told", source, "", records)
+
+    def note_raised_elsewhere(self, source: Source, records: bytes) -> None:
+        """A child's caller has heard that these were refused, after they were taken over here."""
+        batch = Batch(source, records, 0)
+        self._raised_elsewhere.update(_identity(unsaved_at(batch, at, "", "")) for at in range(len(batch)))
+
+    def _take_refused(self) -> list[Unsaved]:
+        refused, self._refused = self._refused, []
+        raised, self._raised_elsewhere = self._raised_elsewhere, Counter()
+        if not raised:
+            return refused
+        news = []
+        for one in refused:
+            raised[identity := _identity(one)] -= 1
+            if raised[identity] < 0:
+                news.append(one)
+        return news
 
     def _failure_done(self, job: str, failure: Failure, tag: bytes) -> None:
         if self.outbox.parent:
@@ -313,7 +337,7 @@ class Sender:
 
     def undelivered(self, position: float, held_up: str = "") -> Undelivered | None:
         """The error for what is unsent, or newly refused. `held_up` is why the event loop stands still."""
-        refused, self._refused = self._refused, []
+        refused = self._take_refused()
         lines = [f"{len(refused):,} report(s) were refused: {name_some(refused)}"] if refused else []
         unsent: Sequence[Unsaved] = ()
         if batches := self.outbox.unsettled(position):
