@@ -195,6 +195,33 @@ async def test_429_waits_for_the_hint_within_the_timeout(nodes):
     assert (caught.value.retry_after_s, len(node.calls)) == (1000, 3)
 
 
+@on_fakes(2)
+async def test_a_submit_hangs_up_on_a_silent_node_before_the_try_whose_429_it_raises(nodes):
+    async with client_of(nodes) as client:
+        paused = await serving(client, nodes)
+        (other,) = set(nodes) - {paused}
+        paused.awake.clear()
+        other.status, other.retry_after_s = 429, 1000
+        with pytest.raises(clippool.Overloaded):
+            await client.call("PUT", "/")
+        assert [call.method for call in other.calls] == ["PUT"] * 2
+        paused.awake.set()
+        await until(paused.writers[-1].is_closing)
+
+
+@on_fakes(1)
+async def test_a_submit_whose_last_try_has_no_answer_does_not_raise_an_earlier_429(nodes):
+    (node,) = nodes
+    node.status, node.retry_after_s = 429, 0.01
+    async with client_of(nodes, timeout=3) as client:
+        call = asyncio.create_task(client.call("PUT", "/"))
+        await until(lambda: node.calls)
+        node.hold = True
+        with pytest.raises(clippool.Unavailable) as caught:
+            await call
+    assert not isinstance(caught.value, clippool.Overloaded)
+
+
 @on_fakes(1)
 async def test_an_oversized_body_is_refused_before_it_is_sent(nodes):
     async with client_of(nodes) as client:

@@ -18,7 +18,7 @@ class Names:
         return Caller(frozenset(), credential.decode())
 
 
-def statuses(*calls):
+def statuses(*calls, method="GET"):
     """Of calls that are all in flight at once, and then of the last one again."""
 
     async def run():
@@ -27,14 +27,14 @@ def statuses(*calls):
             return Response(b"")
 
         router, done = Router(Names()), asyncio.Event()
-        router.add([Route("GET", "/wait", None, wait)])
+        router.add([Route(method, "/wait", None, wait)])
         tasks = [
-            asyncio.create_task(router.serve(token, "GET", target, body)) for token, target, body in calls
+            asyncio.create_task(router.serve(token, method, target, body)) for token, target, body in calls
         ]
         await asyncio.sleep(0)
         done.set()
         answers = await asyncio.gather(*tasks)
-        answers.append(await router.serve(calls[-1][0], "GET", *calls[-1][1:]))
+        answers.append(await router.serve(calls[-1][0], method, *calls[-1][1:]))
         return [answer.status for answer in answers]
 
     return asyncio.run(run())
@@ -45,6 +45,10 @@ def statuses(*calls):
 )
 def test_large_calls_are_refused_past_the_budget_and_taken_again_afterwards(call):
     assert statuses(*[(b"a", *call)] * 20) == [200] * 9 + [429] * 11 + [200]
+
+
+def test_a_submit_past_the_budget_gets_503_since_nothing_has_fenced_its_id():
+    assert set(statuses(*[(b"a", "/wait", bytes(7 * MIB))] * 10, method="PUT")) == {200, 503}
 
 
 def test_a_full_budget_shuts_out_neither_small_calls_nor_another_token():

@@ -1,6 +1,7 @@
 """Which errors in the event loop's callbacks stop a reducer."""
 
 import asyncio
+import errno
 import socket
 
 import pytest
@@ -11,10 +12,39 @@ from clippool.server import main
 from clippool.server.auth import Auth
 from clippool.server.http import Http
 from clippool.server.routing import Router
+from tests.reducer.test_network import pair, until
 
 
 def raise_a_bug(_transport):
     raise RuntimeError("a bug")
+
+
+@pytest.mark.parametrize(
+    ("number", "stops"),
+    [(errno.ECONNRESET, False), (errno.ENOTCONN, False), (errno.ENOMEM, True), (errno.EIO, True)],
+)
+@pytest.mark.parametrize("is_in_a_frame", [False, True])
+def test_only_a_network_error_passes_for_one(monkeypatch, number, stops, is_in_a_frame):
+    deaths, raised = [], []
+    monkeypatch.setattr(main, "_die", lambda *why: deaths.append(why))
+
+    def fail(*_):
+        raised.append(number)
+        raise OSError(number, "planted")
+
+    async def run():
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(main._on_loop_error)
+        if is_in_a_frame:
+            a, b = await pair(["secret", "secret"])
+            b.network.on_frame = fail
+            await until(lambda: a.network.send("b/0", b"ask"))
+        else:
+            loop.call_soon(fail)
+        await until(lambda: raised)
+
+    uvloop.run(run())
+    assert bool(deaths) == stops
 
 
 @pytest.mark.parametrize(

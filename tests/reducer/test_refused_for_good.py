@@ -121,6 +121,24 @@ def test_a_job_whose_table_cannot_be_mapped_is_refused_and_others_go_on(monkeypa
     run(scenario)
 
 
+def test_a_replica_that_cannot_map_a_jobs_table_stays_out_of_it_until_it_can():
+    async def scenario(world):
+        short = world.processes[world.map.placement_of(key_of("job")).reducers[1]].reducer.state
+
+        def no_memory(_spec):
+            raise OSError(errno.ENOMEM, "Cannot allocate memory")
+
+        short._tables_for = no_memory
+        team = await Team(world).submit()
+        assert await team.report([0]) == []
+        await asyncio.sleep(15)
+        del short._tables_for
+        await asyncio.sleep(15)
+        assert [job.table.count for job in team.replicas()] == [1] * 3
+
+    run(scenario)
+
+
 def test_the_time_left_goes_by_the_reports_that_came_and_not_those_taken_over():
     async def scenario(world):
         old = await Team(world, "old").submit()

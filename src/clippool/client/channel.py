@@ -37,6 +37,7 @@ MAX_LONE_LINKS = 10  # to a lone URL. One more is opened while all are silent
 LONE_GAP_S = 0.06  # the silence before that, for each that was added
 MIN_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1
+LAST_TRY_S = 0.25  # a refused submit is tried again only if this much of its time would be left
 
 Outcome = Saved | Answer | ClippoolError
 
@@ -50,6 +51,7 @@ class Request:
         "deadline",
         "done",
         "error",
+        "left_on",
         "link",
         "message",
         "moves",
@@ -64,6 +66,7 @@ class Request:
         self.message = message
         self.deadline = deadline
         self.link: Link | None = None  # None while it waits for `retry_at`
+        self.left_on: tuple[Link, ...] = ()  # where earlier tries of a submit have had no answer
         self.error: ClippoolError | None = None  # why the last try failed
         self.on_overdue: Callable[[Request, float], None] | None = None  # at each tick, with the time waited
         self.retries = self.moves = 0
@@ -77,6 +80,11 @@ class Request:
             if isinstance(message, Ping)
             else len(message.body if isinstance(message, Call) else message.rows)
         )
+
+    @property
+    def is_submit(self) -> bool:
+        """Then a 429 promises that no try has made the job, or will."""
+        return isinstance(self.message, Call) and self.message.method == "PUT"
 
     def write_to(self, transport: Transport) -> None:
         transport.send(self.message)
@@ -154,6 +162,8 @@ class Channel:
                 node.link.close(error)
 
     def why_unanswered(self, request: Request) -> ClippoolError:
+        if request.is_submit and request.link and isinstance(request.error, Overloaded):
+            return Unavailable(f"the last try has had no answer, and an earlier one got: {request.error}")
         if request.link and request.link.unfit:
             return request.link.unfit
         if isinstance(request.error, Overloaded) or (request.error and self.reached):
@@ -262,6 +272,9 @@ class Channel:
             request.done(answer)
         elif request.link is link:
             self._turned_away(request, link, error_of(answer))
+        elif link in request.left_on:
+            at = request.left_on.index(link)
+            request.left_on = request.left_on[:at] + request.left_on[at + 1 :]
 
     def _turned_away(self, request: Request, link: Link, error: ClippoolError) -> None:
         if not isinstance(error, Overloaded):
@@ -269,8 +282,16 @@ class Channel:
             self._retry(request, error)
             return
         request.link, request.error = None, error
+        if (
+            request.left_on
+        ):  # a node drops a submit whose caller has hung up, and the next 429 fences any other
+            left_on, request.left_on = request.left_on, ()
+            for silent in left_on:
+                silent.drop("has not answered a submit")
+            self._place(request)
+            return
         request.retry_at = time.monotonic() + error.retry_after_s * _jitter(1, 1.25)
-        if request.retry_at > request.deadline:
+        if request.retry_at + LAST_TRY_S * request.is_submit > request.deadline:
             self._finish(request, error)
 
     def _ping_answered(self, link: Link) -> None:
@@ -288,6 +309,8 @@ class Channel:
                 if request.stuck(now, self._ping_timeout_s()):
                     self._current = self._node_of(link)
                     request.moves += 1
+                    if request.is_submit and request.link and request.link.transport:
+                        request.left_on += (request.link,)
                     self._place(request)
 
     def tick(self) -> None:

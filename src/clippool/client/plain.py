@@ -17,7 +17,7 @@ import msgspec
 
 from clippool.client.address import Address
 from clippool.client.dial import Http, dial, unsent_bytes
-from clippool.model.errors import Invalid, Unavailable
+from clippool.model.errors import Invalid, Overloaded, Unavailable
 from clippool.wire.stream import NONCE_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
 HEALTH = "/healthz"
@@ -97,7 +97,10 @@ class PlainHttp:
                 if len(copies) < MAX_COPIES and not any(_is_moving(http) for http in busy):
                     copies.append(asyncio.create_task(self._try(call, timeout_s, hold_s, busy)))
                     wait_s += hold_s
-            return min(done, key=lambda copy: copy.exception() is not None).result()
+            answer = min(done, key=lambda copy: copy.exception() is not None).result()
+            if call.method == "PUT" and answer.status == Overloaded.status and len(copies) > 1:
+                raise Unavailable("a copy of the submit was refused while another had no answer")
+            return answer
         finally:
             for copy in copies:
                 if not copy.cancel() and not copy.cancelled():

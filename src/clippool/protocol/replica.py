@@ -40,7 +40,7 @@ from clippool.protocol.redone import paint
 from clippool.protocol.register import NO_BALLOT, Proposal
 from clippool.protocol.state import State
 from clippool.protocol.tables import NEVER, WHOLE
-from clippool.protocol.values import CONFLICTING, Closed, Decision, Reports, Unreadable
+from clippool.protocol.values import CONFLICTING, Closed, Decision, Entry, Reports, Unreadable
 from clippool.protocol.verdicts import Rulings, voiding_note
 
 SCANNED_SLICES = 16  # of a table, in one look for its short reports
@@ -238,6 +238,8 @@ class Replica:
         key, job = decide.key, self.state.jobs.get(decide.key)
         is_closing = isinstance(decide.value, Closed)
         if not self.needs_job(key) or (job and job.step > decide.step and not is_closing):
+            return
+        if isinstance(decide.value, Entry) and not self.state.can_open(key, decide.value):
             return
         if not self.state.can_decide(decide):
             self.out.wanted.add(key)

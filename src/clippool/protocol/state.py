@@ -241,6 +241,15 @@ class State:
             return False
         return True
 
+    def can_open(self, key: int, entry: Entry) -> bool:
+        """If not, this replica stays behind, as if it had missed the job, and pulls it later."""
+        job, filling = self.jobs.get(key), self._fillings.get(key)
+        return (
+            bool(job and job.entry)
+            or bool(filling and filling.entry == entry)
+            or self.has_room_for(entry.spec)
+        )
+
     def _filling(self, job: JobReplica, entry: Entry, now: float) -> Filling:
         if not (filling := self._fillings.get(job.key)) or filling.entry != entry:
             self._stop_filling(job.key)
@@ -263,7 +272,7 @@ class State:
         if not job or job.entry or job.register.carried_bytes <= values.SLICE_BYTES:
             return False
         proposal = job.register.accepted or job.register.submitted
-        if not proposal or not isinstance(proposal.value, Entry):
+        if not proposal or not isinstance(proposal.value, Entry) or not self.can_open(key, proposal.value):
             return False
         return _fill(self._filling(job, proposal.value, now), now)
 

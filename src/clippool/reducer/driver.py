@@ -114,7 +114,7 @@ class Driver:
             Working: hear(proposer.on_working),
             Fingerprints: hear(gaps.on_fingerprints),
             Pull: hear(gaps.on_pull),
-            Copy: hear(gaps.on_copy),
+            Copy: hear(self._on_copy),
             Reconcile: hear(lambda _, message, __: out.wanted.update(message.keys)),
         }
         for kind, step in steps.items():
@@ -172,6 +172,10 @@ class Driver:
         if isinstance(decide.value, Closed):
             self._on_result(decide.key, decide.value)
         self.replica.on_decide(decide, now)
+
+    def _on_copy(self, sender: str, copy: Copy, now: float) -> None:
+        if not copy.entry or self.replica.state.can_open(copy.key, copy.entry):
+            self.gaps.on_copy(sender, copy, now)
 
     def _on_pooled(self, key: int, sealed: Sealed, closed: Pooled) -> None:
         self.proposer.on_pooled(key, sealed, closed, self._now())

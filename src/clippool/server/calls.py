@@ -5,12 +5,17 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from clippool.model import limits
-from clippool.model.errors import Overloaded
+from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.tokens import Caller
 
 MAX_BYTES = 64 * 2**20
 SMALL_BYTES = 4096  # such a call holds less than its task does, so only their number has a limit
 MAX_CALLS_PER_CALLER = 50_000
+
+
+def no_room(method: str, detail: str) -> Unavailable:
+    """A submit gets 429 only from its job's replicas, since that also rules out its earlier tries."""
+    return (Unavailable if method == "PUT" else Overloaded)(detail)
 
 
 class Calls:
@@ -22,12 +27,12 @@ class Calls:
         self._calls: Counter[Caller] = Counter()
 
     @contextmanager
-    def holding(self, caller: Caller, size: int) -> Iterator[None]:
+    def holding(self, caller: Caller, size: int, method: str = "POST") -> Iterator[None]:
         size = size if size > SMALL_BYTES else 0
         if self._calls[caller] >= MAX_CALLS_PER_CALLER:
-            raise Overloaded(f"a token may have {MAX_CALLS_PER_CALLER} calls in flight at one reducer", 1)
+            raise no_room(method, f"a token may have {MAX_CALLS_PER_CALLER} calls in flight at one reducer")
         if size and self.held_bytes + size > MAX_BYTES and self._bytes[caller] >= limits.MAX_BODY_BYTES:
-            raise Overloaded(f"the calls in flight at this reducer hold its limit of {MAX_BYTES} bytes", 1)
+            raise no_room(method, f"the calls in flight at this reducer hold its limit of {MAX_BYTES} bytes")
         self._count(caller, size, 1)
         try:
             yield

@@ -9,7 +9,7 @@ from typing import get_args
 
 from clippool.model import labels_filter, limits
 from clippool.model.codec import from_json, to_json
-from clippool.model.errors import Conflict, Forbidden, Invalid
+from clippool.model.errors import Conflict, Forbidden, Invalid, Overloaded, Unavailable
 from clippool.model.job import Failure, Job, Status
 from clippool.model.spec import Spec
 from clippool.model.submission import Submission
@@ -121,7 +121,10 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         # An earlier try with the same nonce may have made the job long ago.
         if created and isinstance(job, Entry) and not job.spec.from_job and job.stamp_ms >= began_ms:
             return Response(await _body(with_progress(job, [])), 201)
-        return Response(await status_of(job_id, job), 201 if created else 200)
+        try:
+            return Response(await status_of(job_id, job), 201 if created else 200)
+        except Overloaded as error:  # which would say that there is no job
+            raise Unavailable(str(error), error.retry_after_s) from None
 
     async def read(request: Request) -> Response:
         wait_s = min(request.number("wait", 0, 0, math.inf), limits.MAX_WAIT_S)

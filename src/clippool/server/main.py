@@ -44,7 +44,7 @@ from clippool.server.routing import Router
 from clippool.storage.archive import DiskArchive
 from clippool.storage.log import FileLog
 from clippool.storage.log_end import LogEnd
-from clippool.wire.sockets import tls_context
+from clippool.wire.sockets import is_network_error, tls_context
 
 SHUTDOWN_GRACE_S = 1.0
 TRUST_LEDGER_S = 0.9
@@ -76,7 +76,7 @@ def _die(code: int, message: str, error: BaseException | None) -> NoReturn:
 def _on_loop_error(_loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     error = context.get("exception")
     # uvloop raises RuntimeError when TLS writes to a connection that its peer has just closed.
-    is_network = isinstance(error, OSError) or str(error).endswith("the handler is closed")
+    is_network = is_network_error(error) or str(error).endswith("the handler is closed")
     if error and not is_network and ("handle" in context or "protocol" in context):
         _die(1, context["message"], error)
     logger.warning(context["message"], exc_info=error)

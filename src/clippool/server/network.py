@@ -13,7 +13,7 @@ from clippool.model.cluster import Node, Tls
 from clippool.protocol.layout import reducers_of
 from clippool.server.descriptors import PEER_SHARE, is_past
 from clippool.wire.frames import LENGTH, Framed
-from clippool.wire.sockets import end_if_unacknowledged, tls_context
+from clippool.wire.sockets import end_if_unacknowledged, is_network_error, tls_context
 
 MAX_FRAME_BYTES = 512 * 2**20
 MAX_HELLO_BYTES = 512
@@ -135,7 +135,12 @@ class _Link(Framed):
 
     def frame_received(self, frame: memoryview) -> None:
         if self._peer:
-            self._network.on_frame(self._peer, frame)
+            try:
+                self._network.on_frame(self._peer, frame)
+            except OSError as error:  # the event loop would only close the connection
+                if is_network_error(error):
+                    raise
+                raise RuntimeError(f"a frame from {self._peer} could not be handled") from error
             return
         network, peer = self._network, str(frame[_PROOF_BYTES:], errors="replace")
         is_expected = peer == self._dialled if self._dialled else peer < network.name

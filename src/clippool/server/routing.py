@@ -145,7 +145,7 @@ class Router:
             parameters, labels = _query(route, query)
             content = body if isinstance(body, bytes) else await body()
             request = Request(params, parameters, content, caller, labels, nonce, presence)
-            with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes):
+            with self.calls.holding(caller, len(content) + len(target) + len(nonce) + head_bytes, method):
                 if not route.bulky:
                     return await route.handler(request)
                 async with turn():

@@ -10,11 +10,12 @@ from typing import Any
 import msgspec
 
 from clippool.model import limits
-from clippool.model.errors import ClippoolError, Overloaded, Unavailable
+from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.report import Refusal
 from clippool.model.tokens import Caller
 from clippool.reducer.process import Reducer
 from clippool.server.bodies import SLICE_BYTES, Body, slices
+from clippool.server.calls import no_room
 from clippool.server.polling import READ_BYTES, Poller
 from clippool.server.presence import Connected
 from clippool.server.recounting import save_recounted
@@ -156,7 +157,7 @@ class Stream(Framed):
                 team = (caller := self._router.auth.require(self._credential, "report")).team_key
                 check_records(request)
                 if request.unscored_of or request.are_moved:
-                    self._start_call(self._save_recounted, request, caller, len(frame))
+                    self._start_call("POST", self._save_recounted, request, caller, len(frame))
                     return
                 done = partial(self._saved, request.id)
                 self._reducer.ingest.submit(request.worker, request.rows, request.metrics, done, False, team)
@@ -164,7 +165,7 @@ class Stream(Framed):
                     self._set_polled(True)
             elif isinstance(request, Call):
                 self._set_polled(False)
-                self._start_call(self._serve, request)
+                self._start_call(request.method, self._serve, request)
             elif reason := self._reducer.status.cut_off_from():
                 raise Unavailable(f"this node is waiting for {reason}")
             else:
@@ -172,9 +173,11 @@ class Stream(Framed):
         except ClippoolError as error:
             self._answer(request.id, problem(error))
 
-    def _start_call(self, serve: Callable[..., Coroutine[Any, Any, None]], *arguments: object) -> None:
+    def _start_call(
+        self, method: str, serve: Callable[..., Coroutine[Any, Any, None]], *arguments: object
+    ) -> None:
         if len(self._calls) >= MAX_CALLS_PER_STREAM:
-            raise Overloaded(f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
+            raise no_room(method, f"a connection may have {MAX_CALLS_PER_STREAM} calls in flight")
         self._calls.add(task := asyncio.create_task(serve(*arguments)))
         task.add_done_callback(self._calls.discard)
 

@@ -1,12 +1,19 @@
 """How the cluster's processes set their connections up."""
 
 import asyncio
+import errno
 import socket
 import ssl
 
 from clippool.model.cluster import Tls
 
 UNACKNOWLEDGED_TIMEOUT_MS = 3_000
+_OF_NETWORKS = {errno.ENOTCONN, errno.ETIMEDOUT, errno.EHOSTUNREACH, errno.ENETUNREACH, errno.ENETDOWN}
+
+
+def is_network_error(error: BaseException | None) -> bool:
+    """Another `OSError`, as from a disk or a mapping, may have left a change half made."""
+    return isinstance(error, ConnectionError | ssl.SSLError) or getattr(error, "errno", None) in _OF_NETWORKS
 
 
 def tls_context(tls: Tls, side: int, *, mutual: bool = True) -> ssl.SSLContext:
