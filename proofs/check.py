@@ -13,6 +13,7 @@ ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
 REDO = "FIRST_STEP=1 LAST_STEP=2"
 BARE = "DECIDED_FIRST NO_PREPARES BARE_QUORUM"  # one value on a bare quorum, and then the faults
+MOVED = "MOVED_FIRST NO_PREPARES BARE_QUORUM"
 MOVE = "MOVES=1 SPARES=1"
 HELD_FRAME = "REPORT FENCES"
 
@@ -58,7 +59,7 @@ LARGE = {
     "report, move, restart": f"{RESULT} REPORT ROUNDS=1 {MOVE} RESTARTS=1",
     "move, two restarts": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=2 {BARE}",
     "two moves": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=1 {BARE}",
-    "two moves, two wiped disks": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=2 MANY_WIPES {BARE}",
+    "two moves, two wiped disks": f"{ENTRY} ROUNDS=1 MOVES=2 SPARES=2 RESTARTS=2 MANY_WIPES {MOVED}",
     "five slots, restart": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=1",
     "five slots, two restarts": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=2 {BARE}",
     "five slots, two bad disks": f"{ENTRY} ROUNDS=1 SLOTS=5 RESTARTS=2 BAD_DISKS=2 {BARE}",
@@ -129,6 +130,7 @@ BUGS = {
 SLOW_BUGS = (
     "WIPED_DISK_REMEMBERS",
     "ANY_HOLDER_PASSES_ON",
+    "ONE_SPARE_DISK_IS_ENOUGH",
     "PROMISES_NOT_COPIED",
     "LEAVER_AFTER_RESTART",
     "NO_WAIT_TO_SETTLE",

@@ -639,6 +639,8 @@ inline restart(n) {
 /* All replicas but the first start out alike, so the first change need only try one of them. */
 #ifdef DECIDED_FIRST /* a smaller instance: the map stands until the first decision */
 #define IS_TRIED(n) (steps > FIRST_STEP && (latest > 0 || n < 2))
+#elif defined(MOVED_FIRST) /* a smaller instance: a slot moves, then comes a decision, that slot's next move, and faults */
+#define IS_TRIED(n) (steps > FIRST_STEP && (moves == MOVES || HAS(unsettled, n)))
 #else
 #define IS_TRIED(n) (latest > 0 || n < 2)
 #endif
@@ -843,6 +845,9 @@ init {
     atomic {
         members[0] = BIT(SLOTS) - 1;
         for (k : 0 .. SLOTS - 1) { process[k].voting = 1; disk[k].standing = SURE }
+#ifdef MOVED_FIRST
+        moves++; join(0);
+#endif
         for (k : 0 .. NODES - 1) { run replica(k) }
         for (k : 0 .. ROUNDS - 1) { run proposer(k) }
 #ifdef REPORT
