@@ -5,6 +5,6 @@
 **Cause.** Counted reports are sliced from a stored record. Late ones are gathered from a chain that may grow between two slices, so they were sent whole.
 
 **Fix.** Past 1 MB, the replica packs them once and keeps that *parcel* for its caller, which fetches it in slices. This serves reads and repairs. A caller says that it takes
-parcels, so earlier releases still get one frame. Large sets are no longer sorted on the event loop.
+parcels, so earlier releases still get one frame. Large sets are no longer sorted on the event loop. Their number [still has no limit](938-open-bugs-of-late-reports.md).
 
 **Test:** `tests/reducer/test_late_reports.py`.
