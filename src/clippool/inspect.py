@@ -32,7 +32,7 @@ from clippool.formats.inspect_scores import scores_of
 from clippool.formats.numbering import number_shards
 from clippool.formats.reports import build
 from clippool.formats.settings import telling
-from clippool.formats.table import take
+from clippool.formats.table import Table, take
 from clippool.model import limits
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.scores import Score
@@ -238,6 +238,12 @@ def _evaluate(
     return plan.header | fields | {"samples": list(entries.values())}
 
 
+def _scores_in(table: Table) -> list[list[Any]]:
+    """Each metric's column. Empty if none has a score."""
+    columns = [table.columns[table.column("score", at)] for at in range(len(table.metrics))]
+    return columns if any(score is not None for column in columns for score in column) else []
+
+
 class _Live:
     """Reports each shard once all of its rollouts have scores. The rest may be retried, so they wait."""
 
@@ -277,9 +283,8 @@ class _Live:
             table = take(
                 table, [at for at, id in enumerate(table.columns["id"]) if plan.shard_of[id] in whole]
             )
-            scores = (table.columns[table.column("score", at)] for at in range(len(table.metrics)))
-            if all(score is None for column in scores for score in column):
-                return
+        if not _scores_in(table):
+            return
         names = plan.reports.names or []  # a part of the task may name its shards otherwise
         table.columns["sample"] = [names[plan.shard_of[id]] for id in table.columns["id"]]
         reports = build(table, plan.rules)
@@ -405,7 +410,8 @@ class ShardFunction:
             table = inspect_log.read({"": log}, plan.rules)
         except Invalid as error:
             raise RuntimeError(errors[0] if errors else str(error)) from None
-        columns = [table.columns[table.column("score", at)] for at in range(len(table.metrics))]
+        if not (columns := _scores_in(table)):
+            raise RuntimeError(errors[0] if errors else "no sample has a score")
         if len(plan.rules.metrics) == 1:
             return columns[0]
         return [dict(zip(table.metrics, scores, strict=True)) for scores in zip(*columns, strict=True)]

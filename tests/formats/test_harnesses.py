@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from clippool import formats
-from clippool.formats.inspect_log import zipfile
+from clippool.formats.inspect_archive import zipfile
 from clippool.model.errors import Invalid
 
 FIXTURES = Path(__file__).parents[1] / "fixtures" / "harness"

@@ -135,6 +135,27 @@ def test_a_run_of_one_epoch_goes_once_that_is_said(client, name, report, fields,
     assert job.result(timeout=60).estimate == 0.5
 
 
+def test_a_printed_spec_keeps_its_filter(submit, report, tmp_path):
+    records = (
+        {"doc_id": at, "resps": [], "filter": name, "metrics": ["acc"], "acc": int(at < passes)}
+        for name, passes in (("strict", 1), ("flexible", 3))
+        for at in range(4)
+    )
+    (path := tmp_path / "samples.jsonl").write_text("\n".join(map(json.dumps, records)))
+    job = submit(path, "--filter", "flexible")
+    assert report(path)[0] == 0
+    assert job.result(timeout=60).estimate == 0.75
+
+
+def test_a_printed_spec_keeps_its_choice_of_rows(submit, report, tmp_path):
+    rows = [(f"t{at}", seed, int(seed == 7)) for at in range(4) for seed in (7, 8)]
+    (path := tmp_path / "all.csv").write_text(as_csv("task_id,seed,score", rows))
+    job = submit(path, "--where", "seed=7")
+    assert report(stdin=as_csv("task_id,seed,score", rows[:6]))[0] == 0
+    assert report(stdin="task_id,score\nt3,1\n")[0] == 0
+    assert job.result(timeout=60).estimate == 1
+
+
 def test_rollouts_that_a_jobs_own_spec_plans_are_not_lost_in_silence(client, name, report):
     job = client.submit(name, shards=50, rollouts_per_shard=2, deadline_s=600, close="hold")
     rows = [(shard, epoch, epoch) for epoch in range(2) for shard in range(50)]

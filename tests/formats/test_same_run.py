@@ -119,6 +119,20 @@ def test_a_second_run_finishes_a_task_with_epochs(options, client, name, fields)
     assert (result.estimate, result.rollout_coverage) == (0.75, 1)
 
 
+@pytest.mark.parametrize("lost", [[9], range(9, 17)])
+def test_the_best_of_two_needs_both_epochs(options, client, name, lost):
+    failing.update(lost)
+    fields = {"epochs": Epochs(2, "max"), "fail_on_error": False}
+    job = clippool.inspect.run(task(**fields), name, client=client, **options)
+    assert len(job.status().progress.counted) == 8 - len(lost)
+    if len(lost) == 1:
+        assert as_json("pool", options["log_dir"])[0]["rollout_coverage"] == 7 / 8
+    else:
+        assert "--reducer mean" in run("pool", options["log_dir"])[2]
+    job = clippool.inspect.run(task(**fields), name, client=client, **options)
+    assert job.result(timeout=60).estimate == 0.75
+
+
 def test_scores_of_samples_that_all_crashed_are_sent(options, client, name):
     failing.update(range(9))
     job = clippool.inspect.run(task(fail_on_error=False), name, client=client, score_on_error=True, **options)

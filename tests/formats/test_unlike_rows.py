@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from clippool.client.tables import ReportList
+from clippool.model.report import CountedReport, Measure
 from tests.commands import as_csv, as_json, run
 
 
@@ -100,6 +102,42 @@ def test_two_files_need_not_spell_a_heading_alike(tmp_path, headings):
         rows = [(name, task if heading.endswith("t") else f"{name}{task}", task % 2) for task in range(4)]
         (tmp_path / f"{name}.csv").write_text(as_csv(f"{heading},task_id,score", rows))
     assert "'big', 'small'" in refusal(tmp_path)
+
+
+def test_arms_that_two_workers_ran_are_no_rivals():
+    rows = [(task, 1, arm, f"w{at}", at) for task in range(6) for at, arm in enumerate(("old", "new"))]
+    assert "'old', 'new'" in refusal(stdin=as_csv("task_id,epoch,variant,worker,score", rows))
+
+
+@pytest.mark.parametrize("key", ["model_id", "provider", "Model"])
+def test_what_stands_beside_a_files_results_tells_two_models_apart(tmp_path, key):
+    for name in ("big", "small"):
+        rows = [{"task_id": f"{name}{at}", "score": at % 2} for at in range(4)]
+        (tmp_path / f"{name}.json").write_text(json.dumps({key: name, "results": rows}))
+    assert "'big', 'small'" in refusal(tmp_path)
+
+
+def test_where_does_not_drop_the_rows_under_a_merged_cell():
+    rows = [(None if at % 3 else "ab"[at // 3], at, at % 2) for at in range(6)]
+    assert "merged cell" in refusal("--where", "suite=a", stdin=as_csv("suite,task_id,score", rows))
+    flagged = [("x" if at in (1, 4) else None, at, at % 2) for at in range(6)]
+    assert pool("flag,task_id,score", flagged, "--where", "flag=x")[0]["rollouts"] == 2
+
+
+def test_points_that_may_mark_thousands_are_refused_among_semicolons():
+    assert "'1.000' is ambiguous" in refusal(stdin="task_id;score\na;1.000\nb;2.000\nc;750\n")
+    assert as_json("pool", stdin="task_id;score\na;1.000\nb;0.500\n")[0]["estimate"] == 0.75
+
+
+def test_an_exported_frame_reads_though_a_report_lacks_its_first_metric():
+    cost = Measure(5.0, 1.0, 4)
+    reports = [CountedReport(0, 0, 0.0, None, 0, "w", 4, metrics={"cost": cost})] + [
+        CountedReport(at, 0, 0.25, 9.0, 4, "w", metrics={"cost": cost, "pass": Measure(0.25, 9.0, 4)})
+        for at in (1, 2, 3)
+    ]
+    result, _ = as_json("pool", stdin=ReportList(reports).to_pandas().to_csv())
+    assert (result["estimate"], result["rollout_coverage"]) == (0.25, 0.75)
+    assert result["metrics"]["cost"]["estimate"] == 5
 
 
 def test_named_runs_of_one_model_are_rollouts():

@@ -152,7 +152,8 @@ def pool(
     names = tuple(dict.fromkeys(metrics or ()))
     rules = Rules(job, shards, value_range, skip_invalid, names, filter_name, group_by, shard_by)
     sources = _find(files)
-    reports = read(sources, _choosing(replace(rules, one_model=one_model), where, repeats))
+    rules = _choosing(replace(rules, one_model=one_model), where, repeats)
+    reports = read(sources, rules)
     for note in reports.notes:
         _note(note)
     if len(reports.jobs) > 1:
@@ -163,7 +164,7 @@ def pool(
     }
     spec["assignment"] = assignment.value
     if print_spec:
-        spec |= fitting.fields_for_parts(reports, sources)
+        spec |= fitting.fields_for_parts(reports, sources, rules)
         if "min_coverage" in spec:
             _note(f"min_coverage is {spec['min_coverage']:.3g}, since no more of these files has a score")
         render.print_json(spec)

@@ -35,7 +35,7 @@ def read_by_job(sources: Sequence[Source], rules_of: dict[str, Rules]) -> Iterat
     """The rows of each of these jobs by its own rules, from tables with a job column."""
     by_metrics: dict[Any, tuple[Table, dict[str, list[int]]]] = {}
     for job, rules in rules_of.items():
-        if (key := (rules.metrics, rules.metrics_of_job)) not in by_metrics:
+        if (key := (rules.metrics, rules.metrics_of_job, rules.job_where)) not in by_metrics:
             table, rows = _table(sources, rules), defaultdict(list)
             for row, cell in enumerate(table.columns["job"]):
                 rows[str(cell).strip()].append(row)
@@ -71,14 +71,15 @@ def _table(sources: Sequence[Source], rules: Rules) -> Table:
     with _naming(_name_of(sources)):
         if _TABLE in kinds:
             chosen = {name: table for name, table in contents.items() if len(table)}
-            if rules.where and not chosen:
+            if (where := rules.where or rules.job_where) and not chosen:
                 found = next((note for table in contents.values() for note in table.notes[-1:]), "")
-                raise Invalid(f"no row has {' and '.join(map('='.join, rules.where))}; {found}")
-            return join(chosen if rules.where else contents, rules.repeats == "apart")
+                raise Invalid(f"no row has {' and '.join(map('='.join, where))}; {found}")
+            return join(chosen if where else contents, rules.repeats == "apart")
         if rules.where:
             raise Invalid("--where applies only to tables, not to a harness's logs")
         if rules.repeats == "apart" and _LM_EVAL in kinds:
             raise Invalid("--repeats apart does not apply to lm-eval samples")
+        rules = replace(rules, filter_name=rules.filter_name or rules.job_filter)
         table = inspect_log.read(contents, rules) if _INSPECT in kinds else lm_eval.read(contents, rules)
         return replace(table, is_log=True)
 
@@ -110,7 +111,7 @@ def _load(file: BinaryIO, source: Source, rules: Rules) -> tuple[str, Table | Lo
     if rules.filter_name is not None:
         raise Invalid("--filter and --reducer apply only to lm-eval samples and Inspect AI logs")
     table = totals.without_totals(records.read(found, rules) if found else delimited.read(text, rules))
-    return _TABLE, unlike.select(table, rules.where)
+    return _TABLE, unlike.select(table, rules)
 
 
 def _decode(data: bytes) -> str:

@@ -3,12 +3,14 @@
 import csv
 import io
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import islice, product
 from typing import NamedTuple
 
+from clippool.formats import numbers
 from clippool.formats.headings import Named, check_found, name_columns, two_for_one
 from clippool.formats.rules import Rules
-from clippool.formats.table import Table, raw_column, shown
+from clippool.formats.table import VALUES, Table, raw_column, shown
 from clippool.model.errors import Invalid
 
 _SEPARATORS = ",;\t|"
@@ -46,7 +48,31 @@ def read(text: str, rules: Rules) -> Table:
         if name is not None:
             columns[name] = cells[at::width]
         columns[raw_column(header.cells[at], name)] = columns[name] if name else cells[at::width]
-    return Table(columns, lambda row: f"line {lines[row]}", metrics=header.named.metrics, notes=notes)
+    table = Table(columns, lambda row: f"line {lines[row]}", metrics=header.named.metrics, notes=notes)
+    if not (rules.metrics or table.metrics or table.has_scores) and (metrics := _exported_metrics(table)):
+        return read(text, replace(rules, metrics=metrics))
+    values = (cells for name, cells in columns.items() if name.rpartition(" ")[2] in VALUES)
+    # Spreadsheets save with semicolons where the decimal mark is a comma.
+    if header.separator == ";" and (cell := numbers.doubtful_point(values)):
+        raise Invalid(
+            f"{shown(cell)} is ambiguous: among semicolons its point may mark thousands or decimals. "
+            "Write the numbers with no marks for thousands, or with another count of decimals"
+        )
+    return table
+
+
+def _exported_metrics(table: Table) -> tuple[str, ...]:
+    """The metrics of a `to_pandas` frame. The first is the one that its plain columns repeat."""
+    own = table.by_heading()
+    names = [heading.removesuffix(".estimate") for heading in own if heading.endswith(".estimate")]
+    names = [name for name in names if f"{name}.n" in own and f"{name}.precision" in own]
+
+    def scored(estimates: list[str], counts: list[str]) -> list[tuple[str, str] | None]:
+        return [None if n == "0" else (x, n) for x, n in zip(estimates, counts, strict=True)]
+
+    plain = scored(table.columns["estimate"], table.columns["n"]) if names and "n" in table.columns else None
+    first = [name for name in names if scored(own[f"{name}.estimate"], own[f"{name}.n"]) == plain]
+    return tuple(dict.fromkeys([first[0], *names])) if first else ()
 
 
 def _find_header(text: str, rules: Rules) -> _Header:

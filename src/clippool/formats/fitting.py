@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
+import msgspec
 import numpy as np
 
 from clippool.formats.checker import Floats, Ints
@@ -27,13 +28,32 @@ from clippool.model.spec import DEFAULT_MIN_COVERAGE, Spec
 _ADVICE = "`clippool pool --print-spec` gives a spec that fits"
 _PLAN = "rollouts_in_files"  # a key in a job's `params`
 _TOGETHER = "files_with_reruns"  # another, for the fingerprints of files that must be sent together
-_BY_SAMPLE = "rollouts_are_samples"  # and another, since a part may lack the tasks that made it so
+_READ_WITH = "files_read_with"  # and another, for `_ReadWith`
 _MAX_TOGETHER = 1500
 _MAX_PLAN_BYTES = limits.MAX_SPEC_BYTES // 2
 _DOCUMENT = re.compile(r"(.*/)?\d+:(\w{8}|None)")  # as the reader of lm-eval's samples names them
 
 
-def fields_for_parts(reports: FileReports, sources: Sequence[Source] = ()) -> dict[str, Any]:
+class _ReadWith(msgspec.Struct, omit_defaults=True):
+    """What chose the scores of a printed spec, and must choose those of its parts."""
+
+    filter: str | None = None
+    where: tuple[tuple[str, str], ...] = ()
+    by_sample: bool = False  # a part may lack the tasks that made it so
+
+
+def _read_with(spec: Spec) -> _ReadWith:
+    try:
+        return msgspec.convert(
+            spec.params.get(_READ_WITH, {}) if type(spec.params) is dict else {}, _ReadWith
+        )
+    except msgspec.ValidationError as error:
+        raise Invalid(f"the job's params.{_READ_WITH}: {error}") from None
+
+
+def fields_for_parts(
+    reports: FileReports, sources: Sequence[Source] = (), rules: Rules | None = None
+) -> dict[str, Any]:
     """What a job's spec needs besides `spec_fields`, if it is to take these files and end as `pool` does."""
     fields: dict[str, Any] = {}
     rows, sizes = reports.rows, reports.sizes
@@ -47,8 +67,9 @@ def fields_for_parts(reports: FileReports, sources: Sequence[Source] = ()) -> di
     if reports.has_reruns and len(sources) > 1:
         together = sorted({source.fingerprint() for source in sources})[:_MAX_TOGETHER]
         fields.setdefault("params", {})[_TOGETHER] = together
-    if reports.by_sample:
-        fields.setdefault("params", {})[_BY_SAMPLE] = True
+    rules = rules or Rules()
+    if read_with := msgspec.to_builtins(_ReadWith(rules.filter_name, rules.where, reports.by_sample)):
+        fields.setdefault("params", {})[_READ_WITH] = read_with
     least = min(metric_coverages(rows["values"][:, :, 2], rows["unscored"], reports.mentioned))
     if least < DEFAULT_MIN_COVERAGE:
         fields |= {"min_coverage": max(least - 1e-9, 1e-9), "close": "manual"}
@@ -83,7 +104,7 @@ def rules_for(spec: Spec, rules: Rules, by_name: bool) -> Rules:
     # A report's `unscored` is of the job's first metric, so that one leads.
     asked = sorted(rules.metrics or declared, key=lambda name: _in_job(name, declared) not in declared[:1])
     ranges = spec.metric_ranges or {}
-    in_job = names_in_job(asked, spec)
+    in_job, read_with = names_in_job(asked, spec), _read_with(spec)
     return replace(
         rules,
         metrics=tuple(asked),
@@ -93,7 +114,9 @@ def rules_for(spec: Spec, rules: Rules, by_name: bool) -> Rules:
         job_shards=spec.shards,
         job_names=frozenset(spec.shard_names or () if by_name else ()),
         job_groups=frozenset(spec.groups or ()),
-        by_sample=type(spec.params) is dict and spec.params.get(_BY_SAMPLE) is True,
+        job_where=read_with.where,
+        job_filter=read_with.filter,
+        by_sample=read_with.by_sample,
     )
 
 

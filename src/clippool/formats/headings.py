@@ -33,6 +33,10 @@ _FALLBACKS = {
     "group": ["suite", "suites", "group", "groups"],
 }
 _PUNCTUATION = re.compile(r"[\W_]+")
+# Headings of columns that say what was evaluated.
+SUBJECT = re.compile(
+    r"(model|agent|llm|provider|checkpoint|policy|scaffold)(name|id|version|alias)?|promptidx"
+)
 
 
 class Named(NamedTuple):

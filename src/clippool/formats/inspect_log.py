@@ -192,8 +192,14 @@ def _samples(
     )
     if reduction and (reducer != "mean" or not reduction.is_default or log.get("converts_epochs")):
         reduced, spoiled = reduction.by_sample(notes), {id for id, _ in invalid}
+        # Inspect reduces what there is, but the best of one epoch is not the best of four.
+        if short := {id for id in reduced if id in samples and not all(samples[id].runs.values())} - spoiled:
+            notes.append(
+                f"{len(short):,} of the samples lack an epoch's score, so they have no {shown(reducer)}; "
+                "--reducer mean pools the epochs that there are"
+            )
         for id, sample in samples.items():
-            sample.runs = {reducer: {} if id in spoiled else reduced.get(id, {})}
+            sample.runs = {reducer: {} if id in spoiled or id in short else reduced.get(id, {})}
     return iter(samples.values())
 
 
@@ -217,6 +223,8 @@ def _choose_metrics(
         by_key = [name for name in names if name.endswith(f"/{asked}")]
         return by_key[0] if asked not in names and len(by_key) == 1 else asked
 
+    if not names and notes and not rules.may_lack_first:
+        raise Invalid(f"no sample has a score: {notes[-1]}")
     asked_as = {full_name(asked): asked for asked in rules.metrics}
     chosen = choose_metrics(replace(rules, metrics=tuple(asked_as)), names, notes)
     return [(asked_as.get(name, name), name) for name in chosen]

@@ -48,6 +48,14 @@ def decimal_mark(columns: Iterable[list[Any]]) -> str | None:
     return max(proofs, key=proofs.__getitem__) if any(proofs.values()) else None
 
 
+def doubtful_point(columns: Iterable[list[Any]]) -> str | None:
+    """A cell like 1.200, if no other shows that its point is a decimal mark."""
+    text = "\n".join(["", *map(_text_of, columns), ""])
+    if "," in text or _PROOFS["."].search(text):
+        return None
+    return next((cell for cell in text.split("\n") if "." in cell and _GROUPED[","].fullmatch(cell)), None)
+
+
 def _text_of(cells: list[Any]) -> str:
     return "\n".join(cells if set(map(type, cells)) == {str} else [c for c in cells if type(c) is str])
 

@@ -9,7 +9,7 @@ from functools import lru_cache
 from itertools import chain, groupby, zip_longest
 from typing import Any, NamedTuple
 
-from clippool.formats.headings import check_found, name_columns, names_tasks, plain, two_for_one
+from clippool.formats.headings import SUBJECT, check_found, name_columns, names_tasks, plain, two_for_one
 from clippool.formats.rules import Rules
 from clippool.formats.table import Table, raw_column, shown
 from clippool.model.errors import Invalid
@@ -18,7 +18,7 @@ from clippool.model.errors import Invalid
 _GAP = re.compile(r"(?:[\s,\ufeff]+|(?://|#|```)[^\r\n]*)*+")
 # A title such as "[draft] results" starts a table.
 _OPENING = re.compile(r"\{|\[\s*(?:[\[\]{\"\d-]|$)")
-_SHARED_FIELDS = ("model", "model_name", "agent", "agent_name", "task_id", "suite", "worker", "job")
+_SHARED_FIELDS = ("task_id", "suite", "worker", "job")
 _MAX_UNREAD_COLUMNS = 200  # records may each have keys of their own
 
 
@@ -108,7 +108,7 @@ def _from_columns(value: Any, rules: Rules, is_whole_file: bool) -> list[dict[st
     if not (is_whole_file and len(columns) == len(value)):  # else it is a plain data frame
         if id_key is None:  # then it is one task's record, unless all else says whose scores they are
             is_listed = type(lead) is list and plain(key_of.get("estimate") or key_of["score"]) != "scores"
-            if not (is_whole_file and is_listed and value.keys() - columns.keys() <= set(_SHARED_FIELDS)):
+            if not (is_whole_file and is_listed and all(map(_is_shared, value.keys() - columns.keys()))):
                 return []
         elif not _is_column_of_ids(id_key, value[id_key], lead, is_whole_file):
             return []
@@ -155,8 +155,13 @@ def _runs_records(value: Any, rules: Rules) -> list[Any]:
     """If this is one of several runs in a file, and not a task, the records of its tasks."""
     if type(value) is not dict or "results" not in value or _has_task_id(value):
         return []
-    rows = _nested_results({key: value[key] for key in (*_SHARED_FIELDS, "results") if key in value}, rules)
+    rows = _nested_results({key: value[key] for key in value if _is_shared(key) or key == "results"}, rules)
     return rows if rows and _has_task_id(rows[0]) and name_columns(list(rows[0]), rules).has_values else []
+
+
+def _is_shared(key: str) -> bool:
+    """Whether a field beside a list of records says whose they all are."""
+    return key in _SHARED_FIELDS or bool(SUBJECT.fullmatch(plain(key)))
 
 
 def _has_task_id(record: dict[str, Any]) -> bool:
@@ -198,7 +203,7 @@ def _nested_results(value: dict[str, Any], rules: Rules) -> list[Any]:
                 "Give those records alone or under 'results', or if it is one task, give it a task_id"
             )
         return []
-    shared = {name: cell for name, cell in value.items() if name in _SHARED_FIELDS}
+    shared = {name: cell for name, cell in value.items() if _is_shared(name)}
     return [shared | row for row in rows]
 
 

@@ -30,6 +30,8 @@ class Rules:
     job_shards: int | None = None
     job_names: frozenset[str] = frozenset()
     job_groups: frozenset[str] = frozenset()
+    job_where: tuple[tuple[str, str], ...] = ()  # for the files that have these columns, if `where` is empty
+    job_filter: str | None = None  # for logs, if there is no `filter_name`
     by_sample: bool = False  # it takes the mean of a sample's epochs for one rollout
 
     def ranges(self, metrics: list[str]) -> list[tuple[float, float] | None]:
@@ -49,6 +51,8 @@ def choose(what: str, asked: str | None, found: Collection[str], notes: list[str
 
 def choose_metrics(rules: Rules, found: list[str], notes: list[str]) -> list[str]:
     """The metrics that were asked for, else all that a harness scored, its headline first."""
+    if rules.may_lack_first and rules.metrics:
+        return list(rules.metrics)
     if not found:
         raise Invalid("no sample has a score")
     if not rules.metrics:
@@ -57,8 +61,6 @@ def choose_metrics(rules: Rules, found: list[str], notes: list[str]) -> list[str
         if extra := found[limits.MAX_METRICS :]:
             notes.append(f"left out the metrics after the first {limits.MAX_METRICS}: {listed(extra)}")
         return found[: limits.MAX_METRICS]
-    if rules.may_lack_first:
-        return list(rules.metrics)
     if rules.metrics_of_job and rules.metrics[0] not in found and set(rules.metrics) & set(found):
         return [name for name in rules.metrics if name in found or name == rules.metrics[0]]  # another task's
     for name in rules.metrics[:1] if rules.metrics_of_job else rules.metrics:

@@ -33,6 +33,8 @@ def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> 
     keys = [rows["job"], rows["shard"]]
     differing, has_rollouts = placed[:0], "rollout" in table.columns
     runs = None if has_rollouts else _runs(check, placed, rows, worker)
+    if not (table.origins or rules.repeats):
+        unlike.check_no_arms(check, *group(placed, keys))
     if rules.repeats == "last":
         placed = _last_of_each(check, placed, keys, runs)
     elif has_rollouts and rules.repeats != "rollouts":
@@ -40,10 +42,8 @@ def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> 
     elif runs is not None and rules.repeats != "rollouts":
         keys.append(runs)  # `check_rivals` refuses those of one shard that differ
     order, starts = group(placed, keys)
-    if not (table.origins or rules.repeats):
-        unlike.check_no_arms(check, order, starts)
-        if not has_rollouts:
-            unlike.check_further_rollouts(check, order, starts, scores)
+    if not (has_rollouts or table.origins or rules.repeats):
+        unlike.check_further_rollouts(check, order, starts, scores)
     firsts, sizes = order[starts], np.diff(starts, append=len(order))
     for metric, column in enumerate(scores):
         rows["values"][firsts, metric] = _summaries(column[order], sizes)

@@ -12,14 +12,11 @@ from typing import Any
 import numpy as np
 
 from clippool.formats.checker import Checker, Floats, Ints, Mask
-from clippool.formats.headings import names_tasks, plain
+from clippool.formats.headings import SUBJECT, names_tasks, plain
+from clippool.formats.rules import Rules
 from clippool.formats.table import Table, listed, shown, take
 from clippool.model.errors import Invalid
 
-# Headings of columns that say what was evaluated.
-_SUBJECT = re.compile(
-    r"(model|agent|llm|provider|checkpoint|policy|scaffold)(name|id|version|alias)?|promptidx"
-)
 # Headings of columns that tell one rollout from another.
 _RUN = re.compile(
     r"(.* )?((re)?run|seed|trial|repeat|attempt|sample|rollout|epoch|time(stamp)?|date(time)?)s?"
@@ -43,15 +40,16 @@ def _text(cell: Any) -> str:
     return "" if cell is None else str(cell).lower() if type(cell) is bool else str(cell).strip()
 
 
-def select(table: Table, conditions: tuple[tuple[str, str], ...]) -> Table:
-    """The rows of one file in which each of these columns has this value."""
-    if not conditions:
-        return table
+def select(table: Table, rules: Rules) -> Table:
+    """The rows of one file in which each of these columns has this value. A job's need not be columns."""
     by_heading = {plain(heading): cells for heading, cells in table.by_heading().items()}
+    if not (conditions := rules.where or [one for one in rules.job_where if plain(one[0]) in by_heading]):
+        return table
     rows = list(range(len(table)))
     for heading, value in conditions:
         if (cells := by_heading.get(plain(heading))) is None:
             raise Invalid(f"no column is named {shown(heading)}; found {listed(table.by_heading())}")
+        _check_not_merged(table, heading, list(map(_text, cells)), value)
         texts = [_text(cells[row]) for row in rows]
         if others := [text for text in texts if text != value]:
             table.notes.append(
@@ -61,12 +59,22 @@ def select(table: Table, conditions: tuple[tuple[str, str], ...]) -> Table:
     return take(table, rows)
 
 
+def _check_not_merged(table: Table, heading: str, texts: list[str], value: str) -> None:
+    """A spreadsheet saves a merged cell's value in its first row, and leaves the others blank."""
+    pairs = list(pairwise(texts))
+    if value and (value, "") in pairs and texts[0] and not any(one and one == below for one, below in pairs):
+        raise Invalid(
+            f"{table.place(pairs.index((value, '')) + 1)} has no {shown(heading)}, as under a merged cell, "
+            f"so it may be {shown(value)} too. Fill in the blank cells"
+        )
+
+
 def _unread(table: Table) -> dict[str, list[Any]]:
     """The columns that are not read, with those that files head in different ways as one."""
     columns: dict[str, list[Any]] = {}
     firsts: dict[str, str] = {}
     for heading, cells in table.by_heading(unread_only=True).items():
-        subject = _SUBJECT.fullmatch(word := plain(heading))
+        subject = SUBJECT.fullmatch(word := plain(heading))
         first = firsts.setdefault((subject and subject[1]) or word, heading)
         if first in columns and all(None in pair for pair in zip(columns[first], cells, strict=True)):
             pairs = zip(columns[first], cells, strict=True)
@@ -78,7 +86,7 @@ def _unread(table: Table) -> dict[str, list[Any]]:
 
 def check_one_subject(table: Table, wanted: Mask) -> None:
     for heading, cells in _unread(table).items():
-        if _SUBJECT.fullmatch(plain(heading)) and cells.count(cells[0]) < len(cells):
+        if SUBJECT.fullmatch(plain(heading)) and cells.count(cells[0]) < len(cells):
             values = dict.fromkeys(_text(cells[row]) for row in np.flatnonzero(wanted).tolist())
             if len(found := [value for value in values if value]) > 1:
                 raise Invalid(f"column {shown(heading)} has {listed(found)}. {_how_to_part(heading, found)}")
