@@ -1,7 +1,5 @@
 """Open bugs of scheduling. The README's known issues describe each."""
 
-import math
-
 import pytest
 
 from clippool.model.fleet import Verdict
@@ -57,13 +55,6 @@ def test_a_late_copy_of_a_clear_with_no_nonce_lifts_no_ban():
     assert found == ["w"]
 
 
-@known("with no finished shard, a hang looks like a long shard")
-def test_a_fleet_whose_first_shards_all_hang_recovers():
-    fleet = Fleet([Machine(), Machine()], lambda *_: Plan(math.inf if len(fleet.given) <= 2 else 0.03))
-    job = fleet.submit(shards=50, deadline_s=600)
-    assert fleet.run(until=600) and job.closed_at
-
-
 @known("a look that seems to meet the goal waits for its last shard, and no later one is dealt")
 def test_workers_do_not_idle_while_a_look_waits_for_one_long_shard():
     def plan(worker, job, shard):
@@ -72,11 +63,3 @@ def test_workers_do_not_idle_while_a_look_waits_for_one_long_shard():
     fleet = Fleet([Machine(4) for _ in range(10)], plan)
     job = fleet.submit(shards=400, stop=Goal(half_width=0.1), value_range=(0, 1))
     assert len(fleet.run(until=14) and job.reports) == 399
-
-
-@known("the limit for a hung shard is a multiple of the usual length, which may pass the deadline")
-def test_a_hang_among_long_shards_is_stopped_in_time_with_no_redundancy():
-    lengths_s = iter([*[250] * 5, math.inf, *[250] * 99])
-    fleet = Fleet([Machine() for _ in range(4)], lambda *_: Plan(next(lengths_s)))
-    job = fleet.submit(shards=8, deadline_s=3600, redundancy="none")
-    assert len(fleet.run(until=3500) and job.reports) == 8

@@ -64,6 +64,7 @@ class Replicas:
     rollouts_run: int = 0
     closed_at: float | None = None
     down_until: float = -math.inf
+    taken_over: int = 0
 
     @property
     def wins(self):
@@ -138,7 +139,9 @@ class Fleet:
 
     def announce(self, job):
         accepted_ms, age_s = round(job.accepted_at * 1000), self.now - job.accepted_at
-        self.scheduler.open(job.id, job.spec, accepted_ms, job.owner, job.generation, age_s, self.now)
+        self.scheduler.open(
+            job.id, job.spec, accepted_ms, job.owner, job.generation, age_s, self.now, job.taken_over
+        )
         self._act()
 
     def move_scheduler(self):

@@ -22,6 +22,7 @@ class OpenJob(msgspec.Struct, frozen=True):
     accepted_ms: int
     owner: str | None = None
     generation: int = 0
+    taken_over: int = 0  # reports, from an earlier job
 
 
 class SoFar(NamedTuple):

@@ -269,4 +269,4 @@ class ScheduledJobs:
 
 
 def _open_job(entry: Entry, generation: int) -> OpenJob:
-    return OpenJob(entry.id, entry.spec, entry.accepted_ms, entry.owner, generation)
+    return OpenJob(entry.id, entry.spec, entry.accepted_ms, entry.owner, generation, entry.taken_over)

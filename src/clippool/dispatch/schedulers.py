@@ -83,7 +83,14 @@ class Schedulers:
     def _open(self, task: _Task, job: OpenJob) -> None:
         age_s = self._port.wall_s() - job.accepted_ms / 1000
         task.scheduler.open(
-            job.id, job.spec, job.accepted_ms, job.owner, job.generation, age_s, self._port.now()
+            job.id,
+            job.spec,
+            job.accepted_ms,
+            job.owner,
+            job.generation,
+            age_s,
+            self._port.now(),
+            job.taken_over,
         )
         self._act_soon(task)
 

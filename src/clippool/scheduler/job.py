@@ -17,9 +17,10 @@ from clippool.scheduler.adviser import Adviser
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.blocks import MIN_WORKERS, Blocks
 from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
+from clippool.scheduler.hangs import MIN_HANG_S, Hangs
 from clippool.scheduler.outbox import JobOutbox, ShardReport
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
-from clippool.scheduler.retries import MIN_BEAT_S, MIN_HANG_S, SUSPECT_LOSSES, Retries
+from clippool.scheduler.retries import MIN_BEAT_S, SUSPECT_LOSSES, Retries
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY, Shares
 from clippool.scheduler.shared import MAX_SCAN, PATIENCE, Shared
@@ -45,7 +46,7 @@ class TaskJob:
         self.invited = Eligibility(spec.task_version, owner, frozenset(spec.without_workers or ()))
         self.eligibility, self._barred = self.invited, frozenset[str]()  # less those that have a verdict
         self.judged = _judged_columns(spec)
-        self.generation = 0
+        self.generation = self.taken_over = 0
         self.opens_at = self.tick_at = self.hold_until = now
         self.shards = Shards(spec, owner, shared.running)
         self.paces = Paces(spec.rollouts_per_shard or 1)
@@ -55,6 +56,7 @@ class TaskJob:
         self._shared = shared
         self._shares = Shares(id, spec, self.shards, self.paces, shared)
         self._retries = Retries(id, spec, self.shards, self.paces, shared)
+        self.hangs = Hangs(spec, self.shards, self.paces)
         self._hedges = self.policy.kind in ("hedge", "parity")
         self._beat_s = MAX_BEAT_S / 4
         self._dealt_at = -math.inf
@@ -198,7 +200,7 @@ class TaskJob:
                 self.paces.note_steps(attempt.member, news.steps, min(news.elapsed_s, attempt.elapsed_s))
             if not attempt.is_past_share:
                 self._shares.progress_at = now
-        elif attempt.stalled_s > MIN_HANG_S and self._stop_if_hung(shard, attempt, now):
+        elif self._stop_if_hung(shard, attempt, now):
             return False
         attempt.beat_s = self._beat_s
         if not self._hedges:
@@ -219,10 +221,18 @@ class TaskJob:
             shards.wanting.pop(shard.index, None)
 
     def _stop_if_hung(self, shard: OpenShard, attempt: Attempt, now: float) -> bool:
-        if attempt.stalled_s > self._retries.hang_s(shard, attempt):
+        if self.hangs.is_shown_hung(attempt):
+            self._restart(attempt, now)
+            return True
+        if attempt.stalled_s <= MIN_HANG_S:
+            return False
+        if attempt.stalled_s > self.hangs.limit_s(shard, attempt, self._census(now)):
             shard.hangs = max(shard.hangs, attempt.hangs_before + 1)
             self._stop(attempt, now)
             self.fail(attempt, f"hung: no score for {attempt.stalled_s:.0f} s", now)
+            return True
+        if self.hangs.is_last_call(shard, attempt, self._census(now), now):
+            self._restart(attempt, now)
             return True
         if attempt.stalled_s > 2 * PATIENCE * self.spec.deadline_s and not attempt.is_noted:
             attempt.is_noted = True
@@ -235,6 +245,7 @@ class TaskJob:
         if attempt:
             attempt.hear(news.steps, now)
             elapsed_s = min(elapsed_s, attempt.elapsed_s)
+            self.hangs.note_finished(attempt)
         paces.note_finished(member, news.steps, elapsed_s, attempt.longest_pause_s if attempt else 0)
         paces.refresh(now)
         if paces.shard_s:
@@ -307,6 +318,11 @@ class TaskJob:
             shard = self.shards.attempts[attempt]
             shard.retry_at = max(shard.retry_at, now + LEASE_S)
 
+    def _restart(self, attempt: Attempt, now: float) -> None:
+        """It may be sound, so this costs its shard no try."""
+        self._stop(attempt, now)
+        self.release(attempt, now)
+
     def release(self, attempt: Attempt, now: float) -> None:
         self.shards.attempts[attempt].ended.add(attempt.id)
         self.shards.end(attempt, now)
@@ -343,6 +359,8 @@ class TaskJob:
                 self._lose(attempt, now)
             elif self._hedges:
                 self._review_backup(shards.attempts[attempt], now)
+        if stalled := self.hangs.to_restart(self._census(now), now):
+            self._restart(stalled, now)
         for index in shards.spent if not shards.open else ():
             self.blocks.note_outcome(index)
 
@@ -423,11 +441,13 @@ class TaskJob:
         return before != workers
 
     def reconcile(
-        self, generation: int, shards: Sequence[int], workers: Sequence[str], rows: Rows | None
+        self, generation: int, shards: Sequence[int], workers: Sequence[str], rows: Rows | None, now: float
     ) -> None:
         """Take in the replicas' reports, with the worker of each. Only a job with a `stop` needs `rows`."""
         if self._adviser and rows is not None:
             self._adviser.add_saved(rows)
+        if not self.shards.deck:
+            self.hangs.note_earlier(len(shards) - self.taken_over, now)
         if generation > self.generation:
             self.shards.retry_spent()
         self.generation = max(generation, self.generation)

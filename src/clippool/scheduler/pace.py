@@ -68,7 +68,7 @@ class Paces:
         member.finished += 1
         mean_s = member.shard_s or 0
         member.shard_s = max(mean_s + (elapsed_s - mean_s) / min(member.finished, RECENT_SHARDS), MIN_SHARD_S)
-        if pause_s > self.longest_pause_s and elapsed_s < 3 * self.shard_s:
+        if pause_s > self.longest_pause_s and elapsed_s < 3 * (self.shard_s or math.inf):
             self.longest_pause_s = pause_s
         self.finishes += 1
         self._steps += max(steps, 1)

@@ -7,14 +7,13 @@ from clippool.scheduler import failures
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.failures import Streak, Strike
 from clippool.scheduler.fleet import LEASE_S, Census, Eligibility, Worker
+from clippool.scheduler.hangs import MIN_HANG_S
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.shards import Shards
-from clippool.scheduler.shared import PAIR_S, PATIENCE, Shared
+from clippool.scheduler.shared import PATIENCE, Shared
 
 MIN_BEAT_S = 0.05
-MIN_HANG_S = 10.0
 SUSPECT_LOSSES = 2  # one is most often a pause of the worker
-HANG_SHARDS = 20
 OTHERS_FIRST_S = 1.0  # a worker leaves the retry of its own failure to others for this long
 LAST_OUTAGE_S = 10.0  # how long a job that could close without them waits for its last shards
 MAX_REST_FROM_ALL_S = 1.0
@@ -72,24 +71,6 @@ class Retries:
         shard.losses += not is_untried or now - shard.first_lost_at > self._patience_s
         shard.lost_on.append(attempt.worker.name)
         shard.lost_at = attempt.heard_at + MIN_BEAT_S
-
-    def hang_s(self, shard: OpenShard, attempt: Attempt) -> float:
-        """The shard may just be long. So the limit doubles with each try, and the last one is patient."""
-        if not self._shards.done:
-            return math.inf
-        paces = self._paces
-        if known_s := [
-            each for each in (attempt.member.shard_s, paces.slower_shard_s) if each and each < math.inf
-        ]:
-            limit_s = HANG_SHARDS * max(known_s)
-        elif paces.is_sound_pair:
-            limit_s = max(HANG_SHARDS * paces.slowest_shard_s, PAIR_S)
-        else:  # most have no score yet
-            limit_s = max(HANG_SHARDS * paces.slowest_shard_s, self._patience_s)
-        limit_s = max(limit_s, MIN_HANG_S) * 2**attempt.hangs_before
-        is_last_try = shard.failures >= self._spec.max_attempts - 1
-        is_patient = is_last_try and (attempt.is_last_try or attempt.worker.shards)
-        return max(limit_s, self._patience_s) if is_patient else float(limit_s)
 
     def rest(self, member: Member, now: float) -> None:
         """A worker's slots fail together, and should not double its rest once each."""

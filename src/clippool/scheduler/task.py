@@ -83,6 +83,7 @@ class TaskScheduler:
         generation: int,
         age_s: float,
         now: float,
+        taken_over: int = 0,
     ) -> None:
         if id in self._closed:
             return
@@ -93,6 +94,7 @@ class TaskScheduler:
         job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._shared, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
         job.hold_until = now - age_s + MAX_HOLD * spec.deadline_s
+        job.hangs.deadline_at, job.taken_over = now - age_s + spec.deadline_s, taken_over
         job.bar(self.standings.barred_from(owner))
         self._unread[id] = job
         self.standings.reputation.judge_on(job.judged)
@@ -454,6 +456,6 @@ class TaskScheduler:
         rows: Rows | None = None,
     ) -> None:
         if self.jobs.get(job.id) is job:
-            job.reconcile(generation, shards, workers, rows)
+            job.reconcile(generation, shards, workers, rows, now)
             job.drop_kept_out(now)
         self.done(job, now)

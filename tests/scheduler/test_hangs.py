@@ -1,0 +1,109 @@
+"""A hang is stopped while the job can still finish, and a sound long shard loses little."""
+
+import math
+from itertools import chain, repeat
+from random import Random
+
+import pytest
+
+from tests.scheduler.fleet import Fleet, Machine, Plan
+from tests.scheduler.test_no_stalls import record
+
+
+def fleet_of(machines, *lengths_s):
+    """The attempts take these times in turn, and all later ones the last."""
+    lengths = chain(lengths_s, repeat(lengths_s[-1]))
+    return Fleet(machines, lambda _, __, shard: Plan(length_s := next(lengths), record(shard), [length_s]))
+
+
+def stops(job):
+    return [each for each in job.failures.values() if each.error.startswith("hung")]
+
+
+def test_a_hang_among_long_shards_is_stopped_in_time_with_no_redundancy():
+    lengths_s = iter([*[250] * 5, math.inf, *[250] * 99])
+    fleet = Fleet([Machine() for _ in range(4)], lambda *_: Plan(next(lengths_s)))
+    job = fleet.submit(shards=8, deadline_s=3600, redundancy="none")
+    assert len(fleet.run(until=3500) and job.reports) == 8
+
+
+@pytest.mark.parametrize("policy", ["none", "hedge", "replicate:2"])
+@pytest.mark.parametrize(
+    ("slots", "shards", "shard_s"), [(1, 8, 250), (2, 2, 700), (3, 6, 500), (2, 12, 300)]
+)
+def test_also_on_one_worker_and_with_shards_waiting(policy, slots, shards, shard_s):
+    def plan(_worker, _job, shard):
+        is_first = [each for _, each, _ in fleet.given].count(shard) == 1
+        hangs = is_first and shard == list(dict.fromkeys(each for _, each, _ in fleet.given))[1:2].pop()
+        return Plan(math.inf if hangs else shard_s, ends=[])
+
+    fleet = Fleet(
+        [Machine(slots)], lambda *given: plan(*given) if fleet.given[1:] else Plan(shard_s, ends=[])
+    )
+    job = fleet.submit(shards=shards, deadline_s=3600, redundancy=policy, rollouts_per_shard=1)
+    assert len(fleet.run(until=3600) and job.reports) == shards
+
+
+@pytest.mark.parametrize("long_s", [700, 1500, 2600])
+def test_a_sound_shard_far_longer_than_the_rest_is_not_stopped(long_s):
+    fleet = Fleet([Machine() for _ in range(8)], lambda _, __, shard: Plan(250 if shard else long_s, ends=[]))
+    job = fleet.submit(shards=8, deadline_s=3600, redundancy="none")
+    assert (len(fleet.run(until=3600) and job.reports), stops(job)) == (8, [])
+
+
+def test_a_new_scheduler_does_not_take_typical_shards_for_hung():
+    fleet = fleet_of([Machine() for _ in range(3)], 1500)
+    job = fleet.submit(shards=6, deadline_s=3600, redundancy="none")
+    fleet.at(1800, fleet.move_scheduler)
+    assert (len(fleet.run(until=3600) and job.reports), job.failures) == (6, {})
+
+
+def test_reports_that_were_taken_over_say_nothing_of_how_long_a_shard_takes():
+    fleet = fleet_of([Machine() for _ in range(3)], 1, 1, 1, 1500)
+    first = fleet.submit(shards=3)
+    fleet.run()
+    job = fleet.submit(at=fleet.now, shards=6, deadline_s=3600, redundancy="none")
+    job.reports, job.taken_over = dict(first.reports), 3
+    assert (len(fleet.run(until=3600) and job.reports), job.failures) == (6, {})
+
+
+def test_a_fleet_whose_first_shards_all_hang_recovers():
+    fleet = Fleet([Machine(), Machine()], lambda *_: Plan(math.inf if len(fleet.given) <= 2 else 0.03))
+    job = fleet.submit(shards=50, deadline_s=600)
+    assert fleet.run(until=600) and job.closed_at
+
+
+@pytest.mark.parametrize("policy", ["none", "hedge", "replicate:2"])
+@pytest.mark.parametrize("max_attempts", [1, 3])
+@pytest.mark.parametrize(
+    ("workers", "slots", "shards"), [(1, 1, 1), (1, 4, 4), (2, 1, 50), (10, 2, 20), (10, 2, 60)]
+)
+def test_it_does_so_soon_and_loses_no_shard(policy, max_attempts, workers, slots, shards):
+    def plan(_worker, _job, shard):
+        return Plan(math.inf if fleet.now < 5 else 1, record(shard))
+
+    fleet = Fleet([Machine(slots) for _ in range(workers)], plan)
+    job = fleet.submit(shards=shards, deadline_s=7200, redundancy=policy, max_attempts=max_attempts)
+    assert len(fleet.run(until=120) and job.reports) == shards
+
+
+@pytest.mark.parametrize(("hangs_until", "shard_s", "shards"), [(5, 250, 12), (600, 1, 100), (100, 1, 4)])
+def test_also_if_shards_are_long_or_the_cause_lasts(hangs_until, shard_s, shards):
+    def plan(_worker, _job, shard):
+        return Plan(math.inf if fleet.now < hangs_until else shard_s, record(shard), [])
+
+    fleet = Fleet([Machine() for _ in range(4)], plan)
+    job = fleet.submit(shards=shards, deadline_s=3600, redundancy="none")
+    assert len(fleet.run(until=3600) and job.reports) == shards
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_sound_job_loses_at_most_a_twentieth_of_its_deadline_on_two_attempts(seed):
+    draw = Random(seed)
+    slots, waves = draw.choice([1, 2, 5]), draw.choice([1, 2, 3])
+    shard_s = draw.uniform(0.3, 0.93) * 3600 / waves
+    fleet = fleet_of([Machine() for _ in range(slots)], shard_s)
+    job = fleet.submit(shards=slots * waves, redundancy=draw.choice(["none", "hedge"]))
+    fleet.run(until=3600)
+    assert job.closed_at < waves * shard_s + 3600 / 20 + 15
+    assert len(fleet.given) <= slots * waves + 2 and not stops(job)
