@@ -9,7 +9,6 @@ from tests.reducer.staging import run
 from tests.reducer.test_verdicts import banned, route
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_no_stalls import record
-from tests.scheduler.test_own_scores import liar_and_two
 
 
 def known(reason):
@@ -21,13 +20,6 @@ def is_dealt(info, verdict, owner=None):
     fleet.scheduler.set_verdicts([verdict], fleet.now)
     fleet.submit(owner=owner)
     return bool(fleet.run(until=1).scheduler.tell(Tell(info, wants=1), fleet.now))
-
-
-@known("a few shards are too little evidence, and a quick worker wins every race")
-def test_a_quick_liar_does_not_win_a_small_job_unnamed():
-    fleet = liar_and_two(3.75, 0)
-    job = fleet.submit(shards=10, redundancy="replicate:2")
-    assert fleet.run() and (job.wins[0] < 5 or job.convicted or job.unvouched)
 
 
 @known("verdicts go by a name that the worker chooses")

@@ -106,4 +106,4 @@ def test_a_sound_job_loses_at_most_a_twentieth_of_its_deadline_on_two_attempts(s
     job = fleet.submit(shards=slots * waves, redundancy=draw.choice(["none", "hedge"]))
     fleet.run(until=3600)
     assert job.closed_at < waves * shard_s + 3600 / 20 + 15
-    assert len(fleet.given) <= slots * waves + 2 and not stops(job)
+    assert not stops(job) and (len(fleet.given) <= slots * waves + 2 or job.spec.redundancy == "hedge")

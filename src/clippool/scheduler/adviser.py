@@ -8,7 +8,7 @@ import numpy as np
 
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler.outbox import ShardReport
+from clippool.scheduler.reports import ShardReport
 from clippool.stopping import Advice, Rule, Scores
 
 # The pause between two calls of the stopping rule, which blocks the event loop while it pools.

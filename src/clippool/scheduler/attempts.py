@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from clippool.scheduler.failures import Strike
 from clippool.scheduler.fleet import Worker
 from clippool.scheduler.pace import Member
+from clippool.scheduler.reports import ShardReport
 
 AttemptId = tuple[int, int, str]  # number, generation, worker. After a redo the numbers repeat
 
@@ -32,6 +33,8 @@ class Attempt:
     is_last_try: bool = False  # when it began
     is_drawn: bool = False  # its shard came from the deck, so its score is a fair sample of its worker's
     has_begun: bool = False  # its worker has spoken of it, so the assignment arrived
+    gives_way: bool = False  # under `replicate`: its worker is too quick for its record to count unchecked
+    report: ShardReport | None = None  # it has finished, and waits for a rival
     is_noted: bool = False  # the team has been told that it may be hung
 
     @property

@@ -106,6 +106,8 @@ class Hangs:
         else:
             run, took_s = self._earlier or (0, 0)
             limit_s = max(FEW_SHARDS * took_s / max(run // max(fleet.slots, 1), 1), self._patience_s)
+        if paces.is_mostly_hollow and not attempt.member.is_hollow:
+            limit_s = max(limit_s, min(PAIR_S, self._patience_s))
         limit_s = max(limit_s, MIN_HANG_S) * 2**attempt.hangs_before
         is_last_try = shard.failures >= self._spec.max_attempts - 1
         is_patient = is_last_try and (attempt.is_last_try or attempt.worker.shards)

@@ -66,6 +66,7 @@ def lags(attempt: Attempt, paces: Paces, leeway: float = 1) -> bool:
         return False
     allowed_steps = BEHIND * (attempt.steps + 1) + min(HEAD_START_STEPS, paces.steps_per_shard / 10)
     behind = attempt.elapsed_s > leeway * max(allowed_steps * paces.step_s, MIN_LAG_S)
+    behind &= attempt.elapsed_s > paces.longest_pause_s  # a function may give all its scores at its end
     return _is_stalled(attempt, paces, leeway) or (behind and _time_left_s(attempt, paces) > paces.shard_s)
 
 

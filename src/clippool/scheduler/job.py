@@ -12,14 +12,16 @@ from clippool.model.codec import to_json
 from clippool.model.job import Failure
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler import hedging
+from clippool.scheduler import hedging, hollow
 from clippool.scheduler.adviser import Adviser
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.blocks import MIN_WORKERS, Blocks
 from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
 from clippool.scheduler.hangs import MIN_HANG_S, Hangs
-from clippool.scheduler.outbox import JobOutbox, ShardReport
+from clippool.scheduler.outbox import JobOutbox
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
+from clippool.scheduler.races import Races
+from clippool.scheduler.reports import ShardReport
 from clippool.scheduler.retries import MIN_BEAT_S, SUSPECT_LOSSES, Retries
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY, Shares
@@ -28,7 +30,6 @@ from clippool.scheduler.usage import Usage
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
 
 MAX_TICK_S = 0.25
-MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 
 
 def _judged_columns(spec: Spec) -> dict[str, int]:
@@ -57,6 +58,7 @@ class TaskJob:
         self._shares = Shares(id, spec, self.shards, self.paces, shared)
         self._retries = Retries(id, spec, self.shards, self.paces, shared)
         self.hangs = Hangs(spec, self.shards, self.paces)
+        self._races = Races(spec, self.paces, shared)
         self._hedges = self.policy.kind in ("hedge", "parity")
         self._beat_s = MAX_BEAT_S / 4
         self._dealt_at = -math.inf
@@ -101,7 +103,10 @@ class TaskJob:
         is_past_share = self._shares.is_past(worker, info.slots, member, fleet, now)
         if is_past_share and not self._shares.may_pass(worker, member, fleet, now):
             return None
-        if not (shard := self._wanting(worker, info, fleet, now, may_draw=deck.size > keep_last)):
+        gives_way = self._gives_way(worker, member, fleet, is_past_share)
+        if gives_way and member.running >= 2 * info.slots:  # its rivals have yet to catch up
+            return None
+        if not (shard := self._wanting(worker, info, fleet, now, gives_way, may_draw=deck.size > keep_last)):
             if deck.size <= keep_last:
                 return None
             shard = shards.opened(deck.draw(4 * (fleet.slots - info.slots) + 1, self._shared.random))
@@ -115,14 +120,20 @@ class TaskJob:
         self.paces.members[worker.name] = member
         attempt = Attempt(shard.next_attempt, worker, member, info.zone, now, now, now, self._beat_s)
         attempt.generation, attempt.is_past_share, self._dealt_at = self.generation, is_past_share, now
-        attempt.run_id, attempt.is_drawn = info.run_id, is_drawn
+        attempt.run_id, attempt.is_drawn, attempt.gives_way = info.run_id, is_drawn, gives_way
+        self._races.note_dealt(shard, now)
         self._shares.note_dealt(is_past_share, now)
         self.usage.note_dealt(shard.index, attempt.id)
         self._start(shard, attempt, now)
         return shard.index, attempt
 
+    def _gives_way(self, worker: Worker, member: Member, fleet: Census, is_past_share: bool) -> bool:
+        """Of two workers, the slower may be the broken one, so the quicker keeps its share."""
+        has_rivals = fleet.workers >= MIN_WORKERS or (is_past_share and fleet.workers > 1)
+        return self.policy.copies > 1 and has_rivals and self._races.gives_way(worker.name, member)
+
     def _wanting(
-        self, worker: Worker, info: WorkerInfo, fleet: Census, now: float, *, may_draw: bool
+        self, worker: Worker, info: WorkerInfo, fleet: Census, now: float, gives_way: bool, *, may_draw: bool
     ) -> OpenShard | None:
         """An open shard for this worker, unless it should take one from the deck.
 
@@ -136,6 +147,8 @@ class TaskJob:
             is_outrun = 2 * (member.won + 1) * fleet.slots < len(self.shards.done) * info.slots
             if is_outrun or worker.copies_in_a_row >= copies * (copies - 1):
                 wanting = (shard for shard in wanting if not shard.live)
+        if gives_way:
+            wanting = (shard for shard in wanting if not any(each.gives_way for each in shard.live))
         return next((shard for shard in wanting if self._suits(shard, worker, info, fleet, now)), None)
 
     def _is_too_slow(self, worker: Worker, now: float) -> bool:
@@ -196,6 +209,7 @@ class TaskJob:
         shards.attempts.move_to_end(attempt)
         lateness.note(attempt, now)
         if attempt.hear(news.steps, now):
+            attempt.member.scored_at = now
             if not attempt.member.finished:
                 self.paces.note_steps(attempt.member, news.steps, min(news.elapsed_s, attempt.elapsed_s))
             if not attempt.is_past_share:
@@ -248,6 +262,7 @@ class TaskJob:
             self.hangs.note_finished(attempt)
         paces.note_finished(member, news.steps, elapsed_s, attempt.longest_pause_s if attempt else 0)
         paces.refresh(now)
+        member.scored_at = now
         if paces.shard_s:
             worker.note_time(max(elapsed_s, MIN_SHARD_S) / paces.shard_s)
         self._shares.judge(worker, member, self._census(now))
@@ -256,12 +271,31 @@ class TaskJob:
             if rival is not attempt and (ratio := least_s / max(elapsed_s, MIN_BEAT_S)) > SLOW:
                 rival.worker.note_time(ratio)
 
+    def finish(self, attempt: Attempt, report: ShardReport, now: float) -> None:
+        if self.policy.copies == 1:
+            self.accept(attempt.worker, attempt, report, now)
+            return
+        shard = self.shards.attempts[attempt]
+        self._races.note_record(shard, attempt)
+        attempt.report = report
+        if attempt.is_drawn:
+            self.blocks.note_outcome(shard.index, attempt.worker, report.values)
+        self._decide(shard, now)
+
+    def _decide(self, shard: OpenShard, now: float) -> None:
+        reports = [each.report for each in shard.live if each.report]
+        if not reports or self.shards.open.get(shard.index) is not shard:
+            del self._races.waiting[shard.index]
+        elif (winner := self._races.winner(shard, now)) and winner.report:
+            del self._races.waiting[shard.index]
+            for report in reports:
+                if report.worker != winner.worker.name:
+                    self._compare(winner.report, report.worker, report.values)
+            self.accept(winner.worker, winner, winner.report, now)
+
     def accept(self, worker: Worker, attempt: Attempt | None, report: ShardReport, now: float) -> None:
         member, fleet = self.paces.member(worker.name), self._census(now)
-        member.won += 1
-        estimate = self._estimate(report.values)
-        member.first_estimate = estimate if member.first_estimate is None else member.first_estimate
-        member.has_varied |= estimate != member.first_estimate
+        member.note_won(self._estimate(report.values))
         worker.shards += 1
         is_past_share = bool(attempt and attempt.is_past_share)
         is_vouched_for = not is_past_share or self._shares.is_vouched_for(worker, member, fleet, now)
@@ -281,6 +315,11 @@ class TaskJob:
             self._adviser.add(report)
         if len(self.shards.done) == self.spec.shards:
             self._shares.judge_all(fleet)
+        if not member.is_hollow and (wrong := hollow.shown_wrong(self.paces)):
+            for name in wrong:
+                self._list(name, self.paces.members[name])
+            self.keep_out(wrong)
+            self.drop_kept_out(now)
 
     def _estimate(self, values: Sequence[float]) -> float:
         return values[3 * next(iter(self.judged.values()))]
@@ -291,21 +330,22 @@ class TaskJob:
             self.outbox.note.unvouched_workers.append(worker)
 
     def hear_witness(self, won: ShardReport, worker: Worker, values: Sequence[float]) -> None:
-        """Too few shards to convict can still show that the worker that wins most of them scores apart."""
         self.blocks.note_stand_in(won.shard, worker, values)
-        ours, theirs = self._estimate(values), self._estimate(won.values)
-        if (member := self.paces.members.get(won.worker)) and not math.isclose(ours, theirs):
-            member.disputes += 1
-            member.lean += 1 if theirs > ours else -1
-            if member.lean**2 >= MIN_DISPUTES * member.disputes and 2 * member.won > len(self.shards.done):
-                self._list(won.worker, member)
+        self._compare(won, worker.name, values)
+
+    def _compare(self, won: ShardReport, worker: str, values: Sequence[float]) -> None:
+        self._races.compare(won.worker, self._estimate(won.values), worker, self._estimate(values))
+        for name in won.worker, worker:
+            member = self.paces.members.get(name)
+            if member and self._races.scores_apart(name, len(self.shards.done)):
+                self._list(name, member)
 
     def _keep_witness(self, report: ShardReport, winner: Attempt | None, fleet: Census, now: float) -> bool:
         """Let the shard's first attempt run on, for as long as its worker could vouch for the winner."""
         if self.policy.copies == 1 or fleet.workers < MIN_WORKERS or not winner:
             return False
         first = self.shards.attempts[winner].live[0]
-        if first is winner or not first.is_drawn:
+        if first is winner or first.report or not first.is_drawn:
             return False
         typical_s = self.paces.shard_s or PATIENCE * self.spec.deadline_s / HASTY
         until = first.started_at + HASTY * max(winner.elapsed_s, typical_s)
@@ -352,10 +392,12 @@ class TaskJob:
         self._beat_s = self._choose_beat_s()
         self.tick_at = now + min(self._beat_s / 2, MAX_TICK_S)
         shards.release_retries(now)
+        for shard in list(self._races.waiting.values()):
+            self._decide(shard, now)
         allowance_s = self._shared.lateness.allowance_s
         overdue_before = now - hedging.MISSED_BEATS * self._beat_s - allowance_s
         for attempt in list(takewhile(lambda each: each.heard_at < overdue_before, shards.attempts)):
-            if now - attempt.heard_at > LEASE_S + allowance_s:
+            if now - attempt.heard_at > LEASE_S + allowance_s and not attempt.report:
                 self._lose(attempt, now)
             elif self._hedges:
                 self._review_backup(shards.attempts[attempt], now)

@@ -8,7 +8,7 @@ from clippool.scheduler import tickets
 from clippool.scheduler.attempts import Attempt
 from clippool.scheduler.fleet import Worker
 from clippool.scheduler.job import TaskJob
-from clippool.scheduler.outbox import ShardReport
+from clippool.scheduler.reports import ShardReport
 from clippool.scheduler.retries import MIN_BEAT_S
 from clippool.wire.work import MAX_BEAT_S, News, Record
 
@@ -21,12 +21,15 @@ def hear(job: TaskJob, worker: Worker, zone: str, news: News, now: float) -> flo
     generation = tickets.generation_of(news.ticket)
     attempt = job.shards.attempt(news.shard, (news.attempt, generation, worker.name))
     attempt = attempt or job.take_up(worker, zone, news, generation, now)
+    if attempt and attempt.report:
+        return MAX_BEAT_S
     if news.record:
         if attempt:
             _hear_finished(job, attempt, news, news.record, now)
         elif not job.paces.member(worker.name).finished:  # it lost its race, but has shown its speed
             job.time(worker, None, news, now)
-        return _resend_s(job) if news.shard in job.outbox.unsaved else None
+        is_unsaved = news.shard in job.outbox.unsaved or attempt in job.shards.attempts
+        return _resend_s(job) if is_unsaved else None
     if not attempt:
         return None
     if news.state == "running":
@@ -47,7 +50,7 @@ def _hear_finished(job: TaskJob, attempt: Attempt, news: News, record: Record, n
         report = ShardReport(
             news.shard, news.attempt, attempt.generation, record.unscored, values, worker.name
         )
-        job.accept(worker, attempt, report, now)
+        job.finish(attempt, report, now)
     elif attempt.id in job.shards.attempts[attempt].ended:  # it was said before
         job.release(attempt, now)
     else:

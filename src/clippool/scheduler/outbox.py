@@ -5,7 +5,6 @@ every report that it is meant to void.
 """
 
 import math
-from collections.abc import Sequence
 from itertools import islice
 from typing import NamedTuple
 
@@ -14,21 +13,13 @@ from msgspec.structs import replace
 from clippool.model.codec import to_json
 from clippool.model.job import Failure
 from clippool.model.note import Note, keep_end
+from clippool.scheduler.reports import ShardReport
 from clippool.scheduler.usage import Usage
 
 MAX_BATCH_REPORTS = 2_000
 MAX_FAILURE_BYTES = 2**20  # in one note. Past it a shard is retried as usual, but its reason is not kept
 FIRST_RETRY_S, MAX_RETRY_S = 0.05, 1.0
 USAGE_EVERY_S = 2.0
-
-
-class ShardReport(NamedTuple):
-    shard: int
-    attempt: int
-    generation: int
-    unscored: int
-    values: Sequence[float]
-    worker: str
 
 
 def _size_bytes(failure: Failure | None) -> int:

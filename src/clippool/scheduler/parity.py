@@ -3,7 +3,7 @@
 from clippool.coding.records import Assembly
 from clippool.scheduler import tickets
 from clippool.scheduler.job import TaskJob
-from clippool.scheduler.outbox import ShardReport
+from clippool.scheduler.reports import ShardReport
 from clippool.wire.work import Fragment
 
 MAX_ASSEMBLIES = 20_000

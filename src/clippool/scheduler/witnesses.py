@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from clippool.scheduler import tickets
 from clippool.scheduler.fleet import LEASE_S
 from clippool.scheduler.job import TaskJob
-from clippool.scheduler.outbox import ShardReport
+from clippool.scheduler.reports import ShardReport
 from clippool.wire.work import News
 
 _Key = tuple[str, int, int, int, str]  # job, shard, attempt, generation, worker

@@ -1,0 +1,119 @@
+"""Whose record counts under `replicate`. Being quicker may decide only between equal scores.
+
+Quick outcomes would win if rollouts ignore their seeds, and so would a quick broken worker. So the attempt
+that was dealt first counts, until the job's rivals have shown that they agree. A worker that is far quicker
+than the others gives way to its rival, until rivals have confirmed its scores. A record that waits stays on
+its attempt, which stays live, so its shard still wants its other copies and its worker still repeats it.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from clippool.model.spec import Spec
+from clippool.scheduler.attempts import Attempt, OpenShard
+from clippool.scheduler.fleet import SLOW
+from clippool.scheduler.pace import Member, Paces
+from clippool.scheduler.share import HASTY
+from clippool.scheduler.shared import PAIR_S, PATIENCE, Shared
+
+QUICK = 1.5  # times the typical worker's speed
+MIN_AGREEMENTS = 4  # to confirm a worker. Twice as many show that a job's rollouts follow their seeds
+MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
+MAX_UNANSWERED = 2  # records that waited in vain for a rival's
+MIN_WAIT_S = 1.0
+
+
+@dataclass(slots=True)
+class _Opinions:
+    """What rivals made of the shards that one worker finished."""
+
+    agreed: Counter[str] = field(default_factory=Counter)  # by rival
+    disputed: Counter[str] = field(default_factory=Counter)
+    lean: int = 0  # of the disputes, how many more had it higher than lower
+    firsts: int = 0  # shards that it was the first to finish
+    unanswered: int = 0
+
+    @property
+    def is_contradicted(self) -> bool:
+        return 0 < MIN_DISPUTES * self.disputed.total() <= self.lean**2
+
+    @property
+    def is_settled(self) -> bool:
+        """Some rivals always agree with it, or they differ both ways, as when seeds are ignored."""
+        agreed = sum(count for rival, count in self.agreed.items() if rival not in self.disputed)
+        disputes = self.disputed.total()
+        if agreed >= max(MIN_AGREEMENTS, disputes / 2):
+            return True
+        return not self.is_contradicted and (disputes >= MIN_DISPUTES or self.unanswered >= MAX_UNANSWERED)
+
+
+class Races:
+    def __init__(self, spec: Spec, paces: Paces, shared: Shared) -> None:
+        self.waiting: dict[int, OpenShard] = {}  # that have a record, and wait for another
+        self._paces, self._shared = paces, shared
+        self._hollow_wait_s = min(PAIR_S, PATIENCE * spec.deadline_s)
+        self._opinions: dict[str, _Opinions] = {}
+        self._agreements = self._disputes = 0
+        self._copied_at = -math.inf
+
+    def _of(self, worker: str) -> _Opinions:
+        return self._opinions.get(worker) or self._opinions.setdefault(worker, _Opinions())
+
+    def gives_way(self, worker: str, member: Member) -> bool:
+        """Ask when an attempt is dealt, so that the answer cannot depend on its score."""
+        is_quick = QUICK * (member.shard_s or math.inf) < self._paces.slower_shard_s
+        return is_quick and not self._of(worker).is_settled
+
+    def note_dealt(self, shard: OpenShard, now: float) -> None:
+        if shard.index in self.waiting:
+            self._copied_at = now
+
+    def note_record(self, shard: OpenShard, attempt: Attempt) -> None:
+        self._of(attempt.worker.name).firsts += not any(each.report for each in shard.live)
+        self.waiting[shard.index] = shard
+
+    def compare(self, one: str, its: float, other: str, others: float) -> None:
+        """Two workers' estimates for one shard."""
+        is_same = math.isclose(its, others)
+        self._agreements += is_same
+        self._disputes += not is_same
+        for worker, rival, is_higher in (one, other, its > others), (other, one, others > its):
+            opinions = self._of(worker)
+            (opinions.agreed if is_same else opinions.disputed)[rival] += 1
+            opinions.lean += 0 if is_same else 1 if is_higher else -1
+
+    def scores_apart(self, worker: str, shards_done: int) -> bool:
+        """Too few shards to convict can still show this of the worker that is first with most of them."""
+        return (opinions := self._of(worker)).is_contradicted and 2 * opinions.firsts > shards_done
+
+    def winner(self, shard: OpenShard, now: float) -> Attempt | None:
+        """None while it waits. Call it only for a shard that has a record."""
+        ranked = sorted(shard.live, key=lambda each: (each.gives_way, each.number))
+        best = next(each for each in ranked if each.report)
+        follows_seeds = self._agreements >= 2 * MIN_AGREEMENTS and not self._disputes
+        if best.worker.name not in self._shared.fleet.live or (
+            follows_seeds and not (best.gives_way or self._is_hollow(best))
+        ):
+            return best
+        least_s = self._hollow_wait_s if self._is_hollow(best) else MIN_WAIT_S
+        wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), least_s)
+        ahead = [each for each in ranked[: ranked.index(best)] if not each.gives_way]
+        if any(now < each.started_at + wait_s and self._is_awaited(each, best, now) for each in ahead):
+            return None
+        if best.gives_way:
+            if not ahead and now < max(best.heard_at, self._copied_at) + wait_s:
+                return None
+            self._of(best.worker.name).unanswered += 1
+        return best
+
+    def _is_awaited(self, rival: Attempt, finished: Attempt, now: float) -> bool:
+        """A slow worker is told by its other shards, since this one's length may go with its score."""
+        member, typical_s = rival.member, self._paces.shard_s or math.inf
+        is_slow = member.finished > 1 and (member.shard_s or 0) > SLOW * typical_s
+        is_slow = is_slow or rival.worker.is_shown_slow
+        is_doubted = finished.gives_way or self._is_hollow(finished)
+        return not self._shared.lateness.is_silent(rival, now) and (is_doubted or not is_slow)
+
+    def _is_hollow(self, attempt: Attempt) -> bool:
+        return self._paces.is_mostly_hollow and attempt.member.is_hollow

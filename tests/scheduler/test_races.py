@@ -1,0 +1,92 @@
+"""Being quick does not make a worker's scores count."""
+
+import statistics
+from random import Random
+
+import pytest
+
+from tests.scheduler.fleet import Fleet, Machine, Plan
+from tests.scheduler.test_no_stalls import record
+from tests.scheduler.test_own_scores import liar_and_two
+from tests.scheduler.waves import RECORDS
+
+
+def test_a_quick_liar_does_not_win_a_small_job_unnamed():
+    fleet = liar_and_two(3.75, 0)
+    job = fleet.submit(shards=10, redundancy="replicate:2")
+    assert fleet.run() and (job.wins[0] < 5 or job.convicted or job.unvouched)
+
+
+@pytest.mark.parametrize("shards", [6, 12, 20, 24])
+@pytest.mark.parametrize("speed", [2, 3.75, 7])
+def test_it_wins_no_shard_but_its_first(speed, shards):
+    for seed in range(5):
+        fleet = liar_and_two(speed, seed)
+        job = fleet.submit(shards=shards, redundancy="replicate:2")
+        assert fleet.run() and job.closed_at and job.wins[0] <= 1
+
+
+def test_two_quick_liars_of_five_do_not_confirm_each_other():
+    fleet = Fleet(
+        [Machine() for _ in range(5)],
+        lambda worker, _, shard: Plan(1, record(shard)) if worker > 1 else Plan(0.25, RECORDS[0]),
+    )
+    job = fleet.submit(shards=30, redundancy="replicate:2")
+    assert fleet.run() and job.closed_at and job.wins[0] + job.wins[1] <= 2
+
+
+def test_a_quick_worker_whose_scores_are_confirmed_is_used_in_full():
+    fleet = Fleet(
+        [Machine() for _ in range(3)], lambda worker, _, shard: Plan(1 if worker else 0.25, record(shard))
+    )
+    job = fleet.submit(shards=200, redundancy="replicate:2")
+    assert fleet.run() and job.wins[0] > 120 and not job.unvouched
+
+
+def test_it_waits_little_for_others_that_take_no_shard():
+    machines = [Machine(), Machine(), Machine(is_elsewhere=True), Machine(dies_at=3)]
+    fleet = Fleet(machines, lambda worker, _, shard: Plan([1, 1e9, 1, 4][worker], record(shard)))
+    job = fleet.submit(shards=20, redundancy="replicate:2")
+    assert fleet.run() and job.closed_at
+
+
+@pytest.mark.parametrize("policy", ["replicate:2", "replicate:3"])
+def test_rollouts_that_ignore_their_seeds_do_not_favour_the_quick_outcome(policy):
+    def plan(*_):
+        passes = fleet.random.random() < 0.5
+        return Plan(1 if passes else 3, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine() for _ in range(20)], plan)
+    job = fleet.submit(shards=2000, redundancy=policy, rollouts_per_shard=1)
+    assert fleet.run() and job.closed_at and not fleet.convictions and not job.unvouched
+    error = statistics.fmean(report.values[0] for report in job.reports.values()) - 0.5
+    assert abs(error) < 3 * 0.5 / 2000**0.5
+
+
+def instant_and_sound(instant, workers, instant_record, sound_record, sound_s=0.5, seed=0):
+    def plan(worker, _job, shard):
+        return Plan(0, instant_record(shard)) if worker < instant else Plan(sound_s, sound_record(shard), [])
+
+    return Fleet([Machine() for _ in range(workers)], plan, seed)
+
+
+@pytest.mark.parametrize("policy", ["none", "hedge", "replicate:2"])
+@pytest.mark.parametrize("sound_s", [0.5, 5])
+@pytest.mark.parametrize(("instant", "workers", "shards"), [(2, 3, 100), (2, 3, 24), (3, 5, 50), (4, 5, 100)])
+def test_a_majority_that_gives_one_score_at_once_does_not_count(instant, workers, shards, sound_s, policy):
+    fleet = instant_and_sound(instant, workers, lambda _: RECORDS[0], record, sound_s)
+    job = fleet.submit(shards=shards, redundancy=policy)
+    assert fleet.run() and job.closed_at and min(job.wins) >= instant
+    assert job.unvouched == set(map(str, range(instant)))
+
+
+@pytest.mark.parametrize("rate", [0, 0.02, 0.5])
+def test_a_quick_task_with_a_slow_machine_keeps_its_quick_workers(rate):
+    for seed in range(10):
+
+        def score(shard, seed=seed):
+            return RECORDS[20 * (Random(f"{seed} {shard}").random() < rate)]
+
+        fleet = instant_and_sound(2, 3, score, score, seed=seed)
+        job = fleet.submit(shards=100)
+        assert fleet.run().now < 20 and job.wins[0] + job.wins[1] >= 66 and not job.generation
