@@ -2,9 +2,8 @@
 
 import pytest
 
-from clippool.model.fleet import Verdict
 from clippool.model.stop import Goal
-from clippool.wire.work import Tell, WorkerInfo
+from clippool.wire.work import Tell
 from tests.reducer.staging import run
 from tests.reducer.test_verdicts import banned, route
 from tests.scheduler.fleet import Fleet, Machine, Plan
@@ -20,18 +19,6 @@ def is_dealt(info, verdict, owner=None):
     fleet.scheduler.set_verdicts([verdict], fleet.now)
     fleet.submit(owner=owner)
     return bool(fleet.run(until=1).scheduler.tell(Tell(info, wants=1), fleet.now))
-
-
-@known("verdicts go by a name that the worker chooses")
-def test_a_banned_worker_does_not_return_under_another_name():
-    ban = Verdict(worker="host-1", kind="banned", reason="")
-    assert not any(is_dealt(WorkerInfo(name, "t", "host"), ban) for name in ("host-1", "host-2"))
-
-
-@known("a scheduler knows a task's workers by name alone")
-def test_two_teams_may_use_one_name_for_one_task():
-    verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="red")
-    assert is_dealt(WorkerInfo("w", "t", "host", team="blue"), verdict, "blue")
 
 
 @known("with no nonce, a late copy of a call is the same as a new call")

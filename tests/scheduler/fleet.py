@@ -197,7 +197,7 @@ class Fleet:
             name, verdict = scheduler.standings.to_store.popitem()
             if verdict:
                 self.verdicts[name] = verdict
-                self.convictions.append((int(name), self.now, self.finished[int(name)]))
+                self.convictions.append((number := int(verdict.worker), self.now, self.finished[number]))
             else:
                 del self.verdicts[name]
 

@@ -18,6 +18,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.verdicts import redo_request
 from clippool.scheduler import tickets
 from clippool.scheduler.fleet import Eligibility
+from clippool.scheduler.identities import subject_of
 from clippool.scheduler.job import TaskJob
 from clippool.scheduler.outbox import EndMap, Read, RedoWorkers, Save, Step
 from clippool.scheduler.task import LISTEN_S, TICK_S, TaskScheduler
@@ -146,7 +147,7 @@ class Schedulers:
         if not (task := self._tasks.get(name)):
             return FleetView(0)
         fleet, job = task.scheduler.fleet, task.scheduler.jobs.get(job_id)
-        members = (fleet.known.get(member) for member in (job.paces.members if job else ()))
+        members = (member.worker for member in (job.paces.members.values() if job else ()))
         slow = sorted(worker.name for worker in members if worker and worker.is_shown_slow)
         eligibility = job.eligibility if job else Eligibility(version)
         return FleetView(fleet.census(eligibility, self._port.now()).workers, slow[:MAX_LISTED_SLOW_WORKERS])
@@ -178,7 +179,8 @@ class Schedulers:
             for job, step in scheduler.steps(now):
                 self._port.spawn(self._take_step(task, job, step))
             while scheduler.standings.to_store:
-                self._verdicts.find(*scheduler.standings.to_store.popitem(), task.name)
+                id, verdict = scheduler.standings.to_store.popitem()
+                self._verdicts.find(subject_of(id)[0], verdict, task.name)
 
     async def _tick(self) -> None:
         while busy := [task for task in self._tasks.values() if not task.scheduler.is_idle]:

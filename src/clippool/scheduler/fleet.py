@@ -8,6 +8,7 @@ from clippool.coding.placement import spread
 from clippool.model.fleet import Verdict
 from clippool.model.tokens import may_report
 from clippool.scheduler.failures import STREAK, Streak
+from clippool.scheduler.identities import id_of
 from clippool.scheduler.repeats import Repeats
 from clippool.wire.work import Mailbox, WorkerInfo
 
@@ -23,8 +24,10 @@ SPEED_SHARDS = 8
 @dataclass(slots=True, eq=False)
 class Worker:
     name: str
+    team: str | None = None
     info: WorkerInfo | None = None  # None: known only from a stored record
     heard_at: float = -math.inf
+    arrived_at: float = -math.inf  # of its process, unless that may be older than this scheduler
     shards: int = 0
     failures: int = 0
     running: int = 0
@@ -40,6 +43,10 @@ class Worker:
     vouched_s: float = 0  # its time for a shard when others last vouched for its speed
     is_suspect: bool = False
     verdict: Verdict | None = None
+
+    @property
+    def id(self) -> str:
+        return id_of(self.name, self.team)
 
     @property
     def is_proven(self) -> bool:
@@ -105,35 +112,35 @@ class Census(NamedTuple):
 
 class Fleet:
     def __init__(self) -> None:
-        self.known: dict[str, Worker] = {}
+        self.known: dict[str, Worker] = {}  # by id
         self.live: dict[str, Worker] = {}
         self.has_grown = False
         self._censuses: dict[Eligibility, Census] = {}
         self._teams: set[str | None] = set()  # of every worker so far
 
-    def named(self, name: str) -> Worker:
-        return self.known.get(name) or self.known.setdefault(name, Worker(name))
+    def named(self, name: str, team: str | None = None) -> Worker:
+        return self.known.get(id := id_of(name, team)) or self.known.setdefault(id, Worker(name, team))
 
     def greet(self, worker: Worker, info: WorkerInfo, now: float) -> None:
-        if worker.name not in self.live or worker.info != info:
-            self.live[worker.name], worker.info, self.has_grown = worker, info, True
+        if worker.id not in self.live or worker.info != info:
+            self.live[worker.id], worker.info, self.has_grown = worker, info, True
             self._teams.add(info.team)
             self.recount()
         worker.heard_at = now
 
     def leave(self, worker: Worker) -> None:
-        if self.live.pop(worker.name, None):
+        if self.live.pop(worker.id, None):
             self.recount()
 
     def expire(self, now: float) -> list[str]:
-        """Returns the workers that are forgotten altogether."""
+        """Returns the ids of the workers that are forgotten altogether."""
         self.live = {name: each for name, each in self.live.items() if now - each.heard_at <= LEASE_S}
         self.recount()
         if len(self.known) - len(self.live) <= MAX_FORMER_WORKERS:
             return []
         former = sorted(self.known.keys() - self.live.keys(), key=lambda name: self.known[name].heard_at)
         former = [name for name in former if not self.known[name].verdict]
-        return [self.known.pop(name).name for name in former[: len(former) // 2]]
+        return [self.known.pop(name).id for name in former[: len(former) // 2]]
 
     def recount(self) -> None:
         self._censuses.clear()

@@ -173,7 +173,7 @@ class TaskJob:
         return info.zone not in taken or len(taken) >= fleet.zones
 
     def _start(self, shard: OpenShard, attempt: Attempt, now: float) -> None:
-        attempt.hangs_before = shard.hangs
+        attempt.hangs_before, attempt.member.worker = shard.hangs, attempt.worker
         attempt.is_last_try = shard.failures >= self.spec.max_attempts - 1
         if len(shard.lost_on) >= SUSPECT_LOSSES:
             attempt.member.suspect_shard = shard.index

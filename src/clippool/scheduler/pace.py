@@ -7,6 +7,8 @@ none may be hung or on a long shard, so it counts as slower than all that have o
 import math
 from dataclasses import dataclass, field
 
+from clippool.scheduler.fleet import Worker
+
 MIN_SHARD_S = 0.002  # below this, timings are noise
 INSTANT_S = 0.1  # a quicker shard is unlikely to have run its rollouts
 RECENT_SHARDS = 4
@@ -18,6 +20,7 @@ MAX_STALE_S = 1.0
 class Member:
     """One worker's record in one job."""
 
+    worker: Worker | None = None  # the latest to run a shard under this name
     won: int = 0
     running: int = 0
     finished: int = 0

@@ -14,6 +14,7 @@ import numpy as np
 from clippool.model.fleet import Verdict
 from clippool.scheduler.blocks import BlockEntry
 from clippool.scheduler.fleet import LEASE_S
+from clippool.scheduler.identities import id_of
 from clippool.scheduler.reputation import BETS, log_payoffs
 
 FIRST_ATTEMPT = 2**30  # attempts from this number up are trials
@@ -44,6 +45,8 @@ class _Round:
 
 
 class Probation:
+    """A `worker` here is the id of the one that was convicted."""
+
     def __init__(self, random: Random) -> None:
         self._random = random
         self._rounds: dict[str, _Round] = {}
@@ -53,7 +56,7 @@ class Probation:
         self._credit = min(self._credit + BUDGET, MAX_CREDIT)
 
     def begin(self, verdict: Verdict, now: float, wait_s: float = FIRST_WAIT_S) -> None:
-        self._rounds[verdict.worker] = _Round(verdict, now + wait_s, wait_s)
+        self._rounds[id_of(verdict.worker, verdict.team)] = _Round(verdict, now + wait_s, wait_s)
 
     def end(self, worker: str) -> None:
         self._rounds.pop(worker, None)

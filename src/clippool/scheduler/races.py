@@ -92,7 +92,7 @@ class Races:
         ranked = sorted(shard.live, key=lambda each: (each.gives_way, each.number))
         best = next(each for each in ranked if each.report)
         follows_seeds = self._agreements >= 2 * MIN_AGREEMENTS and not self._disputes
-        if best.worker.name not in self._shared.fleet.live or (
+        if best.worker.id not in self._shared.fleet.live or (
             follows_seeds and not (best.gives_way or self._is_hollow(best))
         ):
             return best

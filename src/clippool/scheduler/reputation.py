@@ -121,7 +121,7 @@ class Reputation:
         while sound := comparable(entries):
             workers = {entry.charged: None for entry in sound}
             places = {worker: place for place, worker in enumerate(workers)}
-            rows = np.array([self._row(worker.name) for worker in workers])
+            rows = np.array([self._row(worker.id) for worker in workers])
             charged = np.array([places[entry.charged] for entry in sound])
             values = np.array([entry.values for entry in sound])
             updated = {}
@@ -139,7 +139,7 @@ class Reputation:
             evidence = sum((sums.mean(1) for sums in now.values()), np.zeros(len(rows)))
             if evidence[worst := int(evidence.argmax())] >= LIMIT:
                 worker, metric = list(workers)[worst], max(now, key=lambda name: now[name][worst].max())
-                yield Conviction(worker.name, metric, int(now[metric][worst].argmax()))
+                yield Conviction(worker.id, metric, int(now[metric][worst].argmax()))
                 if worker.verdict:
                     continue
             for metric, sums in updated.items():

@@ -100,8 +100,9 @@ class Shares:
 
     def judge_all(self, fleet: Census) -> None:
         """At the job's end. The quickest workers finished before there was anyone to compare them with."""
-        for name, member in self._paces.members.items():
-            self.judge(self._shared.fleet.named(name), member, fleet)
+        for member in self._paces.members.values():
+            if member.worker:
+                self.judge(member.worker, member, fleet)
 
     def _as_fast(self, member: Member, fleet: Census) -> int:
         """How many other workers have done this job's shards about as fast."""

@@ -11,6 +11,7 @@ from clippool.model.fleet import Standing, Verdict, WorkerStatus
 from clippool.model.tokens import may_report
 from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry
 from clippool.scheduler.fleet import Eligibility, Fleet, Worker
+from clippool.scheduler.identities import id_of, may_have_been, subject_of
 from clippool.scheduler.probation import Probation
 from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
 
@@ -23,6 +24,12 @@ _Records = dict[
 ]  # shards, failures, vouched_s, evidence by metric
 
 
+def _reason(worker: Worker) -> str | None:
+    if not (verdict := worker.verdict):
+        return None
+    return verdict.reason if verdict.worker == worker.name else f"as {verdict.worker}: {verdict.reason}"
+
+
 class Standings:
     def __init__(self, task: str, fleet: Fleet, random: Random) -> None:
         self.is_in_doubt = True
@@ -31,7 +38,8 @@ class Standings:
         self.has_changed = False  # its verdicts, since the jobs were last told
         self._task, self._fleet = task, fleet
         self.reputation = Reputation()
-        self._verdicts: dict[str, Verdict] = {}
+        self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
+        self._set_at: dict[str, float] = {}
         self._elsewhere: list[Verdict] = []
 
     def barred_from(self, owner: str | None) -> frozenset[str]:
@@ -41,38 +49,71 @@ class Standings:
 
     def set_verdicts(self, holding: Iterable[Verdict], now: float) -> None:
         """Every verdict that holds. Another task's team may only happen to use the name of a worker here."""
-        self.has_changed = True
-        by_team = sorted(holding, key=lambda one: not one.team)
-        self._elsewhere = [one for one in by_team if one.team and one.task != self._task]
-        verdicts = {one.worker: one for one in by_team if not one.team or one.task == self._task}
-        for name in sorted(self._verdicts.keys() | verdicts.keys()):
-            if verdicts.get(name) != self._verdicts.get(name) and name not in self.to_store:
-                self._set(name, verdicts.get(name), now)
+        self.has_changed, holding = True, list(holding)
+        self._elsewhere = [one for one in holding if one.team and one.task != self._task]
+        verdicts = {
+            id_of(one.worker, one.team): one for one in holding if not one.team or one.task == self._task
+        }
+        for id in sorted(self._verdicts.keys() | verdicts.keys()):
+            if verdicts.get(id) != self._verdicts.get(id) and id not in self.to_store:
+                self._set(id, verdicts.get(id), now)
+        self._apply_to_all()
 
-    def _set(self, name: str, verdict: Verdict | None, now: float) -> None:
-        worker = self._fleet.named(name)
+    def _set(self, id: str, verdict: Verdict | None, now: float) -> None:
         self.has_changed = True
-        worker.verdict, worker.is_suspect = verdict, False
-        self.probation.end(name)
-        self.reputation.forget(name)
-        self._fleet.recount()
+        self.probation.end(id)
         if verdict is None:
-            del self._verdicts[name]
-            self._fleet.has_grown = True
+            del self._verdicts[id], self._set_at[id]
             return
-        self._verdicts[name] = verdict
+        self._verdicts[id], self._set_at[id] = verdict, now
         if verdict.kind == "convicted" and verdict.task == self._task:  # no other task shows the fault
             self.probation.begin(verdict, now)
+
+    def _find(self, id: str, verdict: Verdict | None, now: float) -> None:
+        self._set(id, verdict, now)
+        self.to_store[id] = verdict
+        self._apply_to_all()
+
+    def _apply_to_all(self) -> None:
+        for worker in self._fleet.known.values():
+            self.apply_to(worker)
+
+    def apply_to(self, worker: Worker) -> None:
+        """A verdict with no team holds for the name in every team, since reports have only names."""
+        verdict = self._verdicts.get(id_of(worker.name, None)) or self._verdicts.get(worker.id)
+        if (verdict := verdict or self._inherited(worker)) != worker.verdict:
+            worker.verdict, worker.is_suspect = verdict, False
+            self.reputation.forget(worker.id)
+            self._fleet.recount()
+            self._fleet.has_grown |= not verdict
+
+    def _inherited(self, worker: Worker) -> Verdict | None:
+        """A process that began after a verdict on its machine may be the same worker with another number."""
+        if not (info := worker.info) or not may_have_been(info, info.name):
+            return None
+        for id, verdict in self._verdicts.items():
+            if verdict.team in (None, worker.team) and may_have_been(info, verdict.worker):
+                is_dated = info.started_ms and verdict.at_ms
+                if info.started_ms > verdict.at_ms if is_dated else worker.arrived_at > self._set_at[id]:
+                    return verdict
+        return None
+
+    def on_probation_as(self, worker: Worker) -> str:
+        """The id of the convicted worker, if this one's trials may lift that verdict, and else nobody's."""
+        if not (verdict := worker.verdict) or verdict.team != worker.team:
+            return ""
+        id = id_of(verdict.worker, verdict.team)
+        return id if id == worker.id or id not in self._fleet.live else ""
 
     def score(
         self, block: Sequence[BlockEntry], metrics: Mapping[str, int], eligibility: Eligibility, now: float
     ) -> None:
         """The test tells only who differs, so it never quarantines half of a job's workers."""
-        for name, metric, bet in self.reputation.score(block, metrics):
+        for id, metric, bet in self.reputation.score(block, metrics):
             live = sum(bool(one.info and eligibility.admits(one.info)) for one in self._fleet.live.values())
             if 2 * (self._fleet.census(eligibility, now).workers - 1) > live:
                 reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
-                info = self._fleet.named(name).info
+                name, team = subject_of(id)
                 verdict = Verdict(
                     worker=name,
                     kind="convicted",
@@ -80,22 +121,20 @@ class Standings:
                     task=self._task,
                     metric=metric,
                     bet=bet,
-                    team=info.team if info else None,
+                    team=team,
                 )
-                self._set(name, verdict, now)
-                self.to_store[name] = verdict
+                self._find(id, verdict, now)
 
     def end_trial(self, worker: Worker, values: Sequence[float] | None, now: float) -> None:
-        if self.probation.judge(worker.name, values, now):
-            self._set(worker.name, None, now)
-            self.to_store[worker.name] = None
+        if self.probation.judge(id := self.on_probation_as(worker), values, now):
+            self._find(id, None, now)
 
     def review(self, now: float) -> None:
         """The fleet is in doubt until it has a record, and again whenever that record is alarming."""
         for name in self._fleet.expire(now):
             self.reputation.forget(name)
         workers = [worker for worker, _ in self._fleet.able()]
-        doubts = self.reputation.doubts([worker.name for worker in workers])
+        doubts = self.reputation.doubts([worker.id for worker in workers])
         for worker, is_suspect in zip(workers, (doubts > SUSPECT).tolist(), strict=True):
             worker.is_suspect = is_suspect
         self.is_in_doubt = len(workers) >= MIN_WORKERS and (
@@ -108,7 +147,7 @@ class Standings:
         latest = sorted(self._fleet.known.values(), key=lambda worker: -worker.heard_at)[:MAX_STORED_WORKERS]
         return msgspec.msgpack.encode(
             {
-                each.name: (each.shards, each.failures, each.vouched_s, self.reputation.record_of(each.name))
+                each.id: (each.shards, each.failures, each.vouched_s, self.reputation.record_of(each.id))
                 for each in latest
             }
         )
@@ -118,12 +157,12 @@ class Standings:
             decoded = msgspec.msgpack.decode(records, type=_Records)
         except msgspec.DecodeError:  # safe to drop: the evidence builds up again
             return
-        for name, (shards, failures, vouched_s, evidence) in decoded.items():
-            worker = self._fleet.named(name)
+        for id, (shards, failures, vouched_s, evidence) in decoded.items():
+            self.apply_to(worker := self._fleet.named(*subject_of(id)))
             worker.shards += shards
             worker.failures += failures
             worker.vouched_s = worker.vouched_s or vouched_s
-            self.reputation.restore(name, evidence)
+            self.reputation.restore(id, evidence)
 
     def statuses(self) -> list[WorkerStatus]:
         """Of the live workers, and of those that have a record and a verdict."""
@@ -132,22 +171,26 @@ class Standings:
                 name=worker.name,
                 task=self._task,
                 standing=self._standing(worker),
-                live=worker.name in self._fleet.live,
+                live=worker.id in self._fleet.live,
                 slots=worker.info.slots if worker.info else 0,
                 zone=worker.info.zone if worker.info else None,
                 task_version=worker.info.task_version if worker.info else None,
                 shards=worker.shards,
                 failures=worker.failures,
                 speed=None if worker.log_time is None else round(exp(-worker.log_time), 3),
-                reason=worker.verdict.reason if worker.verdict else None,
+                reason=_reason(worker),
             )
             for worker in self._fleet.known.values()
-            if worker.name in self._fleet.live or (worker.verdict and worker.shards)
+            if worker.id in self._fleet.live or (worker.verdict and worker.shards)
         ]
 
     def _standing(self, worker: Worker) -> Standing:
         if worker.verdict:
-            return "probation" if self.probation.is_under_way(worker.name) else worker.verdict.kind
+            return (
+                "probation"
+                if self.probation.is_under_way(self.on_probation_as(worker))
+                else worker.verdict.kind
+            )
         signs: dict[Standing, bool] = {
             "suspect": worker.is_suspect,
             "failing": worker.streak.is_wide,

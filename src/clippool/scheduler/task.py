@@ -15,6 +15,7 @@ from clippool.model.tokens import may_report
 from clippool.scheduler import tickets
 from clippool.scheduler.blocks import BlockEntry, comparable
 from clippool.scheduler.fleet import Fleet, Worker
+from clippool.scheduler.identities import id_of
 from clippool.scheduler.job import TaskJob
 from clippool.scheduler.news import RESEND_S, hear, why_unfit
 from clippool.scheduler.order import JobQueue
@@ -61,7 +62,7 @@ class TaskScheduler:
         self._references: dict[str, list[BlockEntry]] = {}  # by job: a scored block, for trials
         self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
-        self._flush_at, self._deals = now, 0
+        self._flush_at, self._deals, self._listens_until = now, 0, now + LISTEN_S
 
     @property
     def is_idle(self) -> bool:
@@ -155,24 +156,32 @@ class TaskScheduler:
 
     # Workers
 
+    def _worker(self, info: WorkerInfo) -> Worker:
+        return self.fleet.named(info.name, info.team)
+
     def _greet(self, info: WorkerInfo, now: float) -> Worker:
-        worker = self.fleet.named(info.name)
-        if info.name not in self.fleet.live or worker.info != info:
+        worker = self._worker(info)
+        if is_news := worker.id not in self.fleet.live or worker.info != info:
+            if now > self._listens_until and (not worker.info or worker.info.run_id != info.run_id):
+                worker.arrived_at = now
             if not self.fleet.live and now > self._opens_at:
                 self._opens_at = now + LISTEN_S  # so that shares are of the whole fleet
             self._review_at = min(self._review_at, now + MATCH_S)
         self.fleet.greet(worker, info, now)
+        if is_news:
+            self.standings.apply_to(worker)
         return worker
 
     def tell(self, tell: Tell, now: float) -> list[Order]:
         """Its tickets must have been checked."""
         self._notice_stall(now)
         info = tell.worker
-        worker = self.fleet.named(info.name) if tell.leaving else self._greet(info, now)
+        worker = self._worker(info) if tell.leaving else self._greet(info, now)
         if tell.leaving:
+            self.standings.apply_to(worker)
             self.fleet.leave(worker)
             self._parked = {
-                key: (who, number, until * (who.name != info.name))
+                key: (who, number, until * (self._worker(who) is not worker))
                 for key, (who, number, until) in self._parked.items()
             }
         orders = [order for news in tell.news if (order := self._hear(worker, info, news, now))]
@@ -186,7 +195,7 @@ class TaskScheduler:
         self, info: WorkerInfo, number: int, wants: int, now: float, *, is_last: bool
     ) -> list[Assignment] | None:
         """Shards for a request, or None if it should wait for some."""
-        worker = self.fleet.named(info.name)
+        worker = self._worker(info)
         if (dealt := worker.repeats.answer_to(info, number)) is not None:
             return dealt
         dealt = []
@@ -243,12 +252,12 @@ class TaskScheduler:
             yield job, may_finish
             if not may_finish and job.shards.undealt == 1:
                 kept.append(job)
-        if not self.fleet.named(info.name).is_hasty:
+        if not self._worker(info).is_hasty:
             yield from ((job, True) for job in kept)
 
     def _deal_trial(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
-        probation = self.standings.probation
-        if not (worker.verdict and probation.is_due(worker.name, now)):
+        probation, convict = self.standings.probation, self.standings.on_probation_as(worker)
+        if not (worker.verdict and probation.is_due(convict, now)):
             return None
         for id, block in reversed(self._references.items()):
             job = self.jobs[id]
@@ -256,7 +265,7 @@ class TaskScheduler:
             if column is None or job.shards.undealt <= 1 or not job.invited.admits(info):
                 continue
             if sound := comparable(block):
-                trial = probation.deal(worker.name, id, sound, column, now)
+                trial = probation.deal(convict, id, sound, column, now)
                 return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
         return None
 
@@ -313,7 +322,8 @@ class TaskScheduler:
         return False
 
     def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
-        if not (job and (trial := self.standings.probation.trial(worker.name, news.attempt))):
+        convict = self.standings.on_probation_as(worker)
+        if not (job and (trial := self.standings.probation.trial(convict, news.attempt))):
             return None
         if news.state == "running":
             trial.heard_at = now
@@ -326,11 +336,13 @@ class TaskScheduler:
         job = self.jobs.get(fragment.job) if fragment.attempt < FIRST_ATTEMPT else None
         if not job or not (report := self._assemblies.add(job, fragment)):
             return
-        worker = self.fleet.named(report.worker)
+        attempt = job.shards.attempt(report.shard, (report.attempt, report.generation, report.worker))
+        team = job.owner if id_of(report.worker, job.owner) in self.fleet.known else None
+        worker = attempt.worker if attempt else self.fleet.named(report.worker, team)
+        self.standings.apply_to(worker)
         if not (
             worker.verdict or worker.name in job.eligibility.without or why_unfit(job.spec, report.values)
         ):
-            attempt = job.shards.attempt(report.shard, (report.attempt, report.generation, worker.name))
             job.accept(worker, attempt, report, now)
             self._changed(job, now)
 

@@ -33,7 +33,7 @@ async def serve(
 ) -> None:
     """The first SIGTERM or Ctrl-C drains, the second hands running shards back, and the third exits."""
     host, tasks = socket.gethostname(), list(dict.fromkeys(tasks))
-    name, zone = name or claim_name(host), zone or host
+    name, zone, named_after = name or claim_name(host), zone or host, "" if name else host
     for task in tasks:
         module, _, function = task.partition(":")
         if not (module and function):
@@ -46,7 +46,8 @@ async def serve(
     _allow_files(slots)
     peers = await ParityPeers.listen(_own_address(), parity_port)
     async with AsyncClient() as client:
-        worker = Worker(client, name, tasks, zone, [ProcessSlot(tasks) for _ in range(slots)], peers, version)
+        processes = [ProcessSlot(tasks) for _ in range(slots)]
+        worker = Worker(client, name, tasks, zone, processes, peers, version, named_after)
         running = asyncio.create_task(worker.run())
         steps: list[tuple[Callable[[], object], str]] = [
             (worker.drain, "finishing the running shards; signal again to hand them back"),
