@@ -2,12 +2,10 @@
 
 import pytest
 
-from clippool.model.stop import Goal
 from clippool.wire.work import Tell
 from tests.reducer.staging import run
 from tests.reducer.test_verdicts import banned, route
-from tests.scheduler.fleet import Fleet, Machine, Plan
-from tests.scheduler.test_no_stalls import record
+from tests.scheduler.fleet import Fleet, Machine
 
 
 def known(reason):
@@ -32,13 +30,3 @@ def test_a_late_copy_of_a_clear_with_no_nonce_lifts_no_ban():
 
     run(scenario)
     assert found == ["w"]
-
-
-@known("a look that seems to meet the goal waits for its last shard, and no later one is dealt")
-def test_workers_do_not_idle_while_a_look_waits_for_one_long_shard():
-    def plan(worker, job, shard):
-        return Plan(15 if shard == fleet.given[0][1] else 1, record(shard))
-
-    fleet = Fleet([Machine(4) for _ in range(10)], plan)
-    job = fleet.submit(shards=400, stop=Goal(half_width=0.1), value_range=(0, 1))
-    assert len(fleet.run(until=14) and job.reports) == 399

@@ -1,6 +1,7 @@
 """Dealing for jobs with a goal, and what jobs are charged, in virtual time."""
 
 from collections import Counter
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from clippool.scheduler.usage import Usage
 from clippool.stopping import order_of
 from clippool.wire.work import Record
 from tests.scheduler.fleet import Fleet, Machine, OneJob, Plan
+from tests.scheduler.test_no_stalls import record
 
 GOAL = {"shards": 1000, "value_range": (0, 1), "stop": Goal(0.1)}
 
@@ -90,3 +92,38 @@ def test_a_shard_that_restarts_each_worker_before_its_first_word_is_given_up():
     fleet = Restarting(5, min_coverage=0.9, redundancy="none")
     assert set(fleet.run().won) == set(range(100)) - {7}
     assert fleet.job.closed_at and fleet.tries[7] == 6
+
+
+def test_workers_do_not_idle_while_a_look_waits_for_one_long_shard():
+    def plan(worker, job, shard):
+        return Plan(15 if shard == fleet.given[0][1] else 1, record(shard))
+
+    fleet = Fleet([Machine(4) for _ in range(10)], plan)
+    job = fleet.submit(shards=400, stop=Goal(half_width=0.1), value_range=(0, 1))
+    assert len(fleet.run(until=14) and job.reports) == 399
+
+
+def test_dealing_past_it_ends_at_the_first_look_that_can_do_without_it():
+    def plan(worker, job, shard):
+        return Plan(500 if shard == fleet.given[0][1] else 1, record(shard))
+
+    fleet = Fleet([Machine(4) for _ in range(10)], plan)
+    job = fleet.submit(shards=2000, stop=Goal(half_width=0.1), value_range=(0, 1), min_coverage=0.992)
+    assert len(fleet.run(until=40) and job.reports) == 149
+
+
+def test_shards_of_unlike_length_do_not_make_a_job_deal_past_its_look():
+    def plan(worker, job, shard):
+        return Plan(10 * Random(shard).lognormvariate(0, 0.7), record(shard))
+
+    fleet = Fleet([Machine(4) for _ in range(30)], plan)
+    job = fleet.submit(shards=2000, stop=Goal(half_width=0.2), value_range=(0, 1), redundancy="none")
+    assert len(fleet.run(until=100) and job.reports) == 100
+
+
+@pytest.mark.parametrize(("close", "dealt"), [("team", 150), ("hold", 100)])
+def test_a_job_goes_on_if_its_replicas_do_not_find_its_goal_met(close, dealt):
+    """As when they run another release. These replicas never stop a job."""
+    fleet = Fleet([Machine() for _ in range(20)], plan_with_liar(1.0))
+    job = fleet.submit(**GOAL, close=close)
+    assert len(fleet.run(until=100) and job.reports) == dealt

@@ -185,3 +185,12 @@ def test_a_nodes_death_while_workers_fill_a_look_changes_no_verdict(tmp_path):
             assert (result.stop, result.interval, result.counted) == (calm.stop, calm.interval, calm.counted)
             cluster.start(node)
             cluster.wait_healthy()
+
+
+def test_wanted_goes_past_a_look_whose_last_shard_never_reports(client, name):
+    job, order = submit(client, name, stop={"half_width": 0.1}, deadline_s=45, min_coverage=0.985)
+    with client.reporter(worker="w") as reporter:
+        for shards in job.wanted():
+            run = [shard for shard in shards if shard not in order[:2]]
+            reporter.report_many(job.id, run, NEW[run], None, 20)
+    assert (job.result(60).closed_by, job.result().stop.shards) == ("stopped", 150)

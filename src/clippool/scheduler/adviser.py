@@ -9,7 +9,7 @@ import numpy as np
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler.reports import ShardReport
-from clippool.stopping import Advice, Rule, Scores
+from clippool.stopping import Advice, Rule, Scores, waiting
 
 # The pause between two calls of the stopping rule, which blocks the event loop while it pools.
 MIN_REST_S, REST_S_PER_VALUE = 0.05, 2e-5
@@ -23,10 +23,15 @@ class Adviser:
         self.is_stale = False
         self._counts = 0, 0  # of done and lost shards
         self._rule, self._rest_until = Rule(spec), -math.inf
+        self._closes_by, self._at_least = math.inf, 0
         self._rows = np.zeros(
             spec.shards,
             [("values", "f8", (len(spec.metric_names) or 1, 3)), ("worker", "u8"), ("unscored", "u4")],
         )
+
+    @property
+    def has_timers(self) -> bool:
+        return self.is_stale or self._closes_by < math.inf
 
     def add(self, report: ShardReport) -> None:
         worker = key_of(report.worker)
@@ -54,4 +59,15 @@ class Adviser:
                 self.advice = Advice(False, self._rule.spec.shards)
             self.is_stale = False
             self._rest_until = now + max(MIN_REST_S, REST_S_PER_VALUE * rows["values"].size / 3)
-        return self.advice
+        return self._unless_left_open(self.advice, now)
+
+    def _unless_left_open(self, advice: Advice, now: float) -> Advice:
+        """Replicas of another release may not find the goal met. Then only more shards can end the job."""
+        if not advice.is_met or self._rule.spec.close == "hold" or self._at_least == self._rule.spec.shards:
+            self._closes_by = math.inf
+        elif self._closes_by == math.inf:
+            self._closes_by = now + waiting.CLOSING_S
+        elif now > self._closes_by and self._counts[0] + self._counts[1] >= self._at_least:
+            self._at_least = waiting.look_after(self._rule.looks, max(advice.deal_to, self._at_least))
+            self._closes_by = math.inf
+        return advice._replace(deal_to=max(advice.deal_to, self._at_least))

@@ -27,6 +27,7 @@ from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY, Shares
 from clippool.scheduler.shared import MAX_SCAN, PATIENCE, Shared
 from clippool.scheduler.usage import Usage
+from clippool.stopping import Advice, waiting
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
 
 MAX_TICK_S = 0.25
@@ -63,6 +64,8 @@ class TaskJob:
         self._beat_s = MAX_BEAT_S / 4
         self._dealt_at = -math.inf
         self._has_ended = False
+        self._advice: Advice | None = None
+        self._passed: set[int] = set()  # open shards that no look waits for
 
     @cached_property
     def blocks(self) -> Blocks:
@@ -74,7 +77,9 @@ class TaskJob:
 
     @property
     def has_timers(self) -> bool:
-        return bool(self.shards.open or self.outbox.is_failing or (self._adviser and self._adviser.is_stale))
+        return bool(
+            self.shards.open or self.outbox.is_failing or (self._adviser and self._adviser.has_timers)
+        )
 
     @cached_property
     def params(self) -> Raw:
@@ -437,9 +442,9 @@ class TaskJob:
         """After any change. The map phase ends when every shard is done or spent, unless the job is held."""
         shards, spec = self.shards, self.spec
         if self._adviser and shards.deck:
-            before = self._adviser.advice
-            if (advice := self._adviser.review(shards.done, shards.spent, now)) != before:
-                shards.deck.deal_to = advice.deal_to
+            advice = self._adviser.review(shards.done, shards.spent.keys() | self._overdue(), now)
+            if advice != self._advice:
+                self._advice, shards.deck.deal_to = advice, advice.deal_to
                 self._shares.judge_all(self._census(now))
         if self._retries.wants_probe and shards.deck:
             self._retries.wants_probe = False
@@ -450,6 +455,15 @@ class TaskJob:
         has_ended = is_settled and bool(shards.spent) and spec.close != "hold"
         if has_ended != self._has_ended:
             self._has_ended = self.outbox.must_end_map = has_ended
+
+    def _overdue(self) -> set[int]:
+        shards, longest_s = self.shards, self.paces.longest_s
+        self._passed &= shards.open.keys()
+        if longest_s and not shards.undealt and waiting.are_few(len(shards.open), shards.deal_to):
+            for shard in shards.open.values():
+                if any(waiting.is_overdue(each.elapsed_s, longest_s) for each in shard.live):
+                    self._passed.add(shard.index)
+        return self._passed
 
     def give_up(self, report: ShardReport, error: str, now: float) -> None:
         """The replicas refused a report that passed our checks, and would refuse the next as well."""

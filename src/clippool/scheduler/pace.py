@@ -56,6 +56,7 @@ class Paces:
         self.slow_shard_s = math.inf  # a fifth of the workers take this long or more
         self.slowest_shard_s = 0.0  # of the workers that have a score
         self.longest_pause_s = 0.0  # between two scores, in a shard that then finished in ordinary time
+        self.longest_s = 0.0  # of the shards that have finished
         self.is_mostly_hollow = False
         self.finishes = 0
         self.voters = self.recounts = 0
@@ -85,6 +86,7 @@ class Paces:
         member.shard_s = max(mean_s + (elapsed_s - mean_s) / min(member.finished, RECENT_SHARDS), MIN_SHARD_S)
         if pause_s > self.longest_pause_s and elapsed_s < 3 * (self.shard_s or math.inf):
             self.longest_pause_s = pause_s
+        self.longest_s = max(self.longest_s, elapsed_s, MIN_SHARD_S)
         self.finishes += 1
         self._steps += max(steps, 1)
         self.steps_per_shard = round(self._steps / self.finishes)

@@ -27,17 +27,19 @@ from clippool.reducer.jobs import check_shard
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
-from clippool.stopping import Rule, Scores
+from clippool.stopping import Advice, Rule, Scores, waiting
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 MAX_INLINE_FAILURES = 2_000
 
+Places = NDArray[np.int64]  # in a job's order
 Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and the slow ones
 
 
 class JobReader:
     def __init__(self, reducer: Reducer, fleet: Callable[[str, Spec], Awaitable[Fleet]]) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
+        self._clock = reducer.ports.clock
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -79,9 +81,9 @@ class JobReader:
         answer = await self._jobs.look(key_of(job_id), "reports" if spec.stop else "progress")
         if isinstance(answer, Closed):
             return Wanted(done=True)
-        reports = len(reports_in(answer).array)
+        reports, now_ns = len(reports_in(answer).array), self._clock.wall_ns()
         return await self._offload(
-            costs.pooling_work(spec, reports, _wanted, spec, answer, start, generation, limit)
+            costs.pooling_work(spec, reports, _wanted, spec, answer, start, generation, limit, now_ns)
         )
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
@@ -113,15 +115,42 @@ def _are_redone(spec: Spec, redos: list[Redone]) -> NDArray[np.bool_]:
     return are_redone
 
 
-def _wanted(spec: Spec, states: list[JobState], start: int, generation: int, limit: int) -> Wanted:
+def _advise(
+    rule: Rule, states: list[JobState], failed: list[int], awaited: Places, start: int, now_ns: int
+) -> Advice:
+    """`awaited` are the places of the shards that the caller has had, with no report or failure yet."""
+    spec, reports = rule.spec, reports_in(states)
+    quiet_s = max(now_ns - int(np.frombuffer(reports.stamps, np.uint64).max(initial=0)), 0) / 1e9
+    age_s, passed = (
+        max(one.age_s for one in states),
+        max((size for size in rule.looks if size < start), default=0),
+    )
+    is_overdue = 0 < quiet_s < age_s and waiting.is_overdue(age_s, age_s - quiet_s)
+    if waiting.are_few(len(awaited), start) and (is_overdue or (awaited < passed).all()):
+        failed = failed + rule.order[awaited].tolist()
+    advice = rule.advise(Scores.of_rows(spec, reports.array), failed)
+    if (
+        advice.is_met
+        and spec.close != "hold"
+        and min(quiet_s, age_s) > waiting.CLOSING_S
+        and not len(awaited)
+    ):
+        return Advice(False, waiting.look_after(rule.looks, start))
+    return advice
+
+
+def _wanted(
+    spec: Spec, states: list[JobState], start: int, generation: int, limit: int, now_ns: int
+) -> Wanted:
     """Before `start` the caller has had every shard, so only those of a later redo are listed again."""
     rule, redos = Rule(spec), redone(states[0].redos)
     seen = np.logical_or.reduce([from_bitmap(one.seen, spec.shards) for one in states])
     failed = [one.shard for one in add_up([one.note for one in states]).failures if not seen[one.shard]]
+    lacking = np.flatnonzero(~seen[rule.order])  # as places in the order
     is_met, deal_to = False, spec.shards
     if spec.stop:
-        is_met, deal_to = rule.advise(Scores.of_rows(spec, reports_in(states).array), failed)
-    lacking = np.flatnonzero(~seen[rule.order])  # as places in the order
+        awaited = np.setdiff1d(lacking[lacking < start], rule.place[failed])
+        is_met, deal_to = _advise(rule, states, failed, awaited, start, now_ns)
     is_void = _are_redone(spec, redos[generation:])
     again = lacking[(lacking < start) & is_void[rule.order[lacking]]]
     new = lacking[(lacking >= start) & (lacking < deal_to)][:limit]
@@ -130,7 +159,7 @@ def _wanted(spec: Spec, states: list[JobState], start: int, generation: int, lim
         shards=shards,
         next=int(new[-1]) + 1 if shards and len(new) else start,
         generation=len(redos),
-        done=is_met or (not shards and len(lacking) == len(failed)),
+        done=(is_met and spec.close == "hold") or (not shards and len(lacking) == len(failed)),
     )
 
 
