@@ -180,7 +180,7 @@ class Schedulers:
                 self._port.spawn(self._take_step(task, job, step))
             while scheduler.standings.to_store:
                 id, verdict = scheduler.standings.to_store.popitem()
-                self._verdicts.find(subject_of(id)[0], verdict, task.name)
+                self._verdicts.find(subject_of(id), verdict)
 
     async def _tick(self) -> None:
         while busy := [task for task in self._tasks.values() if not task.scheduler.is_idle]:

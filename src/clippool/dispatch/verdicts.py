@@ -177,15 +177,12 @@ class Verdicts:
         ):
             raise Unavailable(f"the ruling on {ruling.worker} is stored, but open jobs may not know it yet")
 
-    def find(self, worker: str, verdict: Verdict | None, task: str) -> None:
+    def find(self, subject: Subject, verdict: Verdict | None) -> None:
         """A scheduler's finding holds at once, and is stored as soon as it can be."""
+        worker, team = subject[0], None if verdict and self.has_older_peers else subject[1]
         logger.warning(
             "worker %s %s", worker, f"is convicted: {verdict.reason}" if verdict else "passed probation"
         )
-        if verdict:
-            team = None if self.has_older_peers else verdict.team
-        else:
-            team = next((one.team for one in self.all if (one.worker, one.task) == (worker, task)), None)
         if not (ruling := self._rulings.by_scheduler((worker, team), verdict, self._wall_ms())):
             self.on_change()
             return
