@@ -1,5 +1,6 @@
 """Being quick does not make a worker's scores count."""
 
+import math
 import statistics
 from random import Random
 
@@ -90,3 +91,13 @@ def test_a_quick_task_with_a_slow_machine_keeps_its_quick_workers(rate):
         fleet = instant_and_sound(2, 3, score, score, seed=seed)
         job = fleet.submit(shards=100)
         assert fleet.run().now < 20 and job.wins[0] + job.wins[1] >= 66 and not job.generation
+
+
+@pytest.mark.parametrize("shard_s", [500, 3000])
+def test_a_copy_does_not_wait_for_a_hung_first_attempt_until_it_is_too_late(shard_s):
+    def plan(worker, _job, shard):
+        return Plan(math.inf if fleet.now < 0.1 and (shard, worker) == fleet.given[0][1:] else shard_s)
+
+    fleet = Fleet([Machine() for _ in range(4)], plan)
+    job = fleet.submit(shards=2, deadline_s=3600, redundancy="replicate:2")
+    assert fleet.run(until=3600) and job.closed_at

@@ -8,11 +8,11 @@ import math
 
 from clippool.model.spec import Spec
 from clippool.scheduler.attempts import Attempt, OpenShard
-from clippool.scheduler.failures import retry_s
 from clippool.scheduler.fleet import LEASE_S, Census
 from clippool.scheduler.pace import Paces
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.shared import PAIR_S, PATIENCE
+from clippool.wire.work import MAX_BEAT_S
 
 MIN_HANG_S = 10.0
 HANG_SHARDS = 20
@@ -122,9 +122,8 @@ class Hangs:
         usual_s = min(FEW_SHARDS * shard_s, HANG_SHARDS * shard_s / paces.steps_per_shard)
         if attempt.stalled_s <= max(usual_s, PAST_LONGEST * self._longest_pause_s):
             return False
-        if attempt.number + 1 < shard.next_attempt and len(shard.live) > 1:  # its rerun is under way
+        if attempt.number + 1 < shard.next_attempt:  # it has had a backup
             return False
         waves = math.ceil((shards.undealt + len(shards.open)) / max(fleet.slots, 1))
         spare_s = self.deadline_at - now - waves * shard_s
-        delay_s = LEASE_S + retry_s(shard.failures + 1, self._spec.deadline_s)
-        return shard_s > 0 and 0 < spare_s < max(shard_s, self._longest_pause_s) + 2 * delay_s
+        return shard_s > 0 and 0 < spare_s < max(shard_s, self._longest_pause_s) + LEASE_S + 2 * MAX_BEAT_S

@@ -291,7 +291,7 @@ class TaskJob:
         reports = [each.report for each in shard.live if each.report]
         if not reports or self.shards.open.get(shard.index) is not shard:
             del self._races.waiting[shard.index]
-        elif (winner := self._races.winner(shard, now)) and winner.report:
+        elif (winner := self._races.winner(shard, self.hangs.deadline_at - now, now)) and winner.report:
             del self._races.waiting[shard.index]
             for report in reports:
                 if report.worker != winner.worker.name:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from clippool.model.spec import Spec
 from clippool.scheduler.attempts import Attempt, OpenShard
-from clippool.scheduler.fleet import SLOW
+from clippool.scheduler.fleet import LEASE_S, SLOW
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.share import HASTY
 from clippool.scheduler.shared import PAIR_S, PATIENCE, Shared
@@ -22,6 +22,7 @@ MIN_AGREEMENTS = 4  # to confirm a worker. Twice as many show that a job's rollo
 MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 MAX_UNANSWERED = 2  # records that waited in vain for a rival's
 MIN_WAIT_S = 1.0
+SAVING = 0.05  # of the deadline: no record waits in this last part
 
 
 @dataclass(slots=True)
@@ -52,7 +53,7 @@ class Races:
     def __init__(self, spec: Spec, paces: Paces, shared: Shared) -> None:
         self.waiting: dict[int, OpenShard] = {}  # that have a record, and wait for another
         self._paces, self._shared = paces, shared
-        self._hollow_wait_s = min(PAIR_S, PATIENCE * spec.deadline_s)
+        self._patience_s, self._saving_s = PATIENCE * spec.deadline_s, max(SAVING * spec.deadline_s, LEASE_S)
         self._opinions: dict[str, _Opinions] = {}
         self._agreements = self._disputes = 0
         self._copied_at = -math.inf
@@ -87,17 +88,18 @@ class Races:
         """Too few shards to convict can still show this of the worker that is first with most of them."""
         return (opinions := self._of(worker)).is_contradicted and 2 * opinions.firsts > shards_done
 
-    def winner(self, shard: OpenShard, now: float) -> Attempt | None:
-        """None while it waits. Call it only for a shard that has a record."""
+    def winner(self, shard: OpenShard, left_s: float, now: float) -> Attempt | None:
+        """For a shard that has a record, or None while that waits. `left_s` is the time to the deadline."""
         ranked = sorted(shard.live, key=lambda each: (each.gives_way, each.number))
         best = next(each for each in ranked if each.report)
         follows_seeds = self._agreements >= 2 * MIN_AGREEMENTS and not self._disputes
-        if best.worker.id not in self._shared.fleet.live or (
-            follows_seeds and not (best.gives_way or self._is_hollow(best))
-        ):
+        is_hollow = self._is_hollow(best)
+        if follows_seeds and not (best.gives_way or is_hollow):
             return best
-        least_s = self._hollow_wait_s if self._is_hollow(best) else MIN_WAIT_S
-        wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), least_s)
+        if best.worker.id not in self._shared.fleet.live or left_s < self._saving_s:
+            return best
+        wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), PAIR_S if is_hollow else MIN_WAIT_S)
+        wait_s = min(wait_s, best.elapsed_s + self._patience_s)
         ahead = [each for each in ranked[: ranked.index(best)] if not each.gives_way]
         if any(now < each.started_at + wait_s and self._is_awaited(each, best, now) for each in ahead):
             return None
