@@ -11,5 +11,4 @@ left to `hedge`.
 
 **Test:** `tests/scheduler/test_own_scores.py`.
 
-**Still open, and caused by this fix.** Under `none`, a hang among shards longer than a twentieth of the deadline is never stopped, where 0.5.1 finished
-the job. Stopping sound shards in plain use was worse. A cap of a few typical times has not been tried. `tests/known_issues/test_workers.py` shows it.
+This fix left [a hang among long shards](960-a-hang-among-long-shards.md) unstopped, which is fixed since.

@@ -1,22 +1,24 @@
 """Open bugs of scheduling. The README's known issues describe each."""
 
+import json
+import math
+
 import pytest
 
-from clippool.wire.work import Tell
+from clippool.model.fleet import Verdict
+from clippool.wire.work import WorkerInfo
 from tests.reducer.staging import run
 from tests.reducer.test_verdicts import banned, route
-from tests.scheduler.fleet import Fleet, Machine
+from tests.scheduler.fleet import Machine
+from tests.scheduler.test_hangs import fleet_of
+from tests.scheduler.test_identities import is_dealt
+from tests.scheduler.test_no_stalls import record
+from tests.scheduler.test_races import instant_and_sound
+from tests.scheduler.waves import RECORDS, Wave
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def is_dealt(info, verdict, owner=None):
-    fleet = Fleet([Machine(is_elsewhere=True)], None)
-    fleet.scheduler.set_verdicts([verdict], fleet.now)
-    fleet.submit(owner=owner)
-    return bool(fleet.run(until=1).scheduler.tell(Tell(info, wants=1), fleet.now))
 
 
 @known("with no nonce, a late copy of a call is the same as a new call")
@@ -30,3 +32,52 @@ def test_a_late_copy_of_a_clear_with_no_nonce_lifts_no_ban():
 
     run(scenario)
     assert found == ["w"]
+
+
+@known("a report has its worker's name and not its team, and every team may report to such a job")
+def test_a_teams_conviction_keeps_no_namesake_from_jobs_with_no_owner():
+    verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="red")
+    assert is_dealt(WorkerInfo("w", "t", "host"), verdict)
+
+
+@known("it sends what another worker of that machine, or a new machine, would")
+def test_a_banned_worker_does_not_return_under_a_name_that_it_is_given():
+    ban = Verdict(worker="gpu-1", kind="banned", reason="")
+    assert not is_dealt(WorkerInfo("gpu-2", "t", "box", host=""), ban)
+
+
+@known("a quick task with one slow, broken machine sends the same")
+def test_an_instant_majority_whose_scores_vary_does_not_set_the_estimate():
+    fleet = instant_and_sound(2, 3, lambda shard: RECORDS[shard % 4], record)
+    job = fleet.submit()
+    assert fleet.run() and job.wins[2] > 50
+
+
+@known("so small a shift needs about 600 shards to be told from chance")
+def test_workers_that_are_slightly_off_count_in_no_job():
+    fleet = Wave(workers=40, jobs=2, fault="+0.25 sd", broken=4).run().fleet
+    assert not any(job.wins[worker] for job in fleet.jobs.values() for worker in range(4))
+
+
+@known("a job with a few short shards and many that need nearly all of its deadline looks the same")
+def test_a_job_of_long_shards_finishes_though_most_of_them_hang():
+    fleet = fleet_of([Machine() for _ in range(8)], 250, 250, *[math.inf] * 6, 250)
+    job = fleet.submit(shards=8, deadline_s=3600, redundancy="none")
+    assert len(fleet.run(until=3600) and job.reports) == 8
+
+
+@known("a shard that was lost looks like one that is still running")
+def test_wanted_ends_though_a_shard_has_neither_report_nor_failure(client, name):
+    job = client.submit(name, shards=100, deadline_s=8)
+    with client.reporter() as reporter:
+        for shards in job.wanted():
+            reporter.report_many(job.id, shards[1:], 0.5, None, 1)
+    assert job.status().status == "running"
+
+
+@known("a retry that fails as before leaves no trace, so waiting for it could last until the deadline")
+def test_a_new_wanted_loop_lasts_until_the_retry_of_a_failed_shard_has_ended(client, name):
+    client.submit(name, shards=1, deadline_s=600)
+    with client.reporter() as reporter:
+        reporter.fail(name, 0, "boom")
+    assert not json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?start=1").body)["done"]
