@@ -1,0 +1,39 @@
+"""The dashboard over https, and behind a reverse proxy."""
+
+from types import SimpleNamespace
+
+import pytest
+from playwright.sync_api import expect
+
+import clippool
+from tests.client.test_proxies import needs_nginx, nginx, tls_cluster  # noqa: F401
+from tests.monitoring.browsing import finish, needs_chromium, region, sign_in, strict_page
+
+pytestmark = needs_chromium
+
+
+def read_a_job(browser, cluster, url, job_id, **options):
+    """Every request must stay under `url`, which `strict_page` checks."""
+    with clippool.Client(cluster.urls, cluster.token, ca=cluster.env().get("CLIPPOOL_CA")) as client:
+        finish(client, job_id, 100)
+    seen = SimpleNamespace(urls=[url], tokens=cluster.tokens)
+    with strict_page(browser, seen, **options) as page:
+        sign_in(page, seen)
+        expect(region(page, "Nodes").get_by_text("healthy")).to_have_count(3)
+        region(page, "Jobs").get_by_role("row").filter(has_text=job_id).get_by_role("link").first.click()
+        expect(region(page, "Shards")).to_contain_text("1 missing: 3")
+        expect(page.locator("main svg").first).to_be_visible()
+        page.reload()
+        expect(region(page, "Shards")).to_contain_text("1 missing: 3")
+
+
+def test_over_https(browser, tls_cluster):  # noqa: F811
+    assert tls_cluster.urls[0].startswith("https://")
+    read_a_job(browser, tls_cluster, tls_cluster.urls[0], "board-tls", ignore_https_errors=True)
+
+
+@needs_nginx
+@pytest.mark.parametrize("prefix", ["", "/tools/clippool"])
+def test_behind_a_proxy(browser, cluster, tmp_path, prefix):
+    with nginx(tmp_path, cluster.urls, "plain", prefix) as url:
+        read_a_job(browser, cluster, url + prefix, f"board-proxy-{len(prefix)}")
