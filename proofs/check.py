@@ -16,6 +16,7 @@ BARE = "DECIDED_FIRST NO_PREPARES BARE_QUORUM"  # one value on a bare quorum, an
 MOVED = "MOVED_FIRST NO_PREPARES BARE_QUORUM"
 MOVE = "MOVES=1 SPARES=1"
 HELD_FRAME = "REPORT FENCES"
+BAN = "REPORT BAN"
 
 SMALL = {
     "submit, restart": f"{ENTRY} RESTARTS=1",
@@ -27,6 +28,7 @@ SMALL = {
     "held frame, submit, restart": f"{ENTRY} {HELD_FRAME} ROUNDS=1 RESTARTS=1",
     "held frame, close, restart": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=1",
     "held frame, redo": f"{REDO} {HELD_FRAME}",
+    "ban, close": f"{RESULT} {BAN}",
     "close, redo": f"{REDO} CLOSE NO_READ",
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
 }
@@ -43,6 +45,9 @@ LARGE = {
     "refuse, move": f"{ENTRY} REFUSE {MOVE}",
     "refuse, five slots": f"{ENTRY} REFUSE SLOTS=5",
     "held frame, two restarts": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=2",
+    "ban, redo": f"{REDO} {BAN}",
+    "ban, restart": f"{RESULT} {BAN} ROUNDS=1 RESTARTS=1",
+    "ban, move": f"{RESULT} {BAN} ROUNDS=1 {MOVE}",
     "three proposers": f"{ENTRY} ROUNDS=3 RESTARTS=1",
     "submit, two restarts": f"{ENTRY} RESTARTS=2",
     "close, two restarts": f"{RESULT} REPORT ROUNDS=1 RESTARTS=2",
@@ -120,6 +125,11 @@ BUGS = {
     "RESULT_WITHOUT_FENCE": (f"{RESULT} {HELD_FRAME} ROUNDS=1", "answered_frame_is_spent"),
     "NEWS_WITHOUT_EPOCH": (LARGE["held frame, two restarts"], "answered_frame_is_spent"),
     "DONATION_WITHOUT_FENCE": (SMALL["held frame, submit, restart"], "answered_frame_is_spent"),
+    "PROMISE_WITHOUT_BAN": (f"{RESULT} {BAN} ROUNDS=1", "ban_is_obeyed"),
+    "BAN_PASSES_A_SEAL": (f"{RESULT} {BAN} ROUNDS=1", "ban_is_obeyed"),
+    "RECOVERING_OBEYS": (LARGE["ban, restart"], "ban_is_obeyed"),
+    "BAN_ACROSS_EPOCHS": (LARGE["ban, move"], "ban_is_obeyed"),
+    "DONATION_WITHOUT_BAN": (LARGE["ban, move"], "ban_is_obeyed"),
     "PROPOSER_VOTES_FIRST": (f"{ENTRY} REFUSE", "refusal_leaves_no_job"),
     "PROPOSER_CONFIRMS": (f"{ENTRY} REFUSE", "refusal_leaves_no_job"),
     "QUORUM_CONFIRMS": (f"{ENTRY} REFUSE SLOTS=5", "refusal_leaves_no_job"),

@@ -84,6 +84,8 @@ typedef Process {
     unsigned sure : 6;
     bit heard;           /* with FENCES, it has answered the watched frame */
     bit turns_away;      /* and it has learned a decision that fences that frame */
+    bit knows_ban;       /* with BAN, of the worker whose reports are the watched ones */
+    unsigned obeys_from : 3; /* once it was told: the first step that it had not sealed by then */
     bit fences_id;       /* with REFUSE, it gives no first vote to the submit that came before the refusal */
     unsigned unsure_of : 6 /* the others that may hold a proposal which it has forgotten */
 }
@@ -109,6 +111,7 @@ typedef Round {
     bit carries_fence;   /* an acceptor had refused it */
     bit insists;         /* with REFUSE, its proposer had voted before, so another replica had too */
     bit seconded;
+    bit banned;          /* a promise told of the ban */
     unsigned owner : 3;  /* with WITHDRAW, its proposer, and those that had nothing of the job when it reached them */
     unsigned fenced : 6;
     byte ballot;
@@ -154,6 +157,11 @@ byte fenced_at = NOBODY;
 /* With CLOSE, the step that the job was at when its team called `close`. Any message of that call names one up to it. */
 byte close_asked_at;
 
+/* With BAN: it is in the ledger, and then it returns, once a quorum of one epoch has obeyed. */
+#define STORED 1
+#define RETURNED 2
+byte ban, ban_epoch, ban_votes;
+
 #ifdef OLD_COPIES
 Disk copy;
 byte copy_of = NOBODY;
@@ -162,7 +170,7 @@ byte copy_of = NOBODY;
 /* The name shows in Spin's message. */
 hidden byte one_decision, saved_counts_unless_redone, saved_job_exists, void_never_counts, redo_applies_once,
     reads_never_go_back, closed_is_decided, refused_is_never_accepted, everyone_recovers, redo_undoes_close,
-    answered_frame_is_spent, refusal_leaves_no_job;
+    answered_frame_is_spent, refusal_leaves_no_job, ban_is_obeyed;
 #define REQUIRE(name, holds) name = (holds); assert(name)
 
 #define IS_CLOSED(step) ((step) > closed_at)
@@ -312,6 +320,9 @@ inline hear_promise(r, n) {
     round[r].votes = round[r].votes | BIT(n);
     round[r].rows = round[r].rows | disk[n].rows;
     round[r].ended = round[r].ended | disk[n].ended;
+#ifndef BUG_PROMISE_WITHOUT_BAN
+    round[r].banned = round[r].banned | process[n].knows_ban;
+#endif
 #ifndef BUG_RESULT_WITHOUT_FENCE
     round[r].heard = round[r].heard | process[n].heard;
 #endif
@@ -338,6 +349,8 @@ inline accept_value(r, n) {
 #endif
 #define MAY_REOPEN(r) (round[r].step > 0 && round[r].step < LAST_STEP)
 
+#define IS_BARRED(r) (round[r].banned && round[r].rows != 0)
+
 inline make_up(r, its_kind) {
     REQUIRE(redo_undoes_close, its_kind != CLOSED || !round[r].ended || round[r].step <= close_asked_at);
     round[r].value = r + 1; round[r].kind = its_kind;
@@ -349,7 +362,8 @@ inline propose(r) {
     if
     :: round[r].value != 0 -> round[r].rows = 0
     :: round[r].value == 0 && round[r].step == 0 -> make_up(r, ENTRY)
-    :: round[r].value == 0 && round[r].step > 0 -> make_up(r, CLOSED)
+    :: round[r].value == 0 && round[r].step > 0 && !IS_BARRED(r) -> make_up(r, CLOSED)
+    :: round[r].value == 0 && IS_BARRED(r) -> round[r].withdrawn = 1 /* the redo is one of those below */
     :: round[r].value == 0 && MAY_REOPEN(r) -> make_up(r, REOPEN)
     :: round[r].value == 0 && MAY_REOPEN(r) && REDO_IS_DUE(r) -> make_up(r, REDO)
 #ifdef BUG_REDO_BYPASSES_REGISTER
@@ -392,7 +406,8 @@ inline decide(r) {
         fenced_at = (fenced_at == NOBODY && FENCES_FRAME(r) -> steps : fenced_at);
 #endif
         if
-        :: KIND(round[r].value) == CLOSED -> closed_at = steps
+        :: KIND(round[r].value) == CLOSED ->
+            closed_at = steps; REQUIRE(ban_is_obeyed, ban != RETURNED || COUNTED == 0)
         :: KIND(round[r].value) == REDO -> REQUIRE(redo_applies_once, redone_at == 0); redone_at = steps
         :: else
         fi;
@@ -497,6 +512,26 @@ inline confirm_refusal(n) {
     REQUIRE(refusal_leaves_no_job, call != REFUSED || steps == 0)
 }
 
+/* ---- A ban ---- */
+
+#ifdef BUG_BAN_PASSES_A_SEAL
+#define FIRST_OPEN_STEP(n) disk[n].step
+#else
+#define FIRST_OPEN_STEP(n) (disk[n].step + (disk[n].promised != 0))
+#endif
+#ifdef BUG_RECOVERING_OBEYS
+#define IS_TOLD(n) (ban == STORED && process[n].view == ban_epoch && HAS(members[ban_epoch], n) && !HAS(ban_votes, n))
+#elif defined(BUG_BAN_ACROSS_EPOCHS)
+#define IS_TOLD(n) (ban == STORED && IS_VOTER(n) && HAS(members[ban_epoch], n) && !HAS(ban_votes, n))
+#else
+#define IS_TOLD(n) (ban == STORED && VOTES_IN(n, ban_epoch) && !HAS(ban_votes, n))
+#endif
+
+inline obey(n) {
+    ban_votes = ban_votes | BIT(n); process[n].obeys_from = 0;
+    ban = (QUORUM(ban_votes, ban_epoch) -> RETURNED : ban)
+}
+
 /* ---- Recovery ---- */
 
 #define SLOTS_OF(n) members[process[n].view]
@@ -565,6 +600,9 @@ inline pull(n, d) {
         :: else
         fi
     fi;
+#ifndef BUG_DONATION_WITHOUT_BAN
+    process[n].knows_ban = process[n].knows_ban | process[d].knows_ban;
+#endif
     process[n].answered = process[n].answered | BIT(d);
     process[n].passed_on = process[n].passed_on || d == leaver[n] && WAS_REPLACED(d) && PASSES_ON(d);
     process[n].intact = process[n].intact | ((STANDING(d) != BLANK) << d);
@@ -624,7 +662,7 @@ inline claim(n) {
 }
 
 inline restart(n) {
-    restarts++; process[n].heard = 0;
+    restarts++; process[n].heard = 0; process[n].knows_ban = (ban != 0); process[n].obeys_from = 0;
 #ifdef BUG_SEAL_NOT_SYNCED /* a promise leaves before it is on disk */
     disk[n].promised = disk[n].accepted;
 #endif
@@ -752,6 +790,11 @@ end:
     :: d_step { (call == SAVED || call == TURNED_DOWN) && READS_FRAME(n) && WOULD_KEEP(n) ->
         REQUIRE(answered_frame_is_spent, false) }
 #endif
+#ifdef BAN
+    :: d_step { IS_TOLD(n) && process[n].obeys_from == 0 ->
+        process[n].knows_ban = 1; process[n].obeys_from = FIRST_OPEN_STEP(n) }
+    :: d_step { IS_TOLD(n) && process[n].obeys_from != 0 && disk[n].step >= process[n].obeys_from -> obey(n) }
+#endif
 #ifdef REFUSE
     :: d_step { MAY_CONFIRM(n) -> confirm_refusal(n) }
 #endif
@@ -858,6 +901,9 @@ init {
 #endif
     }
     do
+#ifdef BAN
+    :: atomic { ban == 0 -> ban = STORED; select (ban_epoch : 0 .. EPOCHS - 1) }
+#endif
 #ifdef CLOSE
     :: d_step { close_asked_at == 0 && steps > 0 -> close_asked_at = steps }
 #endif
