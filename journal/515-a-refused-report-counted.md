@@ -10,3 +10,5 @@ Script: `record-refused-report-counts`. Found by an independent test of recorded
 Waiting for every replica before refusing was rejected, since one node's absence would make each such refusal a 503.
 
 **Test.** `tests/reducer/test_refused_for_good.py`.
+
+Frames that are held across a recovery are in [901](901-a-frame-held-across-a-recovery.md).

@@ -12,7 +12,7 @@ replica is away would break the promise of a 429.
 
 With three proposers, the model showed that a proposer must not withdraw a value that it proposed after a prepare, since that rests on its own promise.
 
-**What is left.** Fences are in memory, and go by wall clocks. A replica that restarts fences every id up to its peers' latest refusal. But a second
+**What was left,** until [903](903-a-429-outlasts-a-second-fault.md) and [904](904-the-sdks-429-left-a-try-behind.md). Fences are in memory, and go by wall clocks. A replica that restarts fences every id up to its peers' latest refusal. But a second
 fault can still let the earlier submit through: the others lose their fences together, or one is down when the first returns, so that the value may have been chosen, or the first's clock is ahead by more than the time between the two calls. A request that is still on its way to a node cannot be
 told from a repeat after `Retry-After`.
 

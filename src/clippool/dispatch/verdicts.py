@@ -6,6 +6,7 @@ so they spread while the ledger is down.
 
 import asyncio
 import logging
+from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 
@@ -15,7 +16,7 @@ from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
-from clippool.protocol.timing import RETRY_S
+from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.protocol.values import Decision, Entry
 from clippool.protocol.verdicts import voiding_note
 from clippool.reducer.process import Reducer
@@ -23,6 +24,7 @@ from clippool.reducer.process import Reducer
 REFRESH_S = 1.0
 MAX_READS_PER_S = 6  # of all reducers together
 OBEY_S = 2.0  # how long a reducer may take to redo its open jobs
+VOTERS_FORMAT = 5  # an earlier release does not say where it votes
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +35,7 @@ class _Exchange(msgspec.Struct):
     digest: bytes
     rulings: list[Ruling] = []
     must_obey: bool = False  # answer only once no open job here can close against them
+    version: int = 0  # of the map. Then answer instead with the partitions in which it votes, as of that
 
 
 class Verdicts:
@@ -106,8 +109,14 @@ class Verdicts:
     async def _on_exchange(self, body: bytes) -> bytes:
         message = msgspec.msgpack.decode(body, type=_Exchange)
         self._learn(message.rulings)
+        replica = self._reducer.replica
+        voting = [
+            p for p, epoch in enumerate(replica.epochs) if epoch <= message.version <= replica.map.version
+        ]
         if message.must_obey:
             await self._obey()
+        if message.version:
+            return msgspec.msgpack.encode(voting)
         is_same = message.digest == self._rulings.digest
         return msgspec.msgpack.encode(None if is_same else list(self._rulings.latest.values()))
 
@@ -161,21 +170,35 @@ class Verdicts:
         return self._rulings.latest[worker, None]
 
     async def spread(self, ruling: Ruling) -> None:
-        """Returns once no job can close against it."""
-        message = _Exchange(self._rulings.digest, [ruling], must_obey=True)
+        """Returns once no job can close against it. The map may be changing, so it tries for a while."""
+        give_up_at = self._now() + SLOW_TICK_S
+        while not await self._tell_all(ruling) and not self.has_older_peers:
+            if self._now() > give_up_at:
+                raise Unavailable(
+                    f"the ruling on {ruling.worker} is stored, but open jobs may not know it yet"
+                )
+            await asyncio.sleep(TICK_S)
 
-        async def tell(reducer: str) -> str | None:
-            with suppress(Unavailable):
-                await self._exchange(reducer, message)
-                return reducer
-            return None
-
+    async def _tell_all(self, ruling: Ruling) -> bool:
+        """Whether a quorum of one epoch obeys it in each partition."""
         peers, partition_map = self._peers, self._reducer.maps.current
-        told = set(await asyncio.gather(*(tell(name) for name in peers.everyone if not peers.is_lost(name))))
-        if not self.has_older_peers and any(
-            len(told.intersection(one.reducers)) < one.quorum for one in partition_map.placements
-        ):
-            raise Unavailable(f"the ruling on {ruling.worker} is stored, but open jobs may not know it yet")
+        message = _Exchange(self._rulings.digest, [ruling], must_obey=True)
+        message.version = partition_map.version if partition_map.known_format >= VOTERS_FORMAT else 0
+        body, votes = msgspec.msgpack.encode(message), Counter[int]()
+
+        async def tell(reducer: str) -> None:
+            with suppress(Unavailable):
+                if message.version:
+                    answer = await peers.call_extension(reducer, "verdicts", body, OBEY_S + REFRESH_S)
+                    votes.update(msgspec.msgpack.decode(answer, type=list[int]))
+                else:
+                    await self._exchange(reducer, message)
+                    votes.update(
+                        p for one, some in partition_map.grouped if reducer in one.reducers for p in some
+                    )
+
+        await asyncio.gather(*(tell(name) for name in peers.everyone if not peers.is_lost(name)))
+        return all(votes[p] >= one.quorum for one, some in partition_map.grouped for p in some)
 
     def find(self, subject: Subject, verdict: Verdict | None) -> None:
         """A scheduler's finding holds at once, and is stored as soon as it can be."""

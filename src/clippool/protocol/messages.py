@@ -365,6 +365,7 @@ class Donation(Message, tag=25):
     overlaps: list[tuple[int, Overlap]] = []  # each after its job's key
     voted_since: list[int] = []  # by partition. With the next, it makes a `Memory`
     remembers_from: int | None = None
+    rulings: list[Ruling] = []  # with the first page. A ban may rest on the donor's slot knowing it
 
 
 # The cluster

@@ -100,6 +100,8 @@ class Rejoin:
             donate(state, recover, recover.after, donation, now)
         for copy in donation.copies:
             self._driver.fences.attach(copy)
+        if recover.after == -1:
+            donation.rulings = list(replica.rulings.latest.values())
         return donation
 
     def waiting_for(self) -> str | None:
@@ -231,6 +233,7 @@ class Rejoin:
             raise Unavailable(f"reducer {donor} did not give what is in its log")
         for copy in donation.copies:
             self._driver.fences.learn(copy)
+        self._replica.rulings.merge(donation.rulings)
         return donation
 
     async def _copy_late(self, standing_in: Collection[str], donor: str, partitions: list[int]) -> None:

@@ -132,6 +132,17 @@ def _without_the_last_close(calls: list[Call], _: JobHistory) -> list[Call]:
     return [call for call in calls if call.sent != {"generation": 1}]
 
 
+def _refused_after_a_503(calls: list[Call], job: JobHistory) -> list[Call]:
+    put = job.of("put")[0]
+    tries = replace(put, status=503, t0=-4, t1=-3), replace(put, status=429, t0=-2, t1=-1)
+    return [*tries, *(call for call in calls if call.op != "put")]
+
+
+def _ban_that_is_lost(calls: list[Call], job: JobHistory) -> list[Call]:
+    ban = _later(job.closed, op="ban", job=None, status=200, sent={"worker": "w"})
+    return [*calls, ban, _later(ban, op="workers", sent=None, text='{"workers": []}')]
+
+
 def _saved_earlier(calls: list[Call], job: JobHistory) -> list[Call]:
     rival = _answered(job, estimate=0.123)
     return [*calls, replace(rival, t0=-2, t1=-1)]
@@ -174,6 +185,8 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
         _final,
         lambda calls, _: [replace(c, status=429) if c.op == "put" else c for c in calls],
     ),
+    ("refusal_leaves_no_trace", _final, _refused_after_a_503),
+    ("last_ruling_stands", _final, _ban_that_is_lost),
     ("all_is_there_in_the_end", _final, _noted("sweep", lambda job: _sweep([job.id]))),
     ("status_fits_coverage", _incomplete, _result(estimate=0.3)),
     ("status_fits_coverage", _final, _result(counted=[[0, 0]])),

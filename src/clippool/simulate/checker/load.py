@@ -55,6 +55,7 @@ MIX: dict[Scenario, tuple[float, str]] = {
     reruns.redone_in_a_race: (6, "redo"),
     reruns.with_groups_and_metrics: (2, "redo"),
     mending.closed_then_redone: (4, "later_generation"),
+    mending.banned_and_cleared: (1, "later_generation"),
     mending.with_a_sparse_metric: (1, "judge"),
     mending.with_late_rivals: (2, "without_workers"),
     stops.stopped_then_carried_on: (2, "half_width"),
@@ -204,6 +205,8 @@ async def sweep(rec: Recorder, jobs: list[str]) -> None:
                     await insist(node, "counted", job)
 
     await asyncio.gather(*(read() for _ in range(SWEEP_LANES)))
+    for node in nodes:
+        await insist(node, "workers", None)
     cursor: str | None = ""
     partial = False
     while nodes and cursor is not None:

@@ -1,5 +1,6 @@
 """Where two features meet: a `close` and a redo, coverage and metrics, rivals and a `from_job`."""
 
+import os
 import random
 
 from clippool.simulate.checker.reruns import reports_of
@@ -22,6 +23,13 @@ async def closed_then_redone(team: Team) -> None:
     await team.rec.call("peek", job)
     await team.later(0.3, "close", job, {"generation": 1})
     await team.result(job)
+
+
+async def banned_and_cleared(team: Team) -> None:
+    """An operator changes their mind about a worker, with no nonce. It runs nothing, so no job is redone."""
+    worker, verbs = f"{team.prefix}-{os.urandom(4).hex()}", random.sample(["ban", "clear"], 2)
+    for verb in (verbs * 2)[: random.choice([2, 3])]:
+        await team.rec.call(verb, None, {"worker": worker})
 
 
 async def with_a_sparse_metric(team: Team) -> None:

@@ -74,9 +74,14 @@ def closes_in_the_end(job: JobHistory, _: History) -> Findings:
 
 
 @for_jobs
-def refusal_leaves_no_trace(job: JobHistory, _: History) -> Findings:
-    if all(call.status == 429 for call in job.of("put")):
+def refusal_leaves_no_trace(job: JobHistory, history: History) -> Findings:
+    """Nor does any submit that had ended before it."""
+    others = [call for call in job.of("put") if call.status != 429]
+    if not others:
         yield f"no submission was accepted, but {job.views[0]}"
+    for call in [] if history.had_older_release else job.of("put", 429):
+        if call.t0 <= job.views[0].t1 and all(other.t1 < call.t0 for other in others):
+            yield f"{call} after every other submission, but {job.views[0]}"
 
 
 @for_history

@@ -4,7 +4,7 @@ from math import inf
 
 from clippool.simulate.checker.history import History, JobHistory, Json, generation_of
 from clippool.simulate.checker.rules.counting import differing, maybe_late, saved_while_open, standing, values
-from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_jobs
+from clippool.simulate.checker.rules.registry import Findings, for_closed_jobs, for_history, for_jobs
 
 MIN_SILENCE_S = 1.8
 UNSEEN_SKEW_S = 0.05
@@ -38,6 +38,25 @@ def undone_close_stays_undone(job: JobHistory, history: History) -> Findings:
     )
     if needs_close and not _may_be_closed(job, len(job.redone), job.closed.t1):
         yield f"closed by {why} after {len(job.redone)} redos, with no close since"
+
+
+@for_history
+def last_ruling_stands(history: History) -> Findings:
+    """A listing that is not partial shows the last `ban` or `clear`, once every try of any has ended."""
+    if history.had_older_release:
+        return
+    rulings = sorted([*history.noted("ban"), *history.noted("clear")], key=lambda call: call.t0)
+    last = {call.sent["worker"]: call for call in rulings}
+    for call in history.noted("workers"):
+        if call.status == 200 and not call.json.get("partial"):
+            banned = {one["name"] for one in call.json["workers"] if one["standing"] == "banned"}
+            for worker, ruling in last.items():
+                if (
+                    ruling.status == 200
+                    and ruling.t1 < call.t0
+                    and (worker in banned) != (ruling.op == "ban")
+                ):
+                    yield f"{call} with {worker} {'' if worker in banned else 'not '}banned, after {ruling}"
 
 
 @for_closed_jobs

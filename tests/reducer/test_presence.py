@@ -1,0 +1,52 @@
+"""Whether a caller still waits, over real sockets."""
+
+import asyncio
+import ctypes
+import socket
+import struct
+
+import pytest
+import uvloop
+
+from clippool.model.errors import Unavailable
+from clippool.server.presence import ANY_ANSWER, AwaitingHttp
+
+SO_ATTACH_FILTER = 26
+# Load TCP's flags, and drop the packet if it has FIN.
+DROP_FIN = (0x30, 0, 0, 13), (0x45, 1, 0, 1), (0x06, 0, 0, 0xFFFF), (0x06, 0, 0, 0)
+
+
+def with_caller(scenario):
+    """The caller's hang-up never arrives, as on a link that loses packets."""
+
+    async def run():
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            caller = socket.create_connection(server.getsockname())
+            near = server.accept()[0]
+        program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in DROP_FIN))
+        near.setsockopt(
+            socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", len(DROP_FIN), ctypes.addressof(program))
+        )
+        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=near)
+        with caller:
+            await scenario(AwaitingHttp(transport), caller)
+        transport.abort()
+
+    return lambda: uvloop.run(run())
+
+
+@with_caller
+async def test_a_round_trip_finds_a_hang_up_that_is_still_on_its_way(presence, caller):
+    caller.close()
+    await presence.confirm(is_thorough=False)
+    with pytest.raises(Unavailable, match="has gone"):
+        await presence.confirm()
+
+
+@with_caller
+async def test_a_caller_who_waits_gets_only_the_start_of_any_answer(presence, caller):
+    for _ in ANY_ANSWER:
+        await presence.confirm()
+    with pytest.raises(Unavailable, match="other calls"):
+        await presence.confirm()
+    assert caller.recv(100) == b"HTTP/1."
