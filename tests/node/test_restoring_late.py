@@ -3,6 +3,7 @@
 import json
 import time
 
+import msgspec
 import pytest
 
 import clippool
@@ -71,13 +72,13 @@ def test_named_tokens_are_restored_but_for_revoked_ones(own, new, tmp_path):
 
 
 def test_reports_that_had_expired_are_gone_until_an_earlier_backup_brings_them(new, tmp_path):
-    with LocalCluster(tmp_path / "old", reducers=1, tuning=Tuning(keep_reports_s=8)) as old:
+    with LocalCluster(tmp_path / "old", reducers=1) as old:
         api = Api(old)
         api.save(job := api.submit(), range(10))
         closed, path = api.closed(job), f"/v1/jobs/{job}/reports"
         early = back_up(old, tmp_path / "early.db")
         old.stop(*old.names)
-        time.sleep(9)
+        old.config.save(msgspec.structs.replace(old.config.settings, tuning=Tuning(keep_reports_s=0)))
         old.start(*old.names)
         old.wait_healthy()
         time.sleep(3)  # for each archive to drop them
