@@ -128,6 +128,22 @@ def test_a_low_disk_takes_no_new_job_unless_it_is_needed_and_catches_up_once_it_
     run(scenario)
 
 
+@pytest.mark.parametrize("cut", [[("n1", "n2")], [("n1", "n2"), ("n2", "n1")]])
+def test_a_low_disk_takes_jobs_while_the_other_two_cannot_reach_each_other(cut, monkeypatch):
+    async def scenario(world):
+        monkeypatch.setattr(world.processes["n0/0"].reducer.ports.log, "free_bytes", lambda: 1)
+        await asyncio.sleep(6)
+        await submit(world, "open", shards=1)
+        world.cuts.update(cut)
+        await asyncio.sleep(2)
+        assert await report(world, "open", 0) == []
+        assert (await world.call(lambda reducer: reducer.jobs.wait("open", 2), "n1/0")).job.status == "final"
+        for job_id in JOBS:
+            assert (await finish(world, job_id)).job.status == "final"
+
+    run(scenario)
+
+
 def test_jobs_do_not_pile_up_in_memory_behind_a_hung_disk(monkeypatch):
     async def scenario(world):
         hang_disk(world, "n0", monkeypatch)

@@ -44,14 +44,16 @@ class Status:
     def spare_low_disk(self) -> None:
         """Call at each tick. New jobs would fill a low disk, and pile up in memory behind one that is stuck.
 
-        So it takes them only where the other replicas cannot.
+        So it takes them only where the other replicas cannot, or some reducer cannot reach them.
         """
         is_troubled = (
             self._disk_is_low or self._log.problem or self._archiver.problem or self._archiver.is_backed_up()
         )
         peers, spared = self._peers, set[int]()
+        live = filter(peers.is_live, peers.everyone) if is_troubled else ()
+        left_out = {peers.name}.union(*(peers.heartbeats[name].unheard or () for name in live))
         for placement, partitions in self._replica.held() if is_troubled else ():
-            others = [name for name in placement.reducers if name != peers.name]
+            others = [name for name in placement.reducers if name not in left_out]
             roomy = [
                 n for n in others if peers.is_able(n, partitions[0]) and not peers.heartbeats[n].short_of
             ]
