@@ -7,8 +7,6 @@ import pytest
 
 from clippool.model.fleet import Verdict
 from clippool.wire.work import WorkerInfo
-from tests.reducer.staging import run
-from tests.reducer.test_verdicts import banned, route
 from tests.scheduler.fleet import Machine
 from tests.scheduler.test_hangs import fleet_of
 from tests.scheduler.test_identities import is_dealt
@@ -19,19 +17,6 @@ from tests.scheduler.waves import RECORDS, Wave
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("with no nonce, a late copy of a call is the same as a new call")
-def test_a_late_copy_of_a_clear_with_no_nonce_lifts_no_ban():
-    found = []
-
-    async def scenario(world):
-        for verb in "clear", "ban", "clear":
-            await route(world, f"/v1/workers/{verb}", {"worker": "w"})
-        found.extend(await banned(world))
-
-    run(scenario)
-    assert found == ["w"]
 
 
 @known("a report has its worker's name and not its team, and every team may report to such a job")

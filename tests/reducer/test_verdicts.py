@@ -140,3 +140,22 @@ def test_a_teams_conviction_spares_other_teams_and_a_clear_lifts_it():
         assert await banned(world) == []
 
     run(scenario)
+
+
+@pytest.mark.parametrize("is_clear_last", [True, False])
+def test_a_clear_by_release_0_5_holds_though_it_is_read_between_its_two_writes(is_clear_last):
+    """A verdict that is written after a lifting holds, even from a clock that is behind."""
+
+    async def scenario(world):
+        for is_clear in not is_clear_last, is_clear_last:
+            if is_clear:
+                world.ledger.commit(Txn({}, {b"scheduling/cleared/w": b'{"at_ms": 9}'}))
+            else:
+                store_conviction(world)
+            await asyncio.sleep(3)
+        if is_clear_last:
+            world.ledger.commit(Txn({}, {}, [b"scheduling/verdicts/w"]))
+        await asyncio.sleep(3)
+        assert await banned(world) == ([] if is_clear_last else ["w"])
+
+    run(scenario)

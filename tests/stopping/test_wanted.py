@@ -194,3 +194,20 @@ def test_wanted_goes_past_a_look_whose_last_shard_never_reports(client, name):
             run = [shard for shard in shards if shard not in order[:2]]
             reporter.report_many(job.id, run, NEW[run], None, 20)
     assert (job.result(60).closed_by, job.result().stop.shards) == ("stopped", 150)
+
+
+def test_a_redone_shard_is_wanted_though_a_held_job_meets_its_goal_without_it(client, name):
+    job, order = submit(client, name, stop={"half_width": 0.1}, close="hold", min_coverage=0.98)
+
+    def ask(start, generation):
+        target = f"/v1/jobs/{name}/wanted?start={start}&generation={generation}"
+        answer = json.loads(client.call("GET", target).body)
+        return answer["shards"], answer["generation"], answer["done"]
+
+    send(client, job, order[:110])
+    job.redo([int(order[105])])
+    assert ask(110, 0) == ([], 0, True)  # past the look, so it is listed only if the goal is unmet again
+    job.redo([int(order[3])])
+    assert ask(110, 0) == ([order[3], order[105]], 2, False)
+    assert ask(110, 2) == ([], 2, False)
+    assert run_wanted(client, job) == [order[3]]

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from clippool.ledger.store import PAST_ALL, Store, Txn
+from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import PRESENT, Presence
 
@@ -23,9 +23,19 @@ class _Stamp(msgspec.Struct):
 
 
 def unpack(records: Iterable[tuple[bytes, bytes]]) -> dict[Subject, Ruling]:
-    """Earlier releases kept the record of a lifting beside a later verdict."""
+    """From a backup. Earlier releases kept a lifting beside a later verdict."""
+    return _unpack_in_turn(sorted(records, key=lambda record: record[0].startswith(VERDICTS)))
+
+
+def _unpack_stored(found: Iterable[Stored | None]) -> dict[Subject, Ruling]:
+    """Earlier releases also lift a verdict in two writes, and between those the ledger holds both."""
+    in_turn = sorted(filter(None, found), key=lambda one: (one.revision, one.key.startswith(VERDICTS)))
+    return _unpack_in_turn((one.key, one.value) for one in in_turn)
+
+
+def _unpack_in_turn(records: Iterable[tuple[bytes, bytes]]) -> dict[Subject, Ruling]:
     rulings: dict[Subject, Ruling] = {}
-    for key, value in sorted(records, key=lambda record: record[0].startswith(VERDICTS)):
+    for key, value in records:
         if not key.startswith((VERDICTS, CLEARED)):
             continue
         try:
@@ -37,7 +47,7 @@ def unpack(records: Iterable[tuple[bytes, bytes]]) -> dict[Subject, Ruling]:
             logger.error("the stored %s cannot be read", key.decode(errors="replace"))
             continue
         earlier = rulings.get(subject)
-        order = stamp.order or max((stamp.at_ms, 0), earlier.order if earlier else (0, 0))
+        order = stamp.order or max((stamp.at_ms, 0), earlier.order if earlier and verdict else (0, 0))
         if (ruling := Ruling(subject[0], order, stamp.at_ms, verdict, subject[1])).outranks(earlier):
             rulings[subject] = ruling
     return rulings
@@ -46,7 +56,7 @@ def unpack(records: Iterable[tuple[bytes, bytes]]) -> dict[Subject, Ruling]:
 async def read_rulings(store: Store) -> dict[Subject, Ruling]:
     """As stale as a scan may be."""
     found = [one for prefix in (CLEARED, VERDICTS) for one in await store.scan(prefix, prefix + PAST_ALL)]
-    return unpack((one.key, one.value) for one in found)
+    return _unpack_stored(found)
 
 
 async def change_ruling(
@@ -64,7 +74,7 @@ async def change_ruling(
     keys = [VERDICTS + name, CLEARED + name, *([REQUESTS + request] if request else [])]
     found = await store.read(keys)
     while True:
-        stored = unpack((one.key, one.value) for one in found if one).get(subject)
+        stored = _unpack_stored(found).get(subject)
         if (request and found[2]) or not (ruling := change(stored)):
             return stored
         record = msgspec.to_builtins(ruling.verdict or {}) | {"at_ms": ruling.at_ms, "order": ruling.order}

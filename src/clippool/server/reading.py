@@ -151,6 +151,8 @@ def _wanted(
     if spec.stop:
         awaited = np.setdiff1d(lacking[lacking < start], rule.place[failed])
         is_met, deal_to = _advise(rule, states, failed, awaited, start, now_ns)
+        to_rerun = np.setdiff1d(rule.order[lacking[lacking < deal_to]], failed)
+        is_met = is_met and not _are_redone(spec, redos)[to_rerun].any()
     is_void = _are_redone(spec, redos[generation:])
     again = lacking[(lacking < start) & is_void[rule.order[lacking]]]
     new = lacking[(lacking >= start) & (lacking < deal_to)][:limit]
@@ -158,7 +160,7 @@ def _wanted(
     return Wanted(
         shards=shards,
         next=int(new[-1]) + 1 if shards and len(new) else start,
-        generation=len(redos),
+        generation=min(generation, len(redos)) if is_met else len(redos),  # no void shard was listed
         done=(is_met and spec.close == "hold") or (not shards and len(lacking) == len(failed)),
     )
 
