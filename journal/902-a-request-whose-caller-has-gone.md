@@ -21,16 +21,19 @@ A look at the socket is enough after a pause. Over a link that lost packets, the
 the same for every status, and waits for TCP to acknowledge it: a closed socket resets the connection instead. `100 Continue` was rejected, since nginx speaks HTTP/1.0 to its upstream.
 A client that shuts down only its sending half counts as gone. Tokens are changed in the ledger by the command line, so no request for one waits at a node.
 
-Reports are taken whoever has hung up, also on the fast path. They name their generation, and a worker that dies just after sending should not lose them.
+A report is dropped too if its sender has hung up when it is read, on every path. Its repeat may have been refused as `unknown_job`, or have lost to a rival, and the job may have been
+submitted or closed since. The SDK hangs up on a moved batch's first node when the answer has a refusal or a conflict. Reports get no round trip, since they are the bulk of all calls.
 
 **Cost.** Such a call waits for one acknowledgement, which Linux delays by up to 40 ms on a reused connection. A failure with no generation, and a redo with no request, read a quorum first.
+A worker that dies just after it has sent a batch, and has no spool, now loses it. It had no receipt.
 
 **What no node can tell apart.**
 - A caller that leaves its first try open, or whose proxy does. In one history it waits for that try, and another client makes the later calls. In the other it makes them itself.
   The nodes get the same bytes at the same times, and in the first history the try must act. The SDK of 0.5.1 is such a caller.
 - A repeat after a lost answer, when another client has redone the job in between. In the other history the answer arrived, and the caller means to close the new generation.
+- A report that arrives while its sender's hang-up is still lost on the way. With no round trip, it is a report of a sender who waits.
 
-A generation, a request or a nonce tells them apart, and this release's SDK sends one.
+A generation, a request or a nonce tells the first two apart, and this release's SDK sends one.
 
 **Test.** `tests/faults/test_stale_requests.py`, with SIGSTOP, also half-closing and behind nginx; `tests/reducer/test_presence.py` for a hang-up that never arrives.
 They replace two expected failures whose "late copy" was a third call by a caller who waited. Such a call must act.

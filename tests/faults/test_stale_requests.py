@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+import clippool
 from clippool.node.local import LocalCluster
 from tests.plain_http import Api, new_id, report
 
@@ -135,6 +136,51 @@ def test_a_request_whose_caller_gave_up_undoes_no_later_call(own, way):
         "ban": standings.get(cleared) == "banned",
         "clear": standings.get(banned) != "banned",
     } == dict.fromkeys(["close", "failure", "redo", "cancel", "ban", "clear"], False)
+
+
+def is_saved_after_a_resume(own, job):
+    """Submits the job while the first node is paused, and lets that node read what it has been sent."""
+    api = Api(own)
+    api.urls = own.urls[1:]
+    assert insist(api, "PUT", f"/v1/jobs/{job}", {"shards": 3, "deadline_s": 600}).status in (200, 201)
+    own.resume(own.names[0])
+    own.wait_healthy()
+    api.urls = own.urls[:1]
+    for _ in range(3):
+        assert insist(api, "POST", "/v1/reports", {"worker": "w", "reports": [report(job, 1)]}).status == 200
+    return api.read(job)["progress"]["counted"] != [[1, 1]]
+
+
+def test_a_report_whose_repeat_was_refused_is_not_saved_later(own, way):
+    api, job = Api(own), new_id()
+    api.urls, request = own.urls[1:], ("POST", "/v1/reports", {"worker": "w", "reports": [report(job, 0)]})
+    own.pause(own.names[0])
+    try:
+        way.give_up(connection := way.send(*request))
+        assert insist(api, *request).json["refused"][0]["code"] == "unknown_job"
+        assert not is_saved_after_a_resume(own, job)
+        connection.close()
+    finally:
+        own.resume(own.names[0])
+
+
+def test_a_report_that_the_sdk_raised_as_refused_is_not_saved_later(own):
+    job, clients = new_id(), [clippool.Client(own.urls, own.token) for _ in own.urls]  # one prefers each node
+    reporters = [client.reporter("w", wait_for_job_s=0) for client in clients]
+    for reporter in reporters:
+        reporter.report(Api(own).submit(), 0, 0.5, 90, 20)
+        reporter.flush()
+    own.pause(own.names[0])
+    try:
+        for reporter in reporters:
+            reporter.report(job, 0, 0.5, 90, 20)
+            with pytest.raises(clippool.ClippoolError, match="no job"):
+                reporter.flush()
+        assert not is_saved_after_a_resume(own, job)
+    finally:
+        own.resume(own.names[0])
+        for client in clients:
+            client.close()
 
 
 @pytest.mark.parametrize("way", [Direct, BehindNginx], indirect=True)

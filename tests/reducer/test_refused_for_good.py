@@ -9,6 +9,7 @@ import pytest
 
 from clippool.model.codec import to_json
 from clippool.model.errors import NotFound, Overloaded
+from clippool.model.report import Receipt, Refusal
 from clippool.model.spec import Metric, key_of
 from clippool.model.tokens import Caller
 from clippool.protocol.messages import Ack, Append, ReadJob, Vote
@@ -159,3 +160,16 @@ def test_a_refused_report_is_not_also_conflicting():
     batch.on_answer(*behind[:2], Ack(conflicting=[0]), HEALTHY)
     batch.on_answer(*others[0][:2], Ack([0], [Vote.VOID], [""]), HEALTHY)
     assert [(refused[0].code, conflicting) for _, refused, conflicting in batch.answers()] == [("void", [])]
+
+
+def test_a_resend_of_the_counted_report_is_not_conflicting_by_a_replica_that_is_behind():
+    batch = batch_of([1])
+    behind, *others = batch.frames(ROUTES, 0)
+    batch.on_answer(*behind[:2], Ack(conflicting=[0]), HEALTHY)
+    batch.on_answer(*others[0][:2], Ack([0], [Vote.COUNTED], [""]), HEALTHY)
+    assert batch.answers() == [(0, [], [])]
+
+
+def test_a_503_lists_the_saved_reports_that_conflict():
+    answer = reports._answer(Receipt(1, [Refusal(0, "unavailable", "")], [1]))
+    assert (answer.status, json.loads(answer.body)["conflicting"]) == (503, [1])

@@ -20,7 +20,7 @@ from clippool.client.errors import error_of
 from clippool.client.link import PING_ID, Link, Transport
 from clippool.client.plain import SLOWEST_BYTES_PER_S, USUAL_BYTES_PER_S
 from clippool.client.ticker import Ticker, ticker_of
-from clippool.model.errors import ClippoolError, Invalid, Overloaded, Unauthorized, Unavailable
+from clippool.model.errors import ClippoolError, Invalid, NotFound, Overloaded, Unauthorized, Unavailable
 from clippool.wire.stream import Answer, Call, Ping, Records, Saved
 
 OVERDUE_S = 0.06  # a request unanswered for this long gets its node pinged
@@ -66,7 +66,7 @@ class Request:
         self.message = message
         self.deadline = deadline
         self.link: Link | None = None  # None while it waits for `retry_at`
-        self.left_on: tuple[Link, ...] = ()  # where earlier tries of a submit have had no answer
+        self.left_on: tuple[Link, ...] = ()  # where earlier tries have had no answer
         self.error: ClippoolError | None = None  # why the last try failed
         self.on_overdue: Callable[[Request, float], None] | None = None  # at each tick, with the time waited
         self.retries = self.moves = 0
@@ -95,6 +95,13 @@ class Request:
         # A ping queues behind an upload, so the limits on silence grow with the request's size.
         ping_timeout_s = ping_timeout_s * 2.0**self.moves + self.size / USUAL_BYTES_PER_S
         return self.link.unfit is not None or self.link.silent_s(now) > ping_timeout_s
+
+
+def _may_change(answer: Saved | Answer) -> bool:
+    """Whether the same request could do more after a later submit, redo or close."""
+    if isinstance(answer, Answer):
+        return answer.status in (NotFound.status, Invalid.status)
+    return bool(answer.conflicting) or any(one.code in ("unknown_job", "invalid") for one in answer.refused)
 
 
 class _Node:
@@ -268,6 +275,8 @@ class Channel:
             del self._requests[answer.id]
             if isinstance(answer, Saved):
                 self._usual_s += (min(self._ticker.now - request.sent_at, MAX_USUAL_S) - self._usual_s) / 4
+            if request.left_on and _may_change(answer):
+                self._hang_up_on_other_tries(request, link)
             request.link = link
             request.done(answer)
         elif request.link is link:
@@ -276,18 +285,22 @@ class Channel:
             at = request.left_on.index(link)
             request.left_on = request.left_on[:at] + request.left_on[at + 1 :]
 
+    def _hang_up_on_other_tries(self, request: Request, answering: Link) -> None:
+        """A node drops what it reads after that. Read later, it could be taken though it was refused."""
+        tried, request.left_on = [*request.left_on, *filter(None, [request.link])], ()
+        if answering in tried and request.link:
+            tried.remove(answering)
+        for link in tried:
+            link.drop("has not answered a request that another node has")
+
     def _turned_away(self, request: Request, link: Link, error: ClippoolError) -> None:
         if not isinstance(error, Overloaded):
             self._blame(self._node_of(link), error)
             self._retry(request, error)
             return
         request.link, request.error = None, error
-        if (
-            request.left_on
-        ):  # a node drops a submit whose caller has hung up, and the next 429 fences any other
-            left_on, request.left_on = request.left_on, ()
-            for silent in left_on:
-                silent.drop("has not answered a submit")
+        if request.left_on and request.is_submit:  # the next 429 fences any try that has been read by now
+            self._hang_up_on_other_tries(request, link)
             self._place(request)
             return
         request.retry_at = time.monotonic() + error.retry_after_s * _jitter(1, 1.25)
@@ -309,7 +322,7 @@ class Channel:
                 if request.stuck(now, self._ping_timeout_s()):
                     self._current = self._node_of(link)
                     request.moves += 1
-                    if request.is_submit and request.link and request.link.transport:
+                    if request.link and request.link.transport:
                         request.left_on += (request.link,)
                     self._place(request)
 

@@ -262,6 +262,10 @@ class Batch:
             list(map(REFUSALS.get, votes.votes)),
             votes.details,
         )
+        if self._conflicting:  # by a replica that still has the job open, with a rival that lost
+            for place in places.compress(np.equal(votes.votes, Vote.COUNTED)).tolist():
+                number = bisect_right(self._ends, place)
+                self._conflicting.get(number, set()).discard(place - self._start_of(number))
         if all(codes):
             self._refuse(places.tolist(), codes, details)  # type: ignore[arg-type]
             return _NO_PLACES

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from clippool.reducer.ingest import Reporters
+from clippool.server.presence import has_hung_up
 
 READ_BYTES = 16 * 2**10  # a client that sends more at a time goes back to the event loop
 
@@ -30,7 +31,7 @@ class Poller(Reporters):
         if transport not in self._descriptors and not transport.is_closing():
             descriptor = self._descriptors[transport] = transport.get_extra_info("socket").fileno()
             transport.pause_reading()
-            self._epoll.register(descriptor, select.EPOLLIN)
+            self._epoll.register(descriptor, select.EPOLLIN | select.EPOLLRDHUP)
             self._sockets[descriptor] = transport, receiver_of(transport.get_protocol())
 
     def remove(self, transport: asyncio.Transport) -> None:
@@ -43,6 +44,10 @@ class Poller(Reporters):
                 self._epoll.unregister(descriptor)
         if not transport.is_closing():
             transport.resume_reading()
+
+    def has_hung_up(self, transport: asyncio.Transport) -> bool:
+        """For bytes that have just been read. It reads none itself from a client that has."""
+        return not self._is_reading and has_hung_up(transport)
 
     def pause(self) -> None:
         if not self._is_paused:
@@ -58,12 +63,13 @@ class Poller(Reporters):
         if self._is_reading:
             return
         self._is_reading, sockets = True, self._sockets
-        for descriptor, _ in self._epoll.poll(0, max(len(sockets), 1)):
+        for descriptor, events in self._epoll.poll(0, max(len(sockets), 1)):
             if not (entry := sockets.get(descriptor)):
                 continue
             transport, receive = entry
             try:
-                data = b"" if transport.is_closing() else os.read(descriptor, READ_BYTES)
+                is_gone = events & select.EPOLLRDHUP or transport.is_closing()
+                data = b"" if is_gone else os.read(descriptor, READ_BYTES)
             except BlockingIOError:
                 continue
             except OSError:

@@ -145,6 +145,8 @@ class Posts(asyncio.Protocol):
             return
         if len(body := data[ends_at + 4 :]) > head.length:
             self._hand_over()
+        elif self._poller.has_hung_up(self._socket):
+            self._transport.abort()
         elif len(body) == head.length:
             self._data, self._is_serving, self._quiet_s = b"", True, 0
             if head.path != "/v1/reports" or not submit_plain(self._ingest, body, team, self._respond):

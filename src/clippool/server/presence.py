@@ -13,26 +13,30 @@ FIRST_LOOK_S = 0.001
 ANY_ANSWER = b"HTTP/1."  # begins with this
 
 
+def _descriptor(transport: asyncio.Transport | None) -> int:
+    connection = transport and not transport.is_closing() and transport.get_extra_info("socket")
+    return int(connection.fileno()) if connection else -1
+
+
+def has_hung_up(transport: asyncio.Transport | None) -> bool:
+    if (descriptor := _descriptor(transport)) < 0:
+        return True
+    events = select.poll()
+    events.register(descriptor, select.POLLRDHUP)
+    return bool(events.poll(0))
+
+
 class Connected(Presence):
     """On a stream. The SDK names the state that each call is for, so no round trip is needed."""
 
     def __init__(self, transport: asyncio.Transport | None) -> None:
         self._transport = transport
 
-    def _descriptor(self) -> int:
-        transport = self._transport
-        connection = transport and not transport.is_closing() and transport.get_extra_info("socket")
-        if not connection or (descriptor := int(connection.fileno())) < 0:
-            raise Unavailable("the caller has gone")
-        return descriptor
-
     async def confirm(self, *, is_thorough: bool = True) -> None:
         self._check()
 
     def _check(self) -> None:
-        events = select.poll()
-        events.register(self._descriptor(), select.POLLRDHUP)
-        if events.poll(0):
+        if has_hung_up(self._transport):
             raise Unavailable("the caller has gone")
 
 
@@ -54,8 +58,8 @@ class AwaitingHttp(Connected):
         give_up_at = loop.time() + CALL_TIMEOUT_S
         while loop.time() < give_up_at:
             await asyncio.sleep(backoff_s(looks, CALL_TIMEOUT_S / 100) if looks else FIRST_LOOK_S)
-            unacknowledged = fcntl.ioctl(self._descriptor(), termios.TIOCOUTQ, bytes(4))
             self._check()
+            unacknowledged = fcntl.ioctl(_descriptor(self._transport), termios.TIOCOUTQ, bytes(4))
             if not any(unacknowledged) and not self._transport.get_write_buffer_size():
                 return
             looks += 1

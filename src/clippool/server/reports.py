@@ -53,6 +53,7 @@ class Unsaved(Problem):
 
     saved: int = 0
     refused: list[Refusal] = msgspec.field(default_factory=list)
+    conflicting: list[int] = msgspec.field(default_factory=list)
 
 
 class Batch(msgspec.Struct, Generic[R], gc=False, kw_only=True):
@@ -155,6 +156,7 @@ def _answer(receipt: Receipt) -> Response:
         if refusal.code == "unavailable":
             document = Unsaved("about:blank", "Service Unavailable", 503, refusal.code, refusal.detail)
             document.saved, document.refused = receipt.saved, receipt.refused
+            document.conflicting = receipt.conflicting
             return Response(to_json(document), 503, "application/problem+json", retry_after_s=1)
     return Response(to_json(receipt))
 
@@ -179,6 +181,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
     ingest = reducer.ingest
 
     async def save(request: Request) -> Response:
+        await request.presence.confirm(is_thorough=False)
         batch, team = _decode(request.body), request.caller.team_key
         check_count(len(batch.reports))
         if plain := _pack_plain(batch.reports):
@@ -210,7 +213,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
             for (names, assigned), rows in alike.items()
         ]
         outcomes = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
-        conflicting: list[int] = []
+        conflicting: list[int] = msgspec.field(default_factory=list)
         for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
             refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
             conflicting += map(indexes.__getitem__, receipt.conflicting)
@@ -223,6 +226,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         except (ValueError, RecursionError) as error:
             raise Malformed(f"the body is not a Records message: {error}") from None
         check_records(records)
+        await request.presence.confirm(is_thorough=False)
         saved = await save_recounted(reducer, records, request.caller.team_key)
         return Response(encode(saved), content_type="application/msgpack")
 

@@ -154,6 +154,8 @@ class Stream(Framed):
             return
         try:
             if isinstance(request, Records):
+                if self._poller.has_hung_up(self._socket):
+                    return
                 team = (caller := self._router.auth.require(self._credential, "report")).team_key
                 check_records(request)
                 if request.unscored_of or request.are_moved:
