@@ -213,7 +213,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
             for (names, assigned), rows in alike.items()
         ]
         outcomes = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
-        conflicting: list[int] = msgspec.field(default_factory=list)
+        conflicting: list[int] = []
         for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
             refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
             conflicting += map(indexes.__getitem__, receipt.conflicting)
