@@ -10,7 +10,7 @@
 reducer that is reading it, or by reducers on most of the ledger's nodes or most of all nodes. After 9 s with none of those, named tokens get 503. An unknown token
 gets 503 and not 401 after 2 s, so a client with a new token goes on to another node.
 
-The same mistake was in the store: two ledger members of five, cut off together, agreed on stale values for good. A reducer's scan now needs most members.
+The same mistake was in the store: two ledger members of five, cut off together, agreed on stale values for good. A reducer's scan now needs most members, which [1120](1120-a-move-of-the-ledger-kept-revoked-tokens.md) had to mend.
 
 **Cost.** A lone node stops serving named tokens within 10 s, also the results that it holds. The tokens of `secrets.json` still work there. With five ledger
 members, a scan asks three and not two.

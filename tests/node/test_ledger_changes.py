@@ -8,11 +8,14 @@ from types import SimpleNamespace
 
 import pytest
 
+from clippool.ledger import admin
 from clippool.ledger.etcd import EtcdStore
+from clippool.ledger.tokens import glimpse_tokens
 from clippool.model.errors import Unavailable
 from clippool.node.local import LocalCluster
-from tests.node.harness import cli, command, eventually
+from tests.node.harness import PATIENCE_S, cli, command, eventually, settle
 from tests.node.test_operations import replace
+from tests.plain_http import Api
 
 
 def test_a_store_reads_again_after_the_ledgers_revision_has_fallen(cluster):
@@ -86,3 +89,25 @@ def test_the_first_of_two_lost_members_of_five_can_be_replaced(tmp_path):
         cli("cluster", "recover", own.dir, "--without", "n4,n5")
         replace(own, "n4")
         assert [node.name for node in own.config.nodes if node.ledger] == ["n1", "n2", "n3", "n5", "n6"]
+
+
+def test_reducers_read_the_ledger_while_its_move_waits_for_a_dead_member(tmp_path):
+    async def glimpse():
+        async with admin.connect([own.config.node(name) for name in ("n1", "n2")], own.config.tls()) as store:
+            return await glimpse_tokens(store)
+
+    with LocalCluster(tmp_path, nodes=4, reducers=1) as own:
+        leaked = cli("cluster", "token", "add", own.dir, "leaked").stdout.strip()
+        own.kill("n2")
+        settle(own, "n1", "n3")
+        with subprocess.Popen(command("cluster", "ledger", own.dir, "n1,n2,n4")) as moving:
+            eventually(lambda: own.config.node("n4").ledger)
+            moving.kill()
+        assert all(node.ledger for node in own.config.nodes)
+        assert list(eventually(lambda: asyncio.run(glimpse()))[0]) == ["leaked"]
+        cli("cluster", "token", "revoke", own.dir, "leaked")
+        for name in "n1", "n3":
+            (api := Api(own)).urls, api.token = [own.url(name)], leaked
+            eventually(lambda api=api: api("GET", "/v1/jobs").status == 401)
+        cli("cluster", "remove", own.dir, "n2", "--timeout", PATIENCE_S)
+        assert [node.name for node in own.config.nodes if node.ledger] == ["n1", "n3", "n4"]

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from clippool.ledger.membership import pack_membership
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
-from clippool.ledger.tokens import change_tokens
+from clippool.ledger.tokens import TOKENS_KEY, change_tokens
 from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.tokens import NamedToken, digest
 from clippool.server.auth import Auth
@@ -119,3 +119,25 @@ def test_a_node_learns_of_a_move_of_the_ledger_from_the_others(without_ledger):
         assert told == [nodes]
 
     with_tokens(scenario, 5)
+
+
+def test_reducers_that_reach_only_single_members_do_not_confirm_each_others_old_list(monkeypatch):
+    async def no_agreement(*_, **__):
+        await asyncio.sleep(2)
+        raise Unavailable("the ledger is not answering")
+
+    async def scenario(world, tokens):
+        async def glimpse(_, key):
+            (latest,) = world.ledger.read([key])
+            return [old, latest, latest._replace(value=b"damaged", revision=latest.revision + 1)]
+
+        (old,) = world.ledger.read([TOKENS_KEY])
+        monkeypatch.setattr(fakes.Store, "scan", no_agreement)
+        monkeypatch.setattr(fakes.Store, "glimpse", glimpse)
+        await asyncio.sleep(3)
+        await tokens.keep_only("new")
+        for wait_s in 2.5, 30:
+            await asyncio.sleep(wait_s)
+            assert (tokens.statuses("old"), tokens.statuses("new")) == ([401] * 3, [200] * 3)
+
+    with_tokens(scenario)

@@ -1,6 +1,7 @@
 """The ports of a reducer, as unreliable as their contracts allow. A dead process's calls do nothing."""
 
 import asyncio
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import get_args
 
@@ -250,6 +251,11 @@ class Store:
         return await self._call(
             lambda: [scan(start, end, stale_s, self._seen_revision)[:limit] for start, end, limit in spans]
         )
+
+    async def glimpse(self, key):
+        with suppress(Unavailable):
+            return await self.scan(key, key + b"\0")
+        return []
 
     async def size_bytes(self):
         return await self._call(lambda: 0)

@@ -7,7 +7,8 @@ are guarded, so sending one to several members changes the ledger once.
 
 import asyncio
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from aetcd import rpc
@@ -20,6 +21,8 @@ from clippool.model.errors import Unavailable
 GIVE_UP_AFTER_S = 2.0
 ASK_ANOTHER_AFTER_S = 0.1  # etcd drops what it is sent during an election, and says so only seconds later
 AFTER_FAILURE_S = 0.02
+ASK_THE_LOG_AFTER_S = 0.25
+GLIMPSE_TIMEOUT_S = 0.5
 SCAN_PAGE_KEYS = 2000
 
 # Members are started with these limits.
@@ -42,8 +45,8 @@ class EtcdStore:
 
     A call costs both ends milliseconds, and several parts of a reducer poll keys that seldom change. So
     scans of single keys are cached for `trust_s` after any such scan has found the ledger's revision
-    unchanged. Its nodes must then be exactly the members, and a scan takes most of them: two of five that are
-    cut off together would agree on stale values for good.
+    unchanged. Such a scan also shows that it is recent: two members of five that are cut off together would
+    agree on stale values for good.
     """
 
     def __init__(self, nodes: list[Node], tls: Tls, prefer: str = "", trust_s: float = 0) -> None:
@@ -52,7 +55,7 @@ class EtcdStore:
         self.give_up_after_s = GIVE_UP_AFTER_S
         self.members: list[Member] = []
         self._tls, self._prefer = tls, prefer
-        self._seen_revision = 0
+        self._seen_revision, self._has_most = 0, True
         self._closing: set[asyncio.Task[None]] = set()
         self.set_nodes(nodes)
 
@@ -107,11 +110,8 @@ class EtcdStore:
             request = rpc.RangeRequest(
                 key=start, range_end=end, limit=wanted, keys_only=keys_only, serializable=True
             )
-            needed = len(self.members) // 2 + 1 if self._trust_s else 2
             try:
-                page, revisions = await self._agreed(
-                    request, lambda page: list(map(_stored, page.kvs)), self._seen_revision, needed
-                )
+                page, revisions = await (self._recent_page(request) if self._trust_s else self._page(request))
             except _Behind:  # revisions fall if the ledger is recovered from an older log, which a read shows
                 await self.read([])
                 raise
@@ -124,6 +124,46 @@ class EtcdStore:
             if len(page) < wanted or len(found) == limit:
                 return found
             start = found[-1].key + b"\0"
+
+    async def _page(self, request: Any, needed: int = 2) -> tuple[list[Stored], list[int]]:
+        return await self._agreed(
+            request, lambda page: list(map(_stored, page.kvs)), self._seen_revision, needed
+        )
+
+    async def _recent_page(self, request: Any) -> tuple[list[Stored], list[int]]:
+        """From most of its nodes, or else from two that have applied a new entry of the consensus log.
+
+        The second way costs a sync. But a node may have yet to join, or have been given up, so the ledger can
+        have a quorum without most of the nodes that are marked for it.
+        """
+        if (most := len(self.members) // 2 + 1) <= 2:
+            return await self._page(request)
+
+        async def after_a_read() -> tuple[list[Stored], list[int]]:
+            await asyncio.sleep(ASK_THE_LOG_AFTER_S if self._has_most else 0)
+            await self.read([])
+            return await self._page(request)
+
+        ways = [asyncio.create_task(way) for way in (self._page(request, most), after_a_read())]
+        try:
+            done, _ = await asyncio.wait(ways, return_when=asyncio.FIRST_COMPLETED)
+            self._has_most = ways[0] in done and not ways[0].exception()
+            if self._has_most:
+                return ways[0].result()
+            with suppress(Unavailable):
+                return await ways[1]
+            return await ways[0]
+        finally:
+            _abandon(ways)
+
+    async def glimpse(self, key: bytes) -> list[Stored]:
+        async def ask(member: Member) -> list[Stored]:
+            with suppress(Unavailable):
+                answer = await member.call(rpc.RangeRequest(key=key, serializable=True), GLIMPSE_TIMEOUT_S)
+                return [_stored(pair) for pair in answer.kvs if pair.mod_revision <= answer.header.revision]
+            return []
+
+        return list(itertools.chain(*await asyncio.gather(*map(ask, self.members))))
 
     async def size_bytes(self) -> int:
         """Free pages are left out: etcd fills them before it grows its file."""
@@ -176,10 +216,14 @@ class EtcdStore:
                     await asyncio.sleep(AFTER_FAILURE_S if done else 0)
                     ask()
         finally:
-            for task in asking:
-                task.cancel()
-                task.add_done_callback(lambda task: task.cancelled() or task.exception())
+            _abandon(asking)
         raise (_Behind if is_behind else Unavailable)(trouble)
+
+
+def _abandon(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+        task.add_done_callback(lambda task: task.cancelled() or task.exception())
 
 
 def _stored(pair: Any) -> Stored:

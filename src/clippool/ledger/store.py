@@ -40,5 +40,8 @@ class Store(Protocol):
         It may be slightly stale, but is never older than this store's last `read` or `commit`.
         """
 
+    async def glimpse(self, key: bytes) -> list[Stored]:
+        """What each member that answers holds. It needs no quorum, so any may be stale or damaged."""
+
     async def size_bytes(self) -> int:
         """How much of its quota the store uses."""

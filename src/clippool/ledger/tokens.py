@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -34,6 +35,14 @@ async def read_tokens(store: Store) -> tuple[Tokens, int]:
     """The named tokens and the revision of their last change. They may be slightly stale."""
     stored = next(iter(await store.scan(TOKENS_KEY, TOKENS_KEY + b"\0")), None)
     return _unpack(stored), stored.revision if stored else 0
+
+
+async def glimpse_tokens(store: Store) -> tuple[Tokens, int] | None:
+    """The latest list that any one member holds undamaged, and its revision."""
+    for stored in sorted(await store.glimpse(TOKENS_KEY), key=lambda one: -one.revision):
+        with suppress(Unavailable):
+            return _unpack(stored), stored.revision
+    return None
 
 
 async def change_tokens(store: Store, change: Callable[[Tokens], Tokens | Awaitable[Tokens]]) -> Tokens:

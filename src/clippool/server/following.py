@@ -2,8 +2,9 @@
 for the membership, so a node that missed a move of the ledger finds it again.
 
 The list is *confirmed* by a read of the ledger, by a reducer that is reading it, or by reducers on most of
-the ledger's nodes or on most of all nodes. A revocation is stored on most of the ledger's nodes, so one of
-those has it. The last way lets jobs go on when those machines are down.
+the ledger's nodes or on most of all nodes. A revocation is stored on most of the ledger's members, and a
+reducer that cannot read the ledger takes a later list from any one of them, so one of those reducers has it.
+The last way lets jobs go on when those machines are down.
 """
 
 import asyncio
@@ -13,7 +14,7 @@ from contextlib import suppress
 
 import msgspec
 
-from clippool.ledger.tokens import Tokens, read_tokens
+from clippool.ledger.tokens import Tokens, glimpse_tokens, read_tokens
 from clippool.model.cluster import Membership, Node
 from clippool.model.errors import Unavailable
 from clippool.protocol.layout import reducers_of
@@ -52,7 +53,7 @@ class Follower:
         self._peers.handle_extension(EXTENSION, self._answer)
 
     async def run(self) -> None:
-        await asyncio.gather(self._follow_ledger(), self._follow_peers())
+        await asyncio.gather(self._follow_ledger(), self._follow_members(), self._follow_peers())
 
     @property
     def _is_current(self) -> bool:
@@ -71,6 +72,14 @@ class Follower:
                 self._read_at = began_at
                 self._auth.confirm(began_at)
             await asyncio.sleep(FIRST_READ_RETRY_S if self._revision == UNREAD else READ_EVERY_S)
+
+    async def _follow_members(self) -> None:
+        """The ledger may go on while no reducer can read it, and they would confirm each other's old list."""
+        while True:
+            await asyncio.sleep(ASK_EVERY_S)
+            latest = None if self._is_current else await glimpse_tokens(self._store)
+            if latest and latest[1] > self._revision and not self._is_current:
+                self._take(*latest)
 
     async def _follow_peers(self) -> None:
         while True:
