@@ -31,9 +31,11 @@ A worker that dies just after it has sent a batch, and has no spool, now loses i
 - A caller that leaves its first try open, or whose proxy does. In one history it waits for that try, and another client makes the later calls. In the other it makes them itself.
   The nodes get the same bytes at the same times, and in the first history the try must act. The SDK of 0.5.1 is such a caller.
 - A repeat after a lost answer, when another client has redone the job in between. In the other history the answer arrived, and the caller means to close the new generation.
-- A report that arrives while its sender's hang-up is still lost on the way. With no round trip, it is a report of a sender who waits.
 
-A generation, a request or a nonce tells the first two apart, and this release's SDK sends one.
+A generation, a request or a nonce tells them apart, and this release's SDK sends one.
+
+**Open.** A batch of reports over plain HTTP that a cut link delivers ahead of its sender's hang-up is still taken. A round trip would mend it, and add up to 40 ms to every batch on a reused
+connection, so it was not built. The SDK is not affected: it resets a connection that has undelivered bytes, so TCP sends them no more. The test is in `tests/known_issues/test_core.py`.
 
 **Test.** `tests/faults/test_stale_requests.py`, with SIGSTOP, also half-closing and behind nginx; `tests/reducer/test_presence.py` for a hang-up that never arrives.
 They replace two expected failures whose "late copy" was a third call by a caller who waited. Such a call must act.

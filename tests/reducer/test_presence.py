@@ -1,6 +1,7 @@
 """Whether a caller still waits, over real sockets."""
 
 import asyncio
+import contextlib
 import ctypes
 import socket
 import struct
@@ -8,25 +9,34 @@ import struct
 import pytest
 import uvloop
 
+from clippool.client.dial import hang_up
 from clippool.model.errors import Unavailable
 from clippool.server.presence import ANY_ANSWER, AwaitingHttp
 
 SO_ATTACH_FILTER = 26
 # Load TCP's flags, and drop the packet if it has FIN.
 DROP_FIN = (0x30, 0, 0, 13), (0x45, 1, 0, 1), (0x06, 0, 0, 0xFFFF), (0x06, 0, 0, 0)
+DROP_ALL, DROP_NONE = DROP_FIN[3:], DROP_FIN[2:3]
+
+
+def connected():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return socket.create_connection(server.getsockname()), server.accept()[0]
+
+
+def drop(near, steps):
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    near.setsockopt(
+        socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", len(steps), ctypes.addressof(program))
+    )
 
 
 def with_caller(scenario):
     """The caller's hang-up never arrives, as on a link that loses packets."""
 
     async def run():
-        with socket.create_server(("127.0.0.1", 0)) as server:
-            caller = socket.create_connection(server.getsockname())
-            near = server.accept()[0]
-        program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in DROP_FIN))
-        near.setsockopt(
-            socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", len(DROP_FIN), ctypes.addressof(program))
-        )
+        caller, near = connected()
+        drop(near, DROP_FIN)
         transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=near)
         with caller:
             await scenario(AwaitingHttp(transport), caller)
@@ -50,3 +60,20 @@ async def test_a_caller_who_waits_gets_only_the_start_of_any_answer(presence, ca
     with pytest.raises(Unavailable, match="other calls"):
         await presence.confirm()
     assert caller.recv(100) == b"HTTP/1."
+
+
+def test_what_the_sdk_could_not_deliver_before_it_hung_up_never_arrives():
+    async def run():
+        caller, near = connected()
+        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=caller)
+        drop(near, DROP_ALL)
+        transport.write(b"a request")
+        hang_up(transport)
+        while caller.fileno() >= 0:
+            await asyncio.sleep(0)
+        drop(near, DROP_NONE)
+        near.settimeout(2)  # TCP would have sent it again three times by then
+        with near, contextlib.suppress(TimeoutError, ConnectionResetError):
+            assert near.recv(100) == b""
+
+    asyncio.run(run())

@@ -2,7 +2,9 @@
 
 import asyncio
 import base64
+import socket
 import ssl
+import struct
 import sys
 from collections.abc import Callable
 from contextlib import suppress
@@ -89,6 +91,15 @@ def unsent_bytes(transport: asyncio.Transport) -> int:
         fd = transport.get_extra_info("socket").fileno()
         size += int.from_bytes(fcntl.ioctl(fd, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
     return size
+
+
+def hang_up(transport: asyncio.Transport) -> None:
+    """Unless it is reset, the system goes on sending what is undelivered, and a node may yet act on that."""
+    if not transport.is_closing() and unsent_bytes(transport):
+        with suppress(OSError):
+            at_once = struct.pack("ii", 1, 0)
+            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, at_once)
+    transport.abort()
 
 
 async def dial(address: Address) -> Http:

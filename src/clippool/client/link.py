@@ -11,7 +11,7 @@ import h11
 import msgspec
 
 from clippool.client.address import Address
-from clippool.client.dial import Headers, Http, dial, unsent_bytes
+from clippool.client.dial import Headers, Http, dial, hang_up, unsent_bytes
 from clippool.client.errors import error_of
 from clippool.client.plain import GATEWAY_STATUSES, PlainHttp
 from clippool.model import limits
@@ -66,7 +66,7 @@ class _Stream(Framed):
             self.transport.write(b"".join(held))
 
     def close(self) -> None:
-        self.transport.abort()
+        hang_up(self.transport)
 
     def data_received(self, data: bytes) -> None:
         self._link.heard = True

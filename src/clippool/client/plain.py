@@ -16,7 +16,7 @@ import h11
 import msgspec
 
 from clippool.client.address import Address
-from clippool.client.dial import Http, dial, unsent_bytes
+from clippool.client.dial import Http, dial, hang_up, unsent_bytes
 from clippool.model.errors import Invalid, Overloaded, Unavailable
 from clippool.wire.stream import NONCE_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
@@ -142,7 +142,7 @@ class PlainHttp:
         if http.is_reusable and len(self._idle) < MAX_IDLE_CONNECTIONS:
             self._idle.append(http)
         else:
-            http.transport.abort()
+            hang_up(http.transport)
 
 
 def _hold_s(call: Call) -> float:
