@@ -10,7 +10,6 @@ import logging  # noqa: F401
 import multiprocessing
 import os
 import socket
-import sys
 import threading
 from contextlib import suppress
 from importlib import import_module
@@ -66,11 +65,16 @@ def new_ends() -> tuple[socket.socket, socket.socket]:
     return reading, writing
 
 
-def _offer() -> socket.socket:
-    global _ends, children
+def _open_ends() -> socket.socket:
+    global _ends
     _ends = _ends or new_ends()
-    children += 1
     return _ends[1]
+
+
+def _offer() -> socket.socket:
+    global children
+    children += 1
+    return _open_ends()
 
 
 def _listen() -> None:
@@ -101,9 +105,22 @@ def _inherit(given: list[Any]) -> _Heritage:
     return _Heritage()
 
 
+class _Settings(dict[str, Any]):
+    """They are copied for each new `Process`, which is the time to load the client.
+
+    A fork's hooks run under other libraries' locks, and swallow a signal's exception.
+    """
+
+    def copy(self) -> "_Settings":
+        with _lock:
+            _open_ends()
+            _listen()
+        return _Settings(self)
+
+
 def _before_fork() -> None:
     _lock.acquire()  # so that no other thread forks while the client is half loaded
-    if has_had_client or "multiprocessing.popen_fork" in sys.modules:
+    if has_had_client or _ends:
         _offer()
 
 
@@ -124,4 +141,5 @@ def _in_child() -> None:
 
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_before_fork, after_in_parent=_in_parent, after_in_child=_in_child)
-    multiprocessing.current_process()._config["clippool"] = _Heritage()  # type: ignore[attr-defined]
+    _process: Any = multiprocessing.current_process()
+    _process._config = _Settings(_process._config, clippool=_Heritage())

@@ -206,6 +206,43 @@ async def test_a_call_on_a_job_comes_after_the_reports_of_a_pool_that_has_ended(
     assert set(nodes[0].shards) == {0, 1, 2, 3} and nodes[0].calls
 
 
+@on_fakes(1)
+async def test_so_does_an_async_close(nodes, tmp_path):
+    call = 'import asyncio; asyncio.run(clippool.AsyncClient(sys.argv[1], "secret").job("j").close())'
+    main = CANCELLING.replace('connect().job("j").cancel()', call)
+    await run_main(tmp_path, pool(main), nodes[0].url, "spawn")
+    assert set(nodes[0].shards) == {0, 1, 2, 3}
+
+
+def test_nothing_is_loaded_or_logged_under_another_librarys_fork_lock():
+    program = """
+import logging, multiprocessing, os, sys, clippool
+seen = []
+def note():
+    seen.append("clippool.client" in sys.modules)
+os.register_at_fork(before=note, after_in_parent=note)
+multiprocessing.get_context("fork").Process().start()
+sys.exit(seen[0] != seen[1])
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+
+
+ELSEWHERE = """
+os.chdir(sys.argv[2])
+reporter = client.reporter(spool="spool")
+def work():
+    os.mkdir("sandbox"), os.chdir("sandbox")
+    reporter.report("j", 0, 0.5, 10, 20)
+forking.Process(target=work).start()
+"""
+
+
+@on_fakes(1)
+async def test_a_child_spools_where_its_parent_does(nodes, tmp_path):
+    await run_python(START + ELSEWHERE, nodes[0].url, tmp_path)
+    assert not list((tmp_path / "sandbox").iterdir())
+
+
 UNAWARE_PARENT = """
 import multiprocessing, signal, sys
 def work(shard):

@@ -6,7 +6,7 @@ import math
 import os
 import time
 import uuid
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
@@ -57,6 +57,9 @@ LAST_ANSWER_S = 2  # how long past a wait's end its answer may come
 log = logging.getLogger("clippool.client")
 
 OnReceipt = Callable[[bytes, list[Refusal]], object]
+
+# `process` adds the wait for what child processes have reported. It takes the client's timeout.
+before_closing_a_job: list[Callable[[float], Awaitable[None]]] = []
 
 
 def _call(method: str, target: str, body: bytes, nonce: str = "") -> Call:
@@ -344,6 +347,8 @@ class AsyncJobHandle:
         in, and waits 2 s at most for any that are still on their way.
         """
         expected = None if expect is None else as_expected(expect)
+        for wait in before_closing_a_job:
+            await wait(self._client.timeout)
         # Every try names the same generation, so none can undo a redo that comes after another has acted.
         progress = (await self.status()).progress
         await self._close(Close(expected, progress.generation if progress else 0))

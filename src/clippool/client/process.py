@@ -17,7 +17,7 @@ from weakref import WeakValueDictionary
 
 from clippool import lineage
 from clippool.client.address import Access
-from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient
+from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient, before_closing_a_job
 from clippool.client.background import Stuck, background, keep_untouched
 from clippool.client.failures import TAG_BYTES
 from clippool.client.records import Source
@@ -168,6 +168,18 @@ async def after_children(coroutine: Coroutine[Any, Any, T], timeout_s: float) ->
         return await coroutine
     finally:
         coroutine.close()
+
+
+async def _wait_for_children(timeout_s: float) -> None:
+    """As `after_children`, from an `AsyncClient`'s own loop."""
+    if _children and not background().is_current:
+        waiting = after_children(asyncio.sleep(0), timeout_s)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(2 * BRIEF_WAIT_S):
+                await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(waiting, background().loop))
+
+
+before_closing_a_job.append(_wait_for_children)
 
 
 def _take_over_all() -> None:

@@ -8,6 +8,7 @@ import math
 import os
 from collections.abc import Coroutine, Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from clippool.client import process
@@ -116,6 +117,7 @@ class Client(process.ClientInProcess, ClosesOnExit):
         on_receipt: OnReceipt | None = None,
         on_records: OnRecords | None = None,
     ) -> "Reporter":
+        spool = None if spool is None else Path(spool).absolute()  # a child may work elsewhere
         return Reporter(self, worker, spool, wait_for_job_s, on_receipt, on_records)
 
     def close(self, timeout: float | None = None) -> None:
