@@ -6,6 +6,7 @@
 |---|---|---|
 | `fork-hook-deadlocks`, `fork-hook-swallows-signal` | 1001 loaded the client in a fork's hook, under other libraries' locks | It loads when a `Process` is made |
 | `async-close-skips-children` | Since 1001, only a blocking handle waited for children's reports | An async `close` waits too |
+| `close-leaves-children-to-other-client` | `close` left a reused pool's reports to an older client, which may never close | Every `close` covers them |
 | `spool-follows-chdir` | A child resolved a relative spool anew | It is resolved once |
 
 Their tests are in `tests/client/test_lineage.py`.
@@ -14,5 +15,4 @@ Their tests are in `tests/client/test_lineage.py`.
 
 - `spawned-pool-then-exec`, caused by 1001: a parent that execs or calls `os._exit` within 0.5 s of its pool's end takes the last reports with it.
 - `fork-without-client-drops`: a fork that `multiprocessing` did not make gets no line from a parent that has had no client.
-- `close-leaves-children-to-other-client`: `close` leaves a reused pool's reports to an older client, which may never close.
 - `executor-without-ancestor`: a worker that is not daemonic does not wait for answers, though its executor may kill it.

@@ -19,7 +19,6 @@ from typing import Any
 BUFFER_BYTES = 2**20
 
 lines: list[socket.socket] = []  # to the ancestors, the parent last
-children = 0  # how many were given a line
 has_had_client = False
 
 _lock = threading.RLock()
@@ -71,12 +70,6 @@ def _open_ends() -> socket.socket:
     return _ends[1]
 
 
-def _offer() -> socket.socket:
-    global children
-    children += 1
-    return _open_ends()
-
-
 def _listen() -> None:
     global _is_listening
     if _ends and not _is_listening:
@@ -92,7 +85,7 @@ class _Heritage:
             return _Heritage, ()
         with _lock:
             drop_broken_lines()
-            given = [*lines, _offer()]
+            given = [*lines, _open_ends()]
             _listen()
         return _inherit, ([reduction.DupFd(line.fileno()) for line in given],)
 
@@ -121,7 +114,7 @@ class _Settings(dict[str, Any]):
 def _before_fork() -> None:
     _lock.acquire()  # so that no other thread forks while the client is half loaded
     if has_had_client or _ends:
-        _offer()
+        _open_ends()
 
 
 def _in_parent() -> None:

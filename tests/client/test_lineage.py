@@ -132,22 +132,21 @@ OPENED_LATER = """
     except clippool.Undelivered as error:
         print(*(one.shard for one in error.refused))
 """
-BESIDE_A_BRIEF_CLIENT = """
+BESIDE_AN_OLDER_CLIENT = """
+    older = connect()
     try:
-        with connect():
-            run_pool()
-            connect().close()
-            print("later", end=" ")
+        with multiprocessing.get_context("spawn").Pool(1) as workers, connect():
+            workers.apply(work, [1])
     except clippool.Undelivered as error:
         print(*(one.shard for one in error.refused))
 """
 
 
-@pytest.mark.parametrize(("main", "said"), [(OPENED_LATER, "1\n"), (BESIDE_A_BRIEF_CLIENT, "later 1\n")])
+@pytest.mark.parametrize("main", [OPENED_LATER, BESIDE_AN_OLDER_CLIENT], ids=["later", "beside an older one"])
 @on_fakes(1)
-async def test_which_client_raises_for_a_workers_own_client(nodes, tmp_path, main, said):
+async def test_any_close_raises_for_a_workers_own_client(nodes, tmp_path, main):
     nodes[0].refuse = {1: "invalid"}
-    assert (await run_main(tmp_path, pool(main), nodes[0].url, "spawn")).stdout == said
+    assert (await run_main(tmp_path, pool(main), nodes[0].url, "spawn")).stdout == "1\n"
 
 
 @pytest.mark.parametrize("method", METHODS)

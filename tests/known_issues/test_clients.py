@@ -15,11 +15,6 @@ PLAIN_FORK = """
         work(0), os._exit(0)
     os.wait()
 """
-OLDER_CLIENT = """
-    older = connect()
-    with multiprocessing.get_context("spawn").Pool(1) as workers, connect():
-        workers.apply(work, [0])
-"""
 UNAWARE_EXECUTOR = """
 import concurrent.futures, os, sys, time
 def work():
@@ -45,10 +40,3 @@ known = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/10
 async def test_a_childs_report_is_saved(nodes, tmp_path, program):
     (await run_main(tmp_path, program, nodes[0].url, "spawn")).check_returncode()
     assert 0 in nodes[0].shards
-
-
-@known
-@on_fakes(1)
-async def test_a_close_raises_for_a_pool_that_is_older_than_its_client(nodes, tmp_path):
-    nodes[0].refuse = {0: "invalid"}
-    assert "Undelivered" in (await run_main(tmp_path, pool(OLDER_CLIENT), nodes[0].url)).stderr

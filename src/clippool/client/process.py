@@ -65,7 +65,6 @@ class ClientInProcess:
         self._heir: ReporterInProcess | None = None  # answers for the reporters that children open with it
         self._number = _new_number()
         self._settings = json.dumps([*access[:2], access.ca and os.path.abspath(access.ca), float(timeout)])
-        self._children_before = lineage.children
         lineage.has_had_client = True
         self._start()
         clients[self._number] = self
@@ -90,15 +89,8 @@ class ClientInProcess:
         return mine.token == its.token or not set(mine.urls).isdisjoint(its.urls)
 
     def _wards(self) -> "list[ClientInProcess]":
-        """The stand-ins that close with it. A brief client leaves them to one that saw the children start."""
-        stand_ins = list(_stand_ins.values())
-        if self._children_before == lineage.children and any(
-            one._children_before < lineage.children and one._is_of(self)
-            for one in list(clients.values())
-            if not (one._is_closed or one in stand_ins)
-        ):
-            return []
-        return [one for one in stand_ins if one._is_of(self) and not one._is_closed]
+        """The stand-ins that close with it. Another client of their cluster may never close."""
+        return [one for one in list(_stand_ins.values()) if one._is_of(self) and not one._is_closed]
 
 
 class ReporterInProcess:
