@@ -5,11 +5,8 @@ import asyncio
 import pytest
 
 from clippool.model.errors import Overloaded
-from clippool.protocol.judging import Judge
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
 from tests.reducer.staging import run, submit
-from tests.reducer.test_no_long_stalls import rows_of
-from tests.reducer.test_parcels import most_calls_at_one_instant
 
 
 def known(reason):
@@ -31,14 +28,3 @@ def test_every_submit_is_accepted_or_refused_while_the_replicas_queues_are_secon
 def test_a_new_reducer_on_a_fast_machine_refuses_nothing_below_its_capacity():
     capacity = 2.5 * USUAL_CAPACITY
     assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0
-
-
-@known("a frame is judged in one step, and each of its jobs is looked up in the archive")
-def test_a_batch_of_many_unknown_jobs_is_judged_with_other_work_in_between(monkeypatch):
-    async def scenario(world):
-        most = most_calls_at_one_instant(monkeypatch, Judge, "_look_up")
-        rows = b"".join(rows_of(f"job{at}", [0]) for at in range(9_000))
-        await world.call(lambda reducer: reducer.ingest.save("", rows, ()), "n1/0")
-        assert most() < 2_000
-
-    run(scenario)

@@ -62,4 +62,5 @@ def ids_in(ranges: Ranges, shards: int, field: str) -> "NDArray[np.int64]":
 def shard_set(ranges: Ranges, shards: int, field: str) -> ShardSet:
     import numpy as np
 
-    return ShardSet.of_sorted(np.unique(ids_in(ranges, shards, field)))
+    ids = np.sort(ids_in(ranges, shards, field))  # `np.unique` would hash them, which takes far longer
+    return ShardSet.of_sorted(ids[np.diff(ids, prepend=-1) > 0])

@@ -4,11 +4,9 @@ Slow workers report for minutes after a job closes, so a replica caches many of 
 """
 
 import struct
-from array import array
 from bisect import bisect_right
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Sequence
-from itertools import chain
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -37,12 +35,14 @@ class _Rules(msgspec.Struct):
 
 class _Redone(msgspec.Struct):
     generation: int
-    shards: list[tuple[int, int]]
+    shards: msgspec.Raw
 
 
 class _Fates(msgspec.Struct):
-    missing: list[tuple[int, int]]
-    skipped: list[tuple[int, int]] = []
+    """Ranges stay as JSON, since an object for each of 500,000 would hold up the event loop."""
+
+    missing: msgspec.Raw
+    skipped: msgspec.Raw = msgspec.Raw(b"[]")
     redone: list[_Redone] = []
 
 
@@ -56,8 +56,17 @@ class _Body(msgspec.Struct):
 _decode = msgspec.json.Decoder(_Body).decode
 
 
-def _edges_of(ranges: Iterable[Sequence[int]]) -> bytes:
-    return array("i", chain.from_iterable((first, last + 1) for first, last in ranges)).tobytes()
+def _ranges_in(json: msgspec.Raw) -> NDArray[np.int64]:
+    text = bytes(json).translate(None, b"[] \t\r\n")
+    return np.fromstring(text, np.int64, sep=",").reshape(-1, 2)
+
+
+def _edges_of(fates: _Fates) -> bytes:
+    ranges = _ranges_in(fates.missing)
+    if len(fates.skipped) > len(b"[]"):
+        ranges = np.sort(np.concatenate([ranges, _ranges_in(fates.skipped)]), axis=0)  # none overlap
+    ranges[:, 1] += 1
+    return ranges.astype(np.int32).tobytes()
 
 
 def _are_within(edges: bytes | memoryview, shards: NDArray[np.uint32]) -> NDArray[np.int64]:
@@ -70,7 +79,7 @@ def _floors_of(redone: list[_Redone], shards: int) -> bytes:
         return b""
     floors = np.zeros(shards + 1, np.uint32)
     for one in redone:
-        paint(floors, ShardSet(one.shards), one.generation)
+        paint(floors, ShardSet.of_edges(_ranges_in(one.shards)), one.generation)
     starts = np.flatnonzero(np.diff(floors, prepend=-1))
     return np.array([starts, floors[starts]], np.uint32).tobytes()
 
@@ -142,7 +151,7 @@ class Outlines:
             body.id,
             closed.closed_ms,
             spec,
-            head + _edges_of(sorted(body.result.missing + body.result.skipped)),
+            head + _edges_of(body.result),
             len(head),
             _floors_of(body.result.redone, spec.shards),
             body.owner,

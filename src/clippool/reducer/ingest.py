@@ -6,7 +6,6 @@ As a relay, a reducer does the same with other reducers' frames for its requests
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -23,6 +22,7 @@ from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Clock
 from clippool.reducer.relay import Relays
 from clippool.reducer.tasks import resolve
+from clippool.reducer.wide import NEVER_WIDE_BYTES, Done, is_wide, parts_of
 
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
@@ -31,7 +31,6 @@ MAX_ROUND_S = 0.07  # plus one round, this must stay under `closing.DRAIN_QUIET_
 BUSY_LAG_S = 0.005
 RELAY_WAIT_SHARE = 0.2  # of a round, at most, for the other reducers' frames
 
-Done = Callable[[list[Refusal], list[int]], None]  # gets the `refused` and `conflicting` of a `Receipt`
 Kind = tuple[tuple[str, ...], bool]  # the reports' metrics, and whether they were assigned
 
 
@@ -74,6 +73,7 @@ class Ingest:
         self._queued: deque[tuple[Batch, Gathered]] = deque()
         self._window: dict[Batch, float] = {}  # batches that a live replica has yet to answer, and since when
         self._window_bytes = 0
+        self._parts: deque[tuple[Batch, Gathered]] = deque()  # of wide requests. Only the first is on its way
         self._retrying: set[Batch] = set()
         self._is_gathering, self._sent_at = False, -math.inf
         self._last_batch: Batch | None = None
@@ -108,6 +108,11 @@ class Ingest:
         `team` is the `team_key` of the caller's team. A call with several parts checks for room once, and
         then says `has_room`, so that it is refused whole or not at all.
         """
+        if len(rows) > NEVER_WIDE_BYTES and is_wide(rows, len(metrics) or 1):
+            if not has_room:
+                self.check_room()
+            self._start_in_parts((metrics, assigned), worker, rows, done, team)
+            return
         if not (gathered := self._gathered.get(kind := (metrics, assigned))):
             if not has_room:
                 self.check_room()
@@ -226,7 +231,7 @@ class Ingest:
 
     # Batches on their way
 
-    def _start(self, kind: Kind, gathered: Gathered, relays: Routes | None = None) -> Batch:
+    def _batch_of(self, kind: Kind, gathered: Gathered) -> Batch:
         self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
         chunks, gathered.chunks = gathered.chunks, []
         # A replica of release 0.4 checks no owner, so it would count a report that the others refuse.
@@ -236,6 +241,25 @@ class Ingest:
         self.backlog_bytes += batch.rows.nbytes
         if not gathered.is_forwarded:
             self.reports_received += len(batch.rows)
+        return batch
+
+    def _start_in_parts(self, kind: Kind, worker: str, rows: bytes, done: Done, team: int) -> None:
+        if earlier := self._gathered.pop(kind, None):  # so that its stamp is earlier too
+            self._start(kind, earlier)
+        is_idle = not self._parts
+        for part, part_done in parts_of(rows, len(kind[0]) or 1, done):
+            gathered = Gathered([part], [worker], teams=[team], callbacks=[part_done])
+            self._parts.append((self._batch_of(kind, gathered), gathered))
+        if is_idle:
+            self._queue_part()
+
+    def _queue_part(self) -> None:
+        self._parts[0][0].started_at = self._now()
+        self._queued.append(self._parts[0])
+        self._loop.call_soon(self._fill_window)
+
+    def _start(self, kind: Kind, gathered: Gathered, relays: Routes | None = None) -> Batch:
+        batch = self._batch_of(kind, gathered)
         if relays:  # it counts against the relay's window, not ours
             self._batches[batch] = gathered
             self._send(batch, relays)
@@ -255,6 +279,10 @@ class Ingest:
         if self._window.pop(batch, None) is not None:
             self._window_bytes -= batch.rows.nbytes
             self._fill_window()
+            if self._parts and self._parts[0][0] is batch:
+                self._parts.popleft()
+                if self._parts:
+                    self._queue_part()
 
     @property
     def delay_s(self) -> float:

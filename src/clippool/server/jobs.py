@@ -5,6 +5,7 @@ import math
 import re
 from contextlib import AbstractAsyncContextManager, nullcontext
 from datetime import UTC, datetime
+from functools import partial
 from typing import get_args
 
 from clippool.model import labels_filter, limits
@@ -22,6 +23,7 @@ from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
 from clippool.server import rendering
 from clippool.server.bodies import Body, LargeBody, Turns
+from clippool.server.offload import work_on
 from clippool.server.reading import JobReader, with_progress
 from clippool.server.routing import Request, Response, Route
 
@@ -114,7 +116,8 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             raise Invalid(
                 f"a job's id cannot be {job_id!r}, which browsers and most clients take out of a URL"
             )
-        asked, began_ms = Submission.parse(request.body), reducer.peers.clock.ms()
+        asked = await work_on(request.body, partial(Submission.parse, request.body))
+        began_ms = reducer.peers.clock.ms()
         created, job = await jobs.submit(job_id, asked, caller.name, _nonce(request), request.presence)
         if not caller.owns(owner_of(job)):  # two teams would otherwise pool their reports unawares
             raise Conflict(f"job {job_id} exists, and belongs to another token; choose another id")

@@ -21,6 +21,7 @@ from clippool import __version__
 from clippool.model.errors import Unavailable
 from clippool.protocol.costs import Heavy
 
+MAX_INLINE_BODY_BYTES = 2**18
 NICENESS = 5  # it yields to reducers, but still gets a quarter of a busy core
 MOST_KILLABLE = "1000"  # so a machine that runs out of memory kills it, and not a reducer
 
@@ -31,6 +32,11 @@ logger = logging.getLogger(__name__)
 def offload(work: Callable[[], T], /) -> Awaitable[T]:
     run = partial(_in_process, work) if isinstance(work, Heavy) else work
     return asyncio.get_running_loop().run_in_executor(None, run)
+
+
+async def work_on(body: bytes, work: Callable[[], T]) -> T:
+    """Do work that grows with a request's body: on the loop, or in a thread if the body is large."""
+    return await offload(work) if len(body) > MAX_INLINE_BODY_BYTES else work()
 
 
 def _in_process(work: Callable[[], T]) -> T:

@@ -6,6 +6,7 @@ import math
 import struct
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
 from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
@@ -19,11 +20,14 @@ from clippool.model.spec import Name, key_of
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.process import Reducer
 from clippool.scheduler.tickets import is_genuine
+from clippool.server.offload import work_on
 from clippool.server.recounting import save_recounted
 from clippool.server.routing import Problem, Request, Response, Route
 from clippool.wire.stream import Records, encode
 
 R = TypeVar("R")
+# Packed reports, by the names of their metrics and whether they have a good ticket; then by index.
+Alike = dict[tuple[tuple[str, ...], bool], dict[int, bytes]]
 
 
 class Values(msgspec.Struct, gc=False):
@@ -150,6 +154,29 @@ def _pack_plain(reports: list[Any]) -> bytes | None:
     return b"".join(rows) if len(rows) == len(reports) else None
 
 
+def _sorted_out(batch: Batch[Any], secret: str) -> tuple[list[Refusal], Alike]:
+    refused: list[Refusal] = []
+    alike: Alike = defaultdict(dict)
+    for index, report in enumerate(batch.reports):
+        try:
+            if isinstance(report, str):
+                raise Invalid(report)
+            names, values = _columns(report)
+        except Invalid as error:
+            refused.append(Refusal(index, "invalid", str(error)))
+            continue
+        key, shard, attempt = key_of(report.job), report.shard, report.attempt
+        assigned = bool(
+            report.ticket
+            and is_genuine(secret, report.ticket, key, shard, attempt, batch.worker, report.generation)
+        )
+        sample = key_of(report.sample) if isinstance(report.sample, str) else report.sample
+        alike[names, assigned][index] = packed(len(names) or 1).pack(
+            key, shard, attempt, report.generation, report.unscored, sample, *values
+        )
+    return refused, alike
+
+
 def _answer(receipt: Receipt) -> Response:
     """Answers 503 if any report is `unavailable`, so that a simple client does not take that as final."""
     for refusal in receipt.refused:
@@ -181,31 +208,13 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
     ingest = reducer.ingest
 
     async def save(request: Request) -> Response:
-        await request.presence.confirm(is_thorough=False)
-        batch, team = _decode(request.body), request.caller.team_key
+        batch, team = await work_on(request.body, partial(_decode, request.body)), request.caller.team_key
         check_count(len(batch.reports))
-        if plain := _pack_plain(batch.reports):
+        if plain := await work_on(request.body, partial(_pack_plain, batch.reports)):
+            await request.presence.confirm(is_thorough=False)
             return _answer(await ingest.save(batch.worker, plain, (), team=team))
-        refused: list[Refusal] = []
-        # By the names of their metrics and whether they have a good ticket; then by index.
-        alike: dict[tuple[tuple[str, ...], bool], dict[int, bytes]] = defaultdict(dict)
-        for index, report in enumerate(batch.reports):
-            try:
-                if isinstance(report, str):
-                    raise Invalid(report)
-                names, values = _columns(report)
-            except Invalid as error:
-                refused.append(Refusal(index, "invalid", str(error)))
-                continue
-            key, shard, attempt = key_of(report.job), report.shard, report.attempt
-            assigned = bool(
-                report.ticket
-                and is_genuine(secret, report.ticket, key, shard, attempt, batch.worker, report.generation)
-            )
-            sample = key_of(report.sample) if isinstance(report.sample, str) else report.sample
-            alike[names, assigned][index] = packed(len(names) or 1).pack(
-                key, shard, attempt, report.generation, report.unscored, sample, *values
-            )
+        refused, alike = await work_on(request.body, partial(_sorted_out, batch, secret))
+        await request.presence.confirm(is_thorough=False)
         if alike:
             ingest.check_room()
         saving = [
