@@ -7,7 +7,7 @@ import pytest
 
 from clippool.model.report import packed
 from clippool.model.spec import key_of
-from clippool.protocol import values
+from clippool.protocol import donating, values
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import Table
 from clippool.storage import repair
@@ -191,4 +191,21 @@ def test_its_counted_reports_reach_an_empty_disk_in_slices(monkeypatch):
         return reply
 
     sizes, real = [], repair.Repair.answer
+    run(scenario)
+
+
+def test_a_recovery_compares_each_slice_of_a_table_about_once(monkeypatch):
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await report(world, range(900))
+        await asyncio.sleep(0.1)
+        reads.clear()
+        restart(world, "n0")
+        await until(lambda: not world.waiting())
+        assert len(reads) < 15 * SHARDS / 10
+
+    reads, real = [], Table._rows
+    monkeypatch.setattr(values, "SLICE_BYTES", 10 * ROW_BYTES)
+    monkeypatch.setattr(donating, "JOB_BYTES", 0)
+    monkeypatch.setattr(Table, "_rows", lambda *args: reads.append(args) or real(*args))
     run(scenario)

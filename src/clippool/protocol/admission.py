@@ -23,6 +23,7 @@ IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
 # A large job pays one instalment to get in, and the rest over time, so that it does not shut small ones out.
 INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
 RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
+MAX_JOBS_PER_REDUCER = 50_000  # each is visited when an epoch begins, and copied in a recovery
 RETRY_AFTER_S = 2
 RECENT_S = 4.0  # for how long an owner's admissions count against it
 # Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
@@ -131,8 +132,12 @@ class Admission:
     def _why_full(self, cells: int, owner: str | None) -> str | None:
         state, tuning = self._state, self._tuning
         room = 1 + RESERVE * _leeway(state.jobs_by_owner, owner)
-        if len(state.jobs) + state.expected.unseen_jobs >= room * tuning.max_open_jobs * self._share:
+        if (
+            jobs := len(state.jobs) + state.expected.unseen_jobs
+        ) >= room * tuning.max_open_jobs * self._share:
             return f"the cluster has its limit of {tuning.max_open_jobs} open jobs"
+        if jobs >= room * MAX_JOBS_PER_REDUCER:
+            return f"a reducer has its limit of {MAX_JOBS_PER_REDUCER} open jobs"
         memory, used = tuning.max_open_shards_per_reducer, state.open_cells + state.expected.cells
         room = 1 + RESERVE * _leeway(state.cells_by_owner, owner)
         if cells <= LARGE_CELLS:

@@ -53,6 +53,7 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
                 )
                 if have and (shared := overlap(job.table, have, part)):
                     donation.overlaps.append((key, shared))
+                    size += len(shared.shards)
 
 
 def _parts(job: JobReplica | None, start: int) -> Iterator[tuple[slice, bool]]:

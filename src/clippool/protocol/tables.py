@@ -433,8 +433,12 @@ class Table:
         if wanted is None and self._packed[0] == self.edit:
             total.update(self._packed[1])
         else:
+            first, end = 0, self.shards
+            if wanted is not None:  # a recovery asks for one slice at a time
+                first, end = int(wanted.argmax()), wanted.tobytes().rfind(1) + 1
             for part in self.slices():
-                total.update(self._rows(wanted, part).view(np.uint8).data)
+                if first < part.stop and part.start < end:
+                    total.update(self._rows(wanted, part).view(np.uint8).data)
         if wanted is None:
             self._summed = self.edit, total.digest()
         return total.digest()

@@ -15,7 +15,7 @@ from clippool.protocol.tables import WHOLE
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S
 from clippool.reducer.driver import Driver
 from clippool.reducer.ports import Ports
-from clippool.reducer.tasks import Tasks, resolve
+from clippool.reducer.tasks import Tasks, resolve, sweep
 
 MAX_PUT_BYTES = 16 * 2**20
 MAX_UNARCHIVED_BYTES = 128 * 2**20  # past this, the reducer reports that its disk is too slow
@@ -23,6 +23,7 @@ SPARE_SEGMENTS = 8  # the log may keep this many, plus three times what its open
 SEGMENT_BYTES, CELL_BYTES = 16 * 2**20, 64  # about what a segment holds, and what one score takes of it
 GATHER_S = SLOW_TICK_S
 STUCK_AFTER_S = 2 * SLOW_TICK_S  # of one write to the archive
+REST_S_PER_JOB = 3e-5  # after a look at which segments the open jobs need
 COPY_OVERHEAD_BYTES = 5_000  # a job's fixed cost, counted against a slice's size
 
 logger = logging.getLogger(__name__)
@@ -139,10 +140,11 @@ class Archiver:
         await self._driver.durable()
 
     async def log_ages(self) -> None:
-        now = self._now()
-        if ages_s := {key: now - job.opened_at for key, job in self._state.jobs.items() if job.entry}:
-            self._driver.replica.out.records.append(Ages(ages_s))
-            self._driver.flush_soon()
+        async for keys in sweep(self._state.jobs):
+            now, jobs = self._now(), filter(None, map(self._state.jobs.get, keys))
+            if ages_s := {job.key: now - job.opened_at for job in jobs if job.entry}:
+                self._driver.replica.out.records.append(Ages(ages_s))
+                self._driver.flush_soon()
 
     def _copies(self, job: JobReplica) -> Iterator[Copy]:
         """The job's slices, for the log. A replay opens the job at the first, so it misses no later
@@ -190,3 +192,4 @@ class Archiver:
         if (needed := state.oldest_needed_segment()) > log.oldest_segment:
             await self.checkpoint()
             log.drop_before(int(needed))
+        await asyncio.sleep(len(state.jobs) * REST_S_PER_JOB)

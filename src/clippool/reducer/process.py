@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
@@ -35,7 +36,7 @@ from clippool.reducer.quorum import WATCH_AGAIN_S, Quorum
 from clippool.reducer.rejoin import Rejoin
 from clippool.reducer.rivals import Rivals
 from clippool.reducer.status import Status
-from clippool.reducer.tasks import Tasks
+from clippool.reducer.tasks import Tasks, sweep
 
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
 UPKEEP_S = 10 * SLOW_TICK_S
@@ -255,17 +256,16 @@ class Reducer:
 
     async def _compare(self) -> None:
         self._quorum.watch_again()
-        self._tell_quiet(again=False)
+        await self._tell_quiet(again=False)
 
-    def _tell_quiet(self, *, again: bool) -> None:
-        self.driver.gaps.tell(
-            self.state.jobs, self._now(), 2 * SLOW_TICK_S + 4 * self._worst_delay_s(), again=again
-        )
+    async def _tell_quiet(self, *, again: bool) -> None:
+        async for keys in sweep(self.state.jobs):
+            self.driver.gaps.tell(keys, self._now(), 2 * SLOW_TICK_S + 4 * self._worst_delay_s(), again=again)
 
     async def _upkeep(self) -> None:
         self._answers.forget_old_callers()
-        self._tell_quiet(again=True)
-        await self.archiver.log_ages()
+        self.tasks.once("telling", partial(self._tell_quiet, again=True))
+        self.tasks.once("logging ages", self.archiver.log_ages)
         self.status.check_disk(self.tuning.min_free_disk_bytes)
 
     async def _expire(self) -> None:

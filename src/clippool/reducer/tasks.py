@@ -1,7 +1,7 @@
 """Background tasks that stop together, and whose bugs are never swallowed."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any
 
@@ -9,6 +9,7 @@ from clippool.model.errors import Unavailable
 from clippool.protocol.timing import TICK_S
 
 MAX_DRIFT_S = TICK_S / 15
+SWEPT_JOBS, SWEEP_REST_S = 500, 2 * TICK_S
 
 
 class Tasks:
@@ -49,6 +50,15 @@ class Tasks:
     def cancel(self) -> None:
         for task in self._running.values():
             task.cancel()
+
+
+async def sweep(keys: Iterable[int]) -> AsyncIterator[list[int]]:
+    """Jobs' keys, a few at a time. However many are open, work on each takes a small share of the loop."""
+    listed = list(keys)
+    for start in range(0, len(listed), SWEPT_JOBS):
+        if start:
+            await asyncio.sleep(SWEEP_REST_S)
+        yield listed[start : start + SWEPT_JOBS]
 
 
 def resolve(future: "asyncio.Future[Any]", value: Any = None) -> None:

@@ -1,0 +1,42 @@
+"""Periodic work on the open jobs comes in short steps, and their number has a limit."""
+
+import asyncio
+from collections import Counter
+
+from clippool.model.errors import Overloaded
+from clippool.protocol import admission
+from clippool.protocol.gaps import Gaps
+from clippool.protocol.messages import Ages, decode_record
+from clippool.reducer import tasks
+from clippool.reducer.process import UPKEEP_S
+from tests.reducer.staging import run, submit
+from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
+from tests.seeded import fakes
+
+JOBS = 200
+
+
+def test_fingerprints_and_ages_go_a_few_jobs_at_a_time(monkeypatch):
+    async def scenario(world):
+        for number in range(JOBS):
+            await submit(world, f"job{number}")
+        most = most_calls_at_one_instant(monkeypatch, Gaps, "_fingerprint")
+        records = spy_on(monkeypatch, fakes.Log, "append")
+        await asyncio.sleep(2 * UPKEEP_S)
+        ages = [one.ages_s for one in map(decode_record, records) if isinstance(one, Ages)]
+        assert most() <= JOBS / 4 and max(map(len, ages)) <= JOBS / 4
+        logged = Counter(key for some in ages for key in some)
+        assert len(logged) == JOBS and min(logged.values()) >= 3
+
+    monkeypatch.setattr(tasks, "SWEPT_JOBS", 10, raising=False)
+    run(scenario)
+
+
+def test_past_a_reducers_limit_a_new_job_is_refused_and_told_why(monkeypatch):
+    async def scenario(world):
+        answers = [await submit(world, f"job{number}") for number in range(12)]
+        assert all(isinstance(one, tuple) for one in answers[:10])
+        assert isinstance(answers[-1], Overloaded) and "limit of 10 open jobs" in str(answers[-1])
+
+    monkeypatch.setattr(admission, "MAX_JOBS_PER_REDUCER", 10, raising=False)
+    run(scenario)
