@@ -366,6 +366,8 @@ class Proposer:
         if len(able) < placement.quorum:
             return now + TAKEOVER_S
         ahead, since, failed = set(reducers[: reducers.index(name)]), turn.due_since, 0
+        if turn.submitted and not job.entry:  # its sender passed them over, so they may know nothing of it
+            ahead.clear()
         if turn.working:
             ahead.add(turn.working)
             since = max(since, turn.working_at)

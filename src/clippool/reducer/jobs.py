@@ -259,11 +259,11 @@ class Jobs:
         """Stamp the proposal while its caller waits, and again whenever a refusal of its id is later."""
         entry, stamp_ms, is_in_doubt = cast(Entry, proposal.value), self._peers.clock.ms(), False
         is_suspect = self._refusals.may_have_overtaken(stamp_ms)
-        for _ in range(MAX_OFFERS):
+        for offers in range(MAX_OFFERS):
             await presence.confirm(is_thorough=is_suspect)
             entry = stamped(entry, stamp_ms, self._maps.current.known_format)
             try:
-                return await self._decide_first(key, replace(proposal, value=entry), is_in_doubt)
+                return await self._decide_first(key, replace(proposal, value=entry), is_in_doubt, offers > 0)
             except _Fenced as fenced:
                 stamp_ms, is_suspect = max(self._peers.clock.ms(), fenced.refused_ms), True
                 is_in_doubt |= fenced.is_in_doubt
@@ -273,7 +273,9 @@ class Jobs:
         self._quorum.placement(key)  # raises until there is a map
         return Witnesses(self._peers, self._refusals, self._maps.current, key, stamp_ms)
 
-    async def _decide_first(self, key: int, proposal: Proposal, is_in_doubt: bool = False) -> Entry | Closed:
+    async def _decide_first(
+        self, key: int, proposal: Proposal, is_in_doubt: bool = False, is_renewed: bool = False
+    ) -> Entry | Closed:
         stamp_ms = proposal.value.stamp_ms if isinstance(proposal.value, Entry) else 0
         witnesses = self._witnesses(key, stamp_ms)
         call = Call(
@@ -283,7 +285,8 @@ class Jobs:
             in_turn=True,
             size_s=proposal.carried_bytes * TRANSFER_S_PER_BYTE,
         )
-        if self._refusals.are_likely:
+        # Asking ahead fences the id, so two copies that did it at each renewal would fence each other off.
+        if self._refusals.are_likely and not is_in_doubt and not is_renewed:
             witnesses.ask_beside(call)
         answers = [first := await call.answer()]
         if isinstance(first, Fenced):

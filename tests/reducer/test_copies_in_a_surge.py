@@ -1,0 +1,65 @@
+"""In a surge the SDK sends a slow submit to a second node. Each copy is accepted or refused, and soon."""
+
+import asyncio
+from random import Random
+
+import pytest
+
+from clippool.model.errors import NotFound, Overloaded
+from clippool.model.spec import Spec
+from clippool.model.submission import Submission
+from clippool.protocol.admission import Admission
+from clippool.protocol.messages import Busy
+from tests.reducer.staging import run, until
+
+ASKED = Submission.of(Spec(shards=2, deadline_s=600))
+JOBS, SOON_S = 600, 0.9
+
+
+@pytest.mark.parametrize(("third", "seed"), [("up", 0), ("down", 1), ("killed", 2), ("returning", 1)])
+def test_each_copy_gets_201_or_429_whatever_the_third_node_does(third, seed, monkeypatch):
+    async def copy(world, job_id, name, after_s):
+        await asyncio.sleep(after_s)
+        began = world.now
+        answer = await world.call(lambda reducer: reducer.jobs.submit(job_id, ASKED, None, 7), name)
+        assert isinstance(answer, tuple | Overloaded), (job_id, answer)
+        assert world.now - began < SOON_S, job_id
+        return answer
+
+    async def both(world, number):
+        job_id, at_s, names = f"job{number}", number / 200, random.sample(["n0/0", "n1/0"], 2)
+        answers = await asyncio.gather(
+            copy(world, job_id, names[0], at_s), copy(world, job_id, names[1], at_s + random.uniform(0, 0.15))
+        )
+        await asyncio.sleep(1)
+        found = await world.call(lambda reducer: reducer.jobs.find(job_id), "n0/0")
+        assert isinstance(found, NotFound) == all(isinstance(one, Overloaded) for one in answers), job_id
+
+    async def stall_in_turn(world):
+        while True:
+            loop = random.choice(list(world.processes.values())).loop
+            loop.call_soon(loop.spend, random.uniform(0, 0.25))
+            await asyncio.sleep(0.3)
+
+    async def scenario(world):
+        machine = world.machines["n2"]
+        if third in ("down", "returning"):
+            world.shut_down(machine)
+            await until(lambda: all(one.reducer.peers.is_lost("n2/0") for one in world.processes.values()))
+        world.spawn(stall_in_turn(world))
+        jobs = asyncio.gather(*(both(world, number) for number in range(JOBS)))
+        await asyncio.sleep(1)
+        if third == "returning":
+            world.boot(machine)
+        if third == "killed":
+            world.shut_down(machine)
+            for name in world.processes:  # the kernel resets a killed process's connections
+                world.tell_lost(name, "n2/0", 0.001)
+        await jobs
+
+    def refusal(*_arguments, is_paced):
+        return Busy("a surge", 2) if is_paced and random.random() < 0.6 else None
+
+    random = Random(seed)
+    monkeypatch.setattr(Admission, "refusal", refusal)
+    run(scenario)
