@@ -1,16 +1,20 @@
 """In a surge the SDK sends a slow submit to a second node. Each copy is accepted or refused, and soon."""
 
 import asyncio
+from functools import partial
 from random import Random
 
 import pytest
 
 from clippool.model.errors import NotFound, Overloaded
-from clippool.model.spec import Spec
+from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol.admission import Admission
-from clippool.protocol.messages import Busy
-from tests.reducer.staging import run, until
+from clippool.protocol.messages import Busy, ReadJob, Submit
+from clippool.reducer.peers import Poll
+from clippool.reducer.refusals import Witnesses
+from tests.reducer.staging import run, submit, until
+from tests.reducer.test_parcels import spy_on
 
 ASKED = Submission.of(Spec(shards=2, deadline_s=600))
 JOBS, SOON_S = 600, 0.9
@@ -62,4 +66,20 @@ def test_each_copy_gets_201_or_429_whatever_the_third_node_does(third, seed, mon
 
     random = Random(seed)
     monkeypatch.setattr(Admission, "refusal", refusal)
+    run(scenario)
+
+
+@pytest.mark.parametrize("slow", [Submit, ReadJob])
+def test_a_refusal_that_waits_in_a_live_replicas_queue_takes_no_more_messages(slow, monkeypatch):
+    async def scenario(world):
+        via = world.map.placement_of(key_of("job")).reducers[-1]
+        assert isinstance(await submit(world, "other", via), Overloaded)
+        for name in world.processes:
+            peers, loop = world.processes[name].reducer.peers, world.processes[name].loop
+            peers.handle(slow, partial(loop.call_later, 0.6, peers._handlers[slow]))
+        asked = spy_on(monkeypatch, Poll, "ask"), spy_on(monkeypatch, Witnesses, "_ask")
+        assert isinstance(await submit(world, "job", via), Overloaded)
+        assert [len(one) for one in asked] == [1, 1]
+
+    monkeypatch.setattr(Admission, "refusal", lambda *_, **__: Busy("a surge", 2))
     run(scenario)

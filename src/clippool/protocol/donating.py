@@ -1,13 +1,16 @@
 """The open jobs that a recovering replica gets from a donor: in pages, without the reports that it has."""
 
 from collections.abc import Iterator
+from itertools import chain
+
+import numpy as np
 
 from clippool.protocol import values
 from clippool.protocol.comparing import holds, overlap, to_bitmap
 from clippool.protocol.job import JobReplica
 from clippool.protocol.late import LateRows, by_job
 from clippool.protocol.messages import Decide, Donation, Recover, encode
-from clippool.protocol.partitions import partition_of
+from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS, partition_of
 from clippool.protocol.replica import Replica
 from clippool.protocol.state import State
 from clippool.protocol.tables import WHOLE
@@ -18,9 +21,13 @@ FAILURE_BYTES = 40  # besides its texts
 MAX_PAGE_JOBS = 200
 
 
-def _keys(state: State, partitions: list[int], after: int) -> list[int]:
-    wanted = set(partitions)
-    return sorted(k for k in (*state.jobs, *state.unarchived) if k > after and partition_of(k) in wanted)
+def _keys(state: State, partitions: list[int], after: int) -> Iterator[int]:
+    """Ascending. Each page asks again, so nothing here may take a step of Python for every job."""
+    keys = np.fromiter(chain(state.jobs, state.unarchived), np.uint64)
+    is_wanted = np.zeros(PARTITIONS, bool)
+    is_wanted[partitions] = True
+    keys = np.sort(keys[is_wanted[keys >> np.uint64(PARTITION_SHIFT)]])
+    return map(int, keys[keys.searchsorted(np.uint64(after), "right") if after >= 0 else 0 :])
 
 
 def donate(state: State, recover: Recover, after: int, donation: Donation, now: float) -> None:

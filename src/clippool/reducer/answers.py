@@ -30,6 +30,7 @@ from clippool.reducer.driver import Driver
 from clippool.reducer.late import LateReads
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Ports
+from clippool.reducer.tasks import SWEPT_JOBS
 
 
 class Answers:
@@ -171,13 +172,12 @@ class Answers:
         if find.version > self._replica.map.version:
             return None
         partitions = [partition for partition, epoch in enumerate(epochs) if epoch <= find.version]
-        listed = [
-            Listed(one.closed.accepted_ms, key, one.closed.summary_json)
-            for key, one in self._state.unarchived.items()
-            if matches_closed(search, key, one.closed)
-        ]
-        entries = {}
-        for key, job in self._state.jobs.items():
+        listed, entries = list[Listed](), dict[int, Entry]()
+        for number, key in enumerate(list(self._state.jobs), 1):
+            if not number % SWEPT_JOBS:  # a job that closes meanwhile is found below
+                await asyncio.sleep(0)
+            if not (job := self._state.jobs.get(key)):
+                continue
             # A value that this replica has only accepted may be decided, so list it, and the reader will
             # check.
             accepted = job.register.accepted.value if job.register.accepted else None
@@ -192,6 +192,11 @@ class Answers:
                     entries[key] = entry
         for key in heapq.nlargest(search.limit, entries, key=lambda key: (entries[key].accepted_ms, key)):
             listed.append(Listed(entries[key].accepted_ms, key, to_json(summary_of(running(entries[key])))))
+        listed += [
+            Listed(one.closed.accepted_ms, key, one.closed.summary_json)
+            for key, one in self._state.unarchived.items()
+            if matches_closed(search, key, one.closed)
+        ]
         try:
             stored, unreadable = await self._archive.search(search)
         except OSError:

@@ -284,6 +284,7 @@ class Jobs:
             lambda version: Submit(version, key, proposal, is_in_doubt),
             in_turn=True,
             size_s=proposal.carried_bytes * TRANSFER_S_PER_BYTE,
+            is_patient=self._refusals.are_likely,
         )
         # Asking ahead fences the id, so two copies that did it at each renewal would fence each other off.
         if self._refusals.are_likely and not is_in_doubt and not is_renewed:
@@ -302,29 +303,26 @@ class Jobs:
         if is_in_doubt or call.poll.awaited:
             raise Unavailable(first.detail, first.retry_after_s)
         if not call.may_have_acted and None not in answers:
-            refusal = Overloaded(first.detail, first.retry_after_s)
             if await witnesses.confirm_beside(call):
-                raise refusal
-            if found := await self._refuse(key, stamp_ms, refusal, call.silence_s):
+                raise Overloaded(first.detail, first.retry_after_s)
+            if found := await self._refuse(key, stamp_ms, first, call.silence_s):
                 return found
         return await self._decide_first(key, proposal, is_in_doubt=True)  # it cannot be refused now
 
-    async def _refuse(
-        self, key: int, stamp_ms: int, why: Overloaded, silence_s: float
-    ) -> Entry | Closed | None:
+    async def _refuse(self, key: int, stamp_ms: int, why: Busy, silence_s: float) -> Entry | Closed | None:
         """Raises, unless the job exists, or with None, another submit of it is under way."""
         give_up_at = self._clock.now() + CALL_TIMEOUT_S
         for tries in itertools.count(1):
             witnesses = self._witnesses(key, stamp_ms)
             if await witnesses.confirm_with_all(tries * silence_s):
-                raise why
+                raise Overloaded(why.detail, why.retry_after_s)
             if witnesses.know_a_submit:
                 return None
             if witnesses.know_the_job or witnesses.are_too_few or self._clock.now() > give_up_at:
                 break
             await asyncio.sleep(backoff_s(tries))
         if not (found := await self._look_up(key)):
-            raise Unavailable(f"{why}, and too few replicas answer to rule out an earlier submit", 1)
+            raise Unavailable(f"{why.detail}, and too few replicas answer to rule out an earlier submit", 1)
         return found
 
     # Notes

@@ -1,7 +1,7 @@
 """Asks a job's replicas until a quorum of one epoch agrees, or one of them knows the job's result."""
 
 import asyncio
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from typing import Any
 
 from clippool.model.errors import Unavailable
@@ -23,6 +23,7 @@ from clippool.reducer.tasks import resolve, within
 
 WATCH_AGAIN_S = 4 * SLOW_TICK_S
 RECONCILE_FROM_TRY = 2
+MAX_QUEUED_S = CALL_TIMEOUT_S * 3 / 4
 
 
 class Quorum:
@@ -88,7 +89,8 @@ class Call:
     """One request to a job's replicas, retried until its caller stops asking for answers or time is up.
 
     They are asked at once, or `in_turn`: the first that can vote, and the next whenever one declines or is
-    silent for long. `size_s` is the time that the request takes to travel.
+    silent for long. `size_s` is the time that the request takes to travel. In a surge, a live replica's
+    silence is its queue, so a call that `is_patient` asks no other for a while: that would add to theirs.
     """
 
     def __init__(
@@ -99,10 +101,12 @@ class Call:
         *,
         in_turn: bool = False,
         size_s: float = 0,
+        is_patient: bool = False,
     ) -> None:
         self._quorum, self._peers, self._now = quorum, quorum.peers, quorum.now
         self._key, self._request, self._in_turn, self._size_s = key, request, in_turn, size_s
         self._started_at, self.tries = self._now(), 0
+        self._queued_until = self._started_at + MAX_QUEUED_S * is_patient
         self.may_have_acted = False  # a replica that never answered may have acted on the request
         self._try()
 
@@ -136,6 +140,10 @@ class Call:
         is_busy = self._now() < self._patient_until and any(map(self._peers.is_live, self.poll.awaited))
         return not self.poll.awaited or (self.is_split and not is_busy)
 
+    def is_queued_at(self, reducers: Iterable[str]) -> bool:
+        """Whether to go on waiting for them."""
+        return self._now() < self._queued_until and all(map(self._peers.is_live, reducers))
+
     def _has_new_epoch(self) -> bool:
         return self._quorum.maps.current.epoch(self._quorum.placement(self._key)) > self.version
 
@@ -149,6 +157,8 @@ class Call:
                     return answer
                 self.may_have_acted |= answer is None
                 self.is_split |= not self._in_turn
+            elif self.unasked and self.poll.awaited and self.is_queued_at(self.poll.awaited):
+                continue
             if self.unasked:
                 self.poll.ask(self.unasked.pop(0), self._message)
             elif not is_answered and (self._is_stuck() or self._must_give_up() or self._has_new_epoch()):

@@ -138,8 +138,9 @@ class Witnesses:
             if self._is_enough_without(self._unsure):
                 return True
             self._answered = asyncio.get_running_loop().create_future()
-            if not self._is_enough_without(self._unsure - self._awaited) or not await within(
-                silence_s, self._answered
-            ):
+            if not self._is_enough_without(self._unsure - self._awaited):
+                break
+            is_silent = not await within(silence_s, self._answered)
+            if is_silent and not (self._submit and self._submit.is_queued_at(self._awaited)):
                 break
         return False

@@ -89,8 +89,11 @@ def _search(request: Request) -> Search:
 def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
     jobs, turns, status_turns, statuses = reducer.jobs, Turns(), Turns(), SharedReads[Body]()
 
-    async def status_of(job_id: str, job: Entry | Closed) -> Body:
-        """However many ask about a large job, one copy of its reports and of the answer serves them."""
+    async def status_of(job_id: str, job: Entry | Closed, has_waited: bool = False) -> Body:
+        """However many ask about a large job, one copy of its reports and of the answer serves them.
+
+        So it is with waits on any job, of which thousands may end together.
+        """
 
         async def read() -> Body:
             async with status_turns if _values(job.spec) > HUGE_VALUES else nullcontext():
@@ -98,7 +101,7 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
 
         if isinstance(job, Closed):
             return job.body
-        return await (statuses.get(job_id, read) if _is_large(job.spec) else read())
+        return await (statuses.get(job_id, read) if has_waited or _is_large(job.spec) else read())
 
     async def owned(request: Request) -> str:
         """The id of a job that the caller may change."""
@@ -133,7 +136,7 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
         wait_s = min(request.number("wait", 0, 0, math.inf), limits.MAX_WAIT_S)
         job_id = request.params["id"]
         closed = await jobs.wait(job_id, wait_s) if wait_s else None
-        return Response(await status_of(job_id, closed or await jobs.find(job_id)))
+        return Response(await status_of(job_id, closed or await jobs.find(job_id), wait_s > 0))
 
     async def close(request: Request) -> Response:
         job_id, asked = await owned(request), from_json(request.body or b"{}", Close)

@@ -79,7 +79,8 @@ class TcpNetwork:
         gathered, self._gathered = self._gathered, {}
         for transport, parts in gathered.items():
             if not transport.is_closing():
-                transport.write(b"".join(parts))
+                with suppress(RuntimeError):  # TLS says so late that its socket has closed
+                    transport.write(b"".join(parts))
 
     async def _keep_dialling(self, reducer: str, host: str, port: int) -> None:
         while True:
