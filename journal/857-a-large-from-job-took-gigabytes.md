@@ -10,8 +10,7 @@
 The protocol is the same: whoever accepts the job has its reports. The script's reducers now peak at 600 MB, and all 277 small jobs got 200, the slowest in 1.4 s.
 In a second run, 2 of 285 got 503. With random doubles as estimates, the peak was 781 MB, and 2 of 291 got 503, the slowest job taking 2.2 s.
 
-**What is left.** The slices still share one frame, so scores that do not compress save less. Sending them ahead of the submit needs a record that
-recovery and the model know of, and was not tried.
+The slices shared one frame until [1030](1030-a-large-proposal-travelled-in-one-frame.md).
 
 A scheduler's announcements had the same cause: 200 specs of any size in one frame. One now ends once its specs fill a slice.
 

@@ -11,6 +11,6 @@ stopped other jobs for 1.0 s, on a busy machine. The first report of it had 5 s.
 from the table as it is, which pools only the looks that changed meanwhile. A replica pulls at most 500 jobs at a time, those that it knows first.
 Fingerprints bring the rest.
 
-**What is left.** The batch still stops other jobs for 0.7 s on that machine, as each row's job is looked up in the archive.
+The batch still stopped other jobs for 0.7 s, until [1032](1032-long-steps-at-the-limits.md).
 
 **Test:** `tests/reducer/test_no_long_stalls.py`.

@@ -10,6 +10,6 @@ and other jobs stopped for up to 3.3 s.
 **Fix.** From format 4 on, over 500 ranges are packed into a few compressed bytes, in a request and a decision. Only a read's first slice has the redos,
 and a page of recovery counts them. The same run now takes 1.0 s for the `peek`, and 2.6 s and 240 MB for the node.
 
-**What is left.** The answer to the redo, and the result, still list every range. Making them stops other jobs for up to 0.8 s.
+**What is left.** The answer to the redo, and the result, still list every range. Making them stops other jobs for up to 0.8 s. See [1032](1032-long-steps-at-the-limits.md).
 
 **Test:** `tests/reducer/test_scattered_redos.py`.
