@@ -10,6 +10,7 @@ from clippool.model.spec import key_of
 from clippool.protocol import donating, values
 from clippool.protocol.replica import Replica
 from clippool.protocol.tables import Table
+from clippool.reducer import archiver
 from clippool.storage import repair
 from tests.reducer.staging import links_of, restart, run, submit, until
 from tests.seeded import fakes
@@ -208,4 +209,23 @@ def test_a_recovery_compares_each_slice_of_a_table_about_once(monkeypatch):
     monkeypatch.setattr(values, "SLICE_BYTES", 10 * ROW_BYTES)
     monkeypatch.setattr(donating, "JOB_BYTES", 0)
     monkeypatch.setattr(Table, "_rows", lambda *args: reads.append(args) or real(*args))
+    run(scenario)
+
+
+def test_one_large_job_that_waits_for_the_archive_does_not_shut_out_new_ones(monkeypatch):
+    async def close_one(world, job_id):
+        await submit(world, job_id, shards=SHARDS)
+        rows = b"".join(packed().pack(key_of(job_id), at, 0, 0, 0, 0, 0.5, 1, 2) for at in range(900))
+        await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0")
+        await world.call(lambda reducer: reducer.jobs.cancel(job_id), "n1/0")
+        await asyncio.sleep(2)
+
+    async def scenario(world):
+        await close_one(world, "first")
+        assert isinstance(await submit(world, "small"), tuple)
+        await close_one(world, "second")
+        assert "disk speed" in str(await submit(world, "refused"))
+
+    monkeypatch.setattr(archiver, "MAX_UNARCHIVED_BYTES", 500 * ROW_BYTES)
+    monkeypatch.setattr(archiver.Archiver, "archive", lambda _: asyncio.sleep(0))
     run(scenario)

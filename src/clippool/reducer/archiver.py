@@ -42,7 +42,9 @@ class Archiver:
         self.on_bare: Callable[[Iterable[int]], None] = lambda keys: None
 
     def is_backed_up(self) -> bool:
-        return self._waiting_bytes() > MAX_UNARCHIVED_BYTES
+        """One large job's reports are no sign of a slow disk, so the largest is left out."""
+        sizes = (len(one.reports.rows) for one in self._state.unarchived.values() if one.reports)
+        return self._waiting_bytes() - max(sizes, default=0) > MAX_UNARCHIVED_BYTES
 
     def _waiting_bytes(self) -> int:
         waiting = self._state.unarchived.values()
