@@ -12,6 +12,8 @@ was wiped between two of its reducer's hides nothing, and a holder that gets its
 
 A newcomer also asked for `accept-loss` while an earlier holder was merely silent. It now waits, and names that node.
 
-**Model.** `NO_HOLDER_PASSES_ON` is the old rule, and breaks `everyone_recovers`. `ANY_HOLDER_PASSES_ON` trusts any blank holder.
+**Model.** `NO_HOLDER_PASSES_ON` is the old rule, and breaks `everyone_recovers`. `ANY_HOLDER_PASSES_ON` trusts any blank holder, and breaks `reads_never_go_back`. The instances `two moves` and
+`two moves, two wiped disks` hold, in 11 and 97 million states.
 
 **Tests:** `tests/reducer/test_one_bad_disk.py` and `tests/protocol/test_newcomers.py`. The seeded simulation again fails any schedule that needs an operator with one disk lost.
+None did among seeds 0 to 299, or in 400 schedules that were all aimed at moves.

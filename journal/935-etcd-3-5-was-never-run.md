@@ -6,7 +6,8 @@
 has a later one.
 
 **Run.** `tests/ledger`, `tests/node` and `tests/promises/test_ledger.py`, on 3.5.16 and on 3.5.30. A cluster also went from 3.4.23 to 3.5.16 and on to 3.5.30, a node at
-a time and with one disk wiped in each round, and then started cold. Nothing broke.
+a time and with one disk wiped in each round, and then started cold. The scripts of disks and operators that touch the ledger ran on 3.5.16. Nothing broke for etcd's sake:
+one test on 3.5.30 lost a race with its own 8 s expiry on a busy machine, and passed once that race was taken out.
 
 **Fix.** 3.6 and 3.7 are refused, and the untried rules for stepping up to them are gone. A node that finds such a ledger says to go back, take a backup and restore it.
 
