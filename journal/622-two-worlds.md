@@ -7,5 +7,4 @@ the two worlds that send the same reports, and what holding both would cost. Thr
   In one world they are all 0 and in another all 1, and the stopped job's reports are the same in both. So any true bound is near the range.
 - **Jobs of one size with no names.** The same tasks and other tasks of equal difficulty send the same reports. The interval is valid
   for the difference in either case, but `changed` is not.
-- **`verify` of an earlier estimator's interval.** This one could be mended, by keeping every release's formulas, and was not tried.
-  It now checks `plain_mean`, `rollouts` and a plain `estimate` of release 0.5. Stored intervals that were too narrow keep their bytes.
+- **`verify` of an earlier estimator's interval.** [Since mended](1066-verify-earlier-intervals.md).

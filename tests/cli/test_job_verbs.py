@@ -65,7 +65,14 @@ def test_a_job_from_submit_to_verify(run, client, name):
     assert lines[0] == f"{name}: final"
     assert lines[1].startswith(f"estimate {final['result']['estimate']:.3f}")
     assert {"missing 1 shard: 99", "downweighted 1 shard: 98"} <= set(lines)
-    verdict = {"id": name, "matches": True, "reports": 99, "mismatches": [], "recompute_with": None}
+    verdict = {
+        "id": name,
+        "matches": True,
+        "reports": 99,
+        "mismatches": [],
+        "recompute_with": None,
+        "outdated": [],
+    }
     assert run("verify", name, "--json") == verdict
     assert "matches its 99 counted reports" in run("verify", name)
 

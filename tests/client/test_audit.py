@@ -1,9 +1,15 @@
+import lzma
+from pathlib import Path
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.compare import final_job, graded
 from clippool.client.audit import verify
+from clippool.model.codec import from_json
+from clippool.model.job import Job
+from clippool.model.report import CountedReport
 from tests.client.test_compare import changed, with_metrics
 
 
@@ -49,3 +55,36 @@ def test_a_final_result_needs_its_rollouts():
     job, reports = final_job(np.tile([1, 0, np.nan, np.nan], (10, 1)))
     assert verify(job, reports).matches
     assert wrong(replace(job, spec=replace(job.spec, min_coverage=0.9)), reports) == {"status"}
+
+
+def results_of_0_6():
+    """Release 0.6.0 pooled these, and each has figures that today's estimator makes otherwise."""
+    stored = lzma.decompress((Path(__file__).parents[1] / "fixtures" / "results-0.6.json.xz").read_bytes())
+    return from_json(stored, dict[str, tuple[Job, list[CountedReport]]])
+
+
+@pytest.mark.parametrize("name", results_of_0_6())
+def test_verify_checks_every_figure_of_a_result_of_0_6(name):
+    job, reports = results_of_0_6()[name]
+    assert verify(job, reports).matches and verify(job, reports).recompute_with is None
+    assert wrong(forged(job, estimator_version=6), reports)
+    low, high = job.result.interval
+    assert wrong(forged(job, interval=(low, high + 1e-6 * (high - low))), reports) == {"interval"}
+
+
+@pytest.mark.parametrize(
+    ("name", "field"),
+    [("false verdict", "stop.outcome"), ("quiet group", "interval"), ("no passes", "interval")],
+)
+def test_verify_says_which_figures_of_0_6_were_wrong(name, field):
+    assert field in {one.field for one in verify(*results_of_0_6()[name]).outdated}
+
+
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
+def test_verify_checks_the_interval_of_an_earlier_estimator(version):
+    job, reports = final_job(graded(np.random.default_rng(3), 50).a)
+    job, mean = forged(job, estimator_version=version), job.result.estimate
+    assert verify(job, reports).matches and not verify(job, reports).outdated
+    assert wrong(forged(job, interval=(mean - 0.2, mean - 0.1)), reports) == {"interval"}
+    narrow = verify(forged(job, interval=(mean - 1e-3, mean + 1e-3)), reports)
+    assert [(one.field, one.recomputed) for one in narrow.outdated] == [("interval", job.result.interval)]

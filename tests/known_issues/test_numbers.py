@@ -2,10 +2,8 @@
 
 import numpy as np
 import pytest
-from msgspec import structs
 
 from clippool import pool
-from clippool.client.audit import verify
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, holds
 
@@ -85,8 +83,27 @@ def test_a_stopped_jobs_bound_is_closer_than_the_range(rng):
     assert result.clip_bound < 0.25
 
 
-@known("only the release that made a result has its formulas")
-def test_verify_checks_the_interval_of_an_earlier_estimator(rng):
-    job, reports = Run.of_passes(rng, 0.5, 20, IDS[:50]).closed()
-    forged = structs.replace(job.result, estimator_version=3, interval=(0.0, 0.1))
-    assert not verify(structs.replace(job, result=forged), reports).matches
+@known("where honest scores thicken toward an end, more reports there look like more such tasks")
+def test_a_tenth_of_one_shard_workers_sending_zeros_where_many_tasks_score_zero(rng):
+    run = Run.of_passes(rng, rng.beta(0.5, 0.5, 2000), 20, IDS)
+    assert holds(run.sending(IDS % 10 == 0, x=0.0, precision=np.inf).pool().interval, 0.5)
+
+
+@known("a wrong unit that no worker sends twice looks like rare costly tasks")
+def test_ten_workers_that_each_send_one_shard_in_the_wrong_unit(rng):
+    x = rng.normal(120, 10, 2000) * np.where(IDS < 10, 1000, 1)
+    assert pool(x, 0.01, 20, workers=IDS % 500).estimate == pytest.approx(120, abs=2)
+
+
+@known("a small sample need not show how heavy its tail is")
+def test_thirty_costs_whose_mean_rests_on_rare_tasks():
+    def covers(rng):
+        return holds(pool(rng.lognormal(0, 2, 30), None, 1, own_scores=True).interval, np.exp(2))
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(200)) >= 186
+
+
+@known("an odd rollout or two suggest that rollouts differ one by one")
+def test_rare_tasks_that_always_pass_beside_a_rollout_that_passed_by_luck():
+    x = np.where(IDS[:100] == 0, 0.05, 0.0)  # a fifth of samples meet none of the 1.5% of tasks that pass
+    assert holds(pool(x, np.where(x, 400, np.inf), 20, value_range=(0, 1)).interval, 0.015)

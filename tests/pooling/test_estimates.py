@@ -193,7 +193,11 @@ def test_the_unit_of_the_scores_does_not_matter(family, scale):
 
 
 def test_no_passes_at_all_is_not_certainty():
-    assert pool([0] * 30, None, 20, value_range=(0, 1)).interval == pytest.approx((0, 4 / 600), rel=0.05)
+    """Were the same tasks run again, 600 rollouts count. As a sample of tasks, only 30 do."""
+    result = pool([0] * 30, None, 20, value_range=(0, 1))
+    assert result.interval == pytest.approx((0, 4 / 34), rel=0.05)
+    assert result.interval_these_tasks == pytest.approx((0, 3 / 600), rel=0.05)
+    assert pool([0], None, 600, value_range=(0, 1)).interval == pytest.approx((0, 4 / 600), rel=0.05)
 
 
 def test_the_bound_is_under_a_standard_error_on_ordinary_jobs():

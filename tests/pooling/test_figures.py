@@ -14,7 +14,7 @@ from clippool.client.compare import compare_jobs
 from clippool.model.stop import Goal
 from clippool.stopping import earlier_results
 from tests.pooling.hostile import Case, largest_move
-from tests.pooling.worlds import Run, compare, difference, goal_against, holds
+from tests.pooling.worlds import Run, compare, difference, goal_against, holds, stop
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -101,7 +101,9 @@ def test_a_report_that_names_no_sample_does_not_unpair_the_rest():
     rng = np.random.default_rng(0)
     a, order = Run.of_passes(rng, rng.random(200), 20, -1), rng.permutation(200)
     a = replace(a, sample=np.arange(1, 201) << 20)
-    b = Run(*(one[order] for one in vars(a).values())).sending(np.arange(200) == 5, sample=0)
+    b = Run(*(one[order] for one in vars(a).values() if one is not None)).sending(
+        np.arange(200) == 5, sample=0
+    )
     found = compare(a, b)
     assert (found.paired_by, found.pairs, found.difference, found.only_in_a) == ("sample", 199, 0, 0)
 
@@ -165,3 +167,11 @@ def test_suites_that_one_worker_each_ran_give_a_verdict_only_if_they_agree(equal
         a, same.sending(suite == 2, x=0.0, precision=np.inf), group=suite, equal_groups=equal_groups
     )
     assert holds(broken.interval, 0) and holds(broken.by_group["g2"].interval, 0)
+
+
+def test_who_ran_a_teams_own_scores_does_not_bear_on_a_comparison():
+    rng, worker = np.random.default_rng(0), np.arange(400) % 20
+    a, b = (Run.of_passes(rng, 0.5 + gain, 20, worker) for gain in (0, 0.3 * (worker < 2)))
+    shuffled = [replace(one, worker=rng.permutation(worker)) for one in (a, b)]
+    for find in compare, stop:
+        assert find(a, b, own_scores=True).interval == find(*shuffled, own_scores=True).interval

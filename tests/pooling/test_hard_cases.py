@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from clippool import pool
+from clippool.client.compare import compare_jobs
 from clippool.model.stop import Goal
 from tests.pooling.worlds import Run, compare, difference, holds, stop
 
@@ -219,8 +220,174 @@ def a_lie_in_a_metric_that_tests_no_worker(rng):
     return pool(x, 1.0, 20, workers=worker).metrics["cost"].interval, 2
 
 
+def large_shards_with_no_score(rng, shards):
+    """Two runs, and the second as it was reported. The large shards may be a group, or in several."""
+    is_large, n = two_sizes(rng, shards, 0.02)
+    worker = np.where(is_large & (rng.random() < 0.3), 0, rng.integers(50, size=shards))
+    a, b = (Run.of_passes(rng, one, n, worker) for one in (0.6, np.where(is_large, 0.05, 0.68)))
+    lacking = replace(b, blank=is_large).without(
+        is_large & (rng.random(shards) < rng.choice([0, 0.3])) & (is_large.cumsum() > 1)
+    )
+    group = [None, is_large, np.arange(shards) % 3][rng.integers(3)]
+    return replace(a, blank=n < 0), b, lacking, {"group": group, "own_scores": bool(rng.integers(2))}
+
+
+@case
+def a_job_whose_large_shards_have_no_score(rng):
+    _, b, lacking, fields = large_shards_with_no_score(rng, 600)
+    return lacking.pool(**fields).interval, b.mean
+
+
+@case
+def a_comparison_whose_large_shards_have_no_score(rng):
+    a, b, lacking, fields = large_shards_with_no_score(rng, 600)
+    return compare(a, lacking, **fields).interval, difference(a, b)
+
+
+@case
+def a_look_whose_large_shards_have_no_score(rng):
+    a, b, lacking, fields = large_shards_with_no_score(rng, 1500)
+    return stop(a, lacking, **fields).interval, difference(a, b)
+
+
+@case
+def an_unpaired_comparison_whose_missing_shards_scored_the_least(rng):
+    is_large = rng.permutation(300) < rng.integers(40, 120)
+    n, is_missing = (
+        np.where(is_large, 400, rng.choice([2, 10])),
+        is_large & (is_large.cumsum() > rng.integers(3, 6)),
+    )
+    a = Run.of_passes(rng, rng.beta(3, 2, 300), n, np.arange(300) % 50)
+    b = Run.of_passes(rng, rng.beta(3, 2, 300) * ~is_missing, n, np.arange(300) % 50)
+    jobs = [one.closed(rollouts_per_shard=400)[0] for one in (a, b.without(is_missing))]
+    return compare_jobs(jobs[0], None, jobs[1], None).interval, -0.6 * np.average(is_missing, weights=n)
+
+
+def a_quiet_suite(rng):
+    """On workers of its own, beside a noisy one. Its tasks may differ, and its scores may be whole."""
+    shards, n, noise = rng.choice([200, 1000]), rng.choice([5, 20]), rng.choice([0.3, 2, 10])
+    is_quiet = np.arange(shards) < rng.choice([0.015, 0.05, 0.2, 0.4]) * shards
+    steady = rng.normal(500, rng.choice([0, 50]), (shards, 1)) + rng.normal(0, noise, (shards, n))
+    scores = np.where(is_quiet[:, None], steady, rng.lognormal(11, 0.5, (shards, n)))
+    worker = np.where(is_quiet, np.arange(shards) % rng.choice([1, 3, 20]), rng.integers(20, 100, shards))
+    return Run.of_rollouts(np.round(scores, rng.choice([0, 6])), worker), is_quiet
+
+
+@case
+def a_quiet_group_on_its_own_workers(rng):
+    run, is_quiet = a_quiet_suite(rng)
+    result = run.pool(group=is_quiet, value_range=None, assignment=str(rng.choice(["unknown", "random"])))
+    return result.interval, run.mean
+
+
+@case
+def a_quiet_suite_that_is_not_declared(rng):
+    run, is_quiet = a_quiet_suite(rng)
+    is_small = is_quiet.mean() <= 0.02  # as one worker's fault may be
+    return run.pool(group=is_quiet if is_small else None, value_range=None).interval, run.mean
+
+
+@case
+def tasks_that_run_into_a_time_limit(rng):
+    shards, n = rng.choice([200, 1000]), rng.choice([4, 20])
+    is_hung = rng.random((shards, 1)) < rng.choice([0.002, 0.015, 0.1])
+    limit = (
+        600
+        + rng.choice([0, 1]) * rng.random((shards, 1))
+        + rng.choice([0.001, 0.01]) * rng.random((shards, n))
+    )
+    scores = np.where(is_hung, np.round(limit, rng.choice([3, 9])), rng.uniform(10, 50, (shards, n)))
+    run = Run.of_rollouts(scores, rng.integers(rng.choice([shards // 3, 10**6]), size=shards))
+    fields = {
+        "value_range": [(0, 3600), None][rng.integers(2)],
+        "assignment": str(rng.choice(["unknown", "random"])),
+    }
+    return run.pool(**fields).interval, 30 + (scores[:, 0] - 30)[is_hung[:, 0]].sum() / shards
+
+
+def tasks_whose_rollouts_agree(rng):
+    shards = rng.choice([30, 100, 500])
+    rate, n = rng.uniform(0.3, 5) / shards, [5, 20, rng.integers(2, 40, shards)][rng.integers(3)]
+    fields = {"own_scores": bool(rng.integers(2)), "group": [None, np.arange(shards) % 3][rng.integers(2)]}
+    return rng.random(shards), rate, n, fields
+
+
+@case
+def rare_tasks_whose_rollouts_all_pass(rng):
+    levels, rate, n, fields = tasks_whose_rollouts_agree(rng)
+    return Run.of_passes(rng, 1.0 * (levels < rate), n, np.arange(len(levels)) % 8).pool(
+        **fields
+    ).interval, rate
+
+
+@case
+def rare_tasks_whose_rollouts_all_flip(rng):
+    levels, rate, n, fields = tasks_whose_rollouts_agree(rng)
+    a, b = (
+        Run.of_passes(rng, 1.0 * (levels < 0.6 + one), n, np.arange(len(levels)) % 8) for one in (0, rate)
+    )
+    return compare(a, b, **fields).interval, rate
+
+
+@case
+def a_fixed_benchmark_in_small_groups(rng):
+    ids, size = np.arange(rng.choice([60, 300])), rng.choice([1, 2, 3, 5])
+    rates = rng.uniform(0.3, 0.7, len(ids))[ids // size]
+    run = Run.of_passes(rng, rates, np.where(rng.random(len(ids)) < rng.choice([0, 0.3]), 4, 1), ids % 7)
+    return run.pool(group=ids // size, own_scores=True).interval_these_tasks, np.average(rates, weights=run.n)
+
+
+def skewed_scores(rng, shards):
+    """With their mean."""
+    sigma = rng.uniform(0.7, 1.3)
+    return [
+        (rng.beta(0.3, 2.7, shards), 0.1),
+        (1 - rng.beta(0.5, 4.5, shards), 0.9),
+        (rng.exponential(1, shards), 1),
+        (rng.lognormal(0, sigma, shards), np.exp(sigma**2 / 2)),
+    ][rng.integers(4)]
+
+
+@case
+def a_small_group_of_skewed_scores(rng):
+    size, groups = rng.choice([2, 3, 5, 10, 20, 50]), rng.choice([10, 50])
+    (x, mean), group = skewed_scores(rng, size * groups), np.arange(size * groups) // size
+    scale = rng.lognormal(0, rng.choice([0, 0.7]) * (x.max() > 1), groups)
+    return pool(x * scale[group], None, 1, groups=group, own_scores=True).by_group[
+        "0"
+    ].interval, mean * scale[0]
+
+
+@case
+def a_small_job_of_heavy_tailed_costs(rng):
+    sigma = rng.uniform(1, 1.4)
+    x, mean = rng.lognormal(0, sigma, rng.choice([30, 60, 200])), np.exp(sigma**2 / 2)
+    return pool(x, None, 1, workers=np.arange(len(x)) % 10, own_scores=bool(rng.integers(2))).interval, mean
+
+
+@case
+def one_shard_workers_that_pile_up_at_an_end(rng):
+    shards, mean = rng.choice([500, 2000]), rng.uniform(0.35, 0.65)
+    sharpness = rng.choice([6, 20, 1000])
+    run = Run.of_passes(
+        rng, rng.beta(sharpness * mean, sharpness * (1 - mean), shards), 20, np.arange(shards)
+    )
+    is_broken = rng.random(shards) < rng.uniform(0.05, 0.12)
+    return run.sending(is_broken, x=rng.integers(2), precision=np.inf).pool().interval, mean
+
+
+# These missed in only a tenth of their jobs or so, which few trials would not show.
+SUBTLE = {
+    an_unpaired_comparison_whose_missing_shards_scored_the_least,
+    rare_tasks_whose_rollouts_all_flip,
+    a_small_group_of_skewed_scores,
+    a_small_job_of_heavy_tailed_costs,
+}
+
+
 @pytest.mark.parametrize("draw", CASES)
 def test_the_interval_covers(draw):
-    covered = np.mean([holds(*draw(np.random.default_rng([TRIALS, seed]))) for seed in range(TRIALS)])
+    trials = max(TRIALS, 400) if draw in SUBTLE else TRIALS
+    covered = np.mean([holds(*draw(np.random.default_rng([trials, seed]))) for seed in range(trials)])
     print(f"{draw.__name__}: {covered:.1%}")
-    assert covered >= 0.95 - 2.5 * (0.95 * 0.05 / TRIALS) ** 0.5
+    assert covered >= 0.95 - 2.5 * (0.95 * 0.05 / trials) ** 0.5

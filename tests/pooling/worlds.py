@@ -9,8 +9,8 @@ from clippool.client.audit import pool_reports, scores_and_names
 from clippool.client.compare import compare_jobs
 from clippool.model.job import Job
 from clippool.model.ranges import ranges_of
-from clippool.model.report import CountedReport
-from clippool.model.spec import Spec
+from clippool.model.report import CountedReport, Measure
+from clippool.model.spec import Metric, Spec
 from clippool.model.stop import Goal
 from clippool.stopping import with_baseline
 
@@ -23,6 +23,9 @@ class Run:
     worker: np.ndarray
     counted: np.ndarray
     sample: np.ndarray | None = None
+    blank: np.ndarray | None = (
+        None  # with these, the job has a second metric, which alone they have a score for
+    )
 
     @classmethod
     def of_passes(cls, rng, rates, n, worker):
@@ -30,6 +33,14 @@ class Run:
         x = rng.binomial(n, rates) / n
         precision = np.divide(n - 1, x * (1 - x), out=np.full(len(x), np.inf), where=x * (1 - x) > 0)
         return cls(x, precision, n, worker, np.ones(len(x), bool))
+
+    @classmethod
+    def of_rollouts(cls, scores, worker):
+        n, spread = scores.shape[1], np.ptp(scores, axis=1) > 0
+        precision = np.divide(n, scores.var(axis=1, ddof=1), out=np.full(len(scores), np.inf), where=spread)
+        return cls(
+            scores.mean(axis=1), precision, np.full(len(scores), n), worker, np.ones(len(scores), bool)
+        )
 
     def without(self, mask):
         return replace(self, counted=self.counted & ~mask)
@@ -49,16 +60,30 @@ class Run:
     def reports(self):
         sample = np.zeros(len(self.x), int) if self.sample is None else self.sample
         columns = (one.tolist() for one in (self.x, self.precision, self.n, self.worker, sample))
-        return [
+        reports = [
             CountedReport(shard, 0, x, None if p == np.inf else p, int(n), f"w{w}" * (w >= 0), sample=key)
             for shard, (x, p, n, w, key) in enumerate(zip(*columns, strict=True))
             if self.counted[shard]
+        ]
+        if self.blank is None:
+            return reports
+        return [
+            structs.replace(
+                one,
+                metrics={"cost": Measure(1.0, 100.0, one.n)},
+                **{"estimate": 0.0, "precision": None, "n": 0, "unscored": one.n}
+                if self.blank[one.shard]
+                else {},
+            )
+            for one in reports
         ]
 
     def spec(self, group=None, **fields):
         if group is not None:
             members = {f"g{int(one)}": np.flatnonzero(group == one).tolist() for one in np.unique(group)}
             fields["groups"] = {name: ranges_of(shards) for name, shards in members.items()}
+        if self.blank is not None:
+            fields |= {"value_range": None, "metrics": {"pass": Metric((0, 1)), "cost": Metric()}}
         return Spec(len(self.x), 60, **{"min_coverage": 0.9, "value_range": (0, 1), "seed": 1} | fields)
 
     def closed(self, name="job", spec=None, **fields):

@@ -83,8 +83,10 @@ def test_a_small_group_that_weighs_as_much_as_a_large_one_is_not_judged_by_a_few
 
 def test_verify_names_the_release_whose_looks_were_narrower():
     job, counted = closed("new", replace(SPEC, rollouts_per_shard=200, stop=Goal(0.06)), reports(USUAL, EVEN))
-    assert (job.result.estimator_version, verify(job, counted).recompute_with) == (5, None)
-    older = replace(job, result=replace(job.result, estimator_version=3, interval=(0.37, 0.38)))
+    assert (job.result.estimator_version, verify(job, counted).recompute_with) == (6, None)
+    narrow = job.result.estimate - 0.005, job.result.estimate + 0.005
+    older = replace(job, result=replace(job.result, estimator_version=3, interval=narrow))
+    assert [one.field for one in verify(older, counted).outdated] == ["interval"]
     assert verify(older, counted).matches and verify(older, counted).recompute_with == "clippool 0.5.0"
     assert not verify(older, counted[1:]).matches
     forged = replace(older, result=replace(older.result, estimate=older.result.estimate + 0.01))

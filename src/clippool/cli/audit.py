@@ -42,6 +42,10 @@ def verify(job_id: JobId, as_json: AsJson = False) -> None:
         print(f"{job.id}: the result DOES NOT MATCH its {reports}")
         rows = ((one.field, _shown(one.stored), _shown(one.recomputed)) for one in verdict.mismatches)
         render.print_table(("FIELD", "STORED", "RECOMPUTED"), rows)
+    if verdict.outdated and not as_json:
+        print("\nToday's estimator does not bear out these figures. Pool the job again, with from_job.")
+        rows = ((one.field, _shown(one.stored), _shown(one.recomputed)) for one in verdict.outdated)
+        render.print_table(("FIELD", "STORED", "TODAY"), rows)
     if not verdict.matches:
         raise typer.Exit(EXIT_ERROR)
 

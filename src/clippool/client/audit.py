@@ -11,15 +11,16 @@ from numpy.typing import NDArray
 from clippool.model.errors import Conflict
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
-from clippool.model.result import Result
+from clippool.model.result import MetricResult, Result
 from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
-from clippool.pooling import ESTIMATOR_VERSION, arguments_of, pool_counted
-from clippool.stopping import Rule, Scores, estimator_version_of, pool_to_goal
+from clippool.pooling import ESTIMATOR_VERSION, OLDEST_VERSION, arguments_of, pool_counted
+from clippool.stopping import Rule, Scores, pool_to_goal
 
 # Another processor or numpy build may round the last digits differently.
 RELATIVE_TOLERANCE = 1e-9
+MUCH_NARROWER = 0.6  # of the width that today's estimator gives
 
 # These record how the job ran, which its counted reports do not show.
 _HISTORY = {
@@ -57,76 +58,122 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     reports: int
     mismatches: list[Mismatch]
     recompute_with: str | None = None  # the release whose estimator pooled it, if only counts were checked
+    outdated: list[
+        Mismatch
+    ] = []  # an earlier estimator's intervals and verdict that today's does not bear out
 
 
 def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
     """Recompute a closed job's result, with every metric and group, from its counted reports.
 
-    Of a result that another estimator pooled, only what both estimators share is checked.
+    Where its estimator's formulas are not here, only what it shares with today's is checked, and that its
+    intervals hold today's estimates.
     """
     if job.result is None:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
     version = job.result.estimator_version
-    is_current = version in (None, estimator_version_of(job.spec))
-    pooled = pool_reports(job.spec, reports, to_goal=is_current and job.status != "cancelled")
+    has_formulas = version is None or OLDEST_VERSION <= version <= ESTIMATOR_VERSION
+    formulas = version if version and has_formulas else ESTIMATOR_VERSION
+    pooled = pool_reports(
+        job.spec, reports, to_goal=has_formulas and job.status != "cancelled", version=formulas
+    )
     pooled = with_unused(pooled, job.result.unused)
-    if job.status == "final" and is_current:
+    if job.status == "final" and has_formulas:
         stored, recomputed = dict(_fields(job.result)), dict(_fields(pooled))
     else:
         counts = [
             *_COUNTS,
             *(() if job.result.rollout_coverage is None else ("rollout_coverage", "unscored")),
         ]
-        stored = {name: getattr(job.result, name) for name in (*counts, *(_FIGURES if is_current else ()))}
+        stored = {name: getattr(job.result, name) for name in (*counts, *(_FIGURES if has_formulas else ()))}
         recomputed = {name: getattr(pooled, name) for name in counts}
-    if version != ESTIMATOR_VERSION and stored.get("unscored") == sum(one.unscored for one in reports):
+    if (version or 0) < OLDEST_VERSION and stored.get("unscored") == sum(one.unscored for one in reports):
         del stored["unscored"], recomputed["unscored"]  # before 0.6, it was only what the reports said
     stored["reports"], recomputed["reports"] = len(job.result.counted), len(reports)
-    if job.result.closed_by == "stopped" and not is_current:  # another estimator may stop elsewhere
+    if job.result.closed_by == "stopped" and not has_formulas:  # another estimator may stop elsewhere
         stored, recomputed = {"reports": stored["reports"]}, {"reports": len(reports)}
     elif job.status != "cancelled":
         stored["stopped"], recomputed["stopped"] = (
             one.closed_by == "stopped" for one in (job.result, pooled)
         )
         # Releases before 0.5 held only the first metric to `min_coverage`.
-        parts: list[Any] = [pooled, *(pooled.metrics.values() if is_current else ())]
+        parts: list[Any] = [pooled, *(pooled.metrics.values() if has_formulas else ())]
         is_covered = all((one.rollout_coverage or 0) >= job.spec.min_coverage for one in parts)
-        is_covered &= pooled.estimate is not None or not is_current
+        is_covered &= pooled.estimate is not None or not has_formulas
         is_covered |= pooled.closed_by == "stopped"
         stored["status"], recomputed["status"] = job.status, "final" if is_covered else "incomplete"
-    if job.status == "final" and version in (3, 4):
-        of_result, of_reports = _figures_of_0_5(job.spec, job.result, reports)
-        stored, recomputed = stored | of_result, recomputed | of_reports
+    outdated: list[Mismatch] = []
+    if job.status == "final" and version and version < ESTIMATOR_VERSION and reports:
+        today = _as_of_today(job.spec, job.result, reports)
+        for found, is_missed in _outdated(job.result, today):
+            outdated.append(found)
+            if is_missed and not has_formulas:
+                stored[found.field], recomputed[found.field] = found.stored, found.recomputed
+        for name in _shared_with_0_5(job.result, today) if version in (3, 4) else ():
+            stored[name], recomputed[name] = getattr(job.result, name), getattr(today, name)
     mismatches = [
         Mismatch(name, stored.get(name), recomputed.get(name))
         for name in stored | recomputed
         if not _same(stored.get(name), recomputed.get(name))
     ]
     release = (
-        None if is_current else _RELEASES.get(version, f"a later release, with estimator version {version}")
+        None if has_formulas else _RELEASES.get(version, f"a later release, with estimator version {version}")
     )
     if version == 3 and job.spec.stop:
         release = "clippool 0.5.0"
     return Verdict(
-        id=job.id, matches=not mismatches, reports=len(reports), mismatches=mismatches, recompute_with=release
+        id=job.id,
+        matches=not mismatches,
+        reports=len(reports),
+        mismatches=mismatches,
+        recompute_with=release,
+        outdated=outdated,
     )
 
 
-def _figures_of_0_5(
-    spec: Spec, result: Result, reports: Sequence[CountedReport]
-) -> tuple[dict[str, Any], dict[str, Any]]:
-    """As stored and as recomputed. Its intervals were others, but a plain estimate is still the same."""
-    scores, name_of = scores_and_names(spec, reports)
-    if result.stop:
-        rule = Rule(spec)
-        pooled = rule.look(rule.order[: result.stop.shards], scores, name_of).pooled
-    else:
-        pooled = pool_reports(spec, reports)
-    names = ["plain_mean", "rollouts"]
-    if not any(one.flags.get("downweighted") or one.precision_share for one in (result, pooled)):
-        names.append("estimate")
-    stored, recomputed = ({name: getattr(one, name) for name in names} for one in (result, pooled))
-    return stored, recomputed
+def _as_of_today(spec: Spec, result: Result, reports: Sequence[CountedReport]) -> Result:
+    """Today's figures for these reports, at the look where the job ended."""
+    if not result.stop:
+        return pool_reports(spec, reports, to_goal=False)
+    rule = Rule(spec)
+    look = rule.look(rule.order[: result.stop.shards], *scores_and_names(spec, reports))
+    stop = msgspec.structs.replace(result.stop, outcome=look.outcome)
+    if paired := look.difference:
+        stop = msgspec.structs.replace(stop, difference=paired.difference, interval=paired.interval)
+    return msgspec.structs.replace(look.pooled, interval=look.interval, stop=stop)
+
+
+def _outdated(result: Result, today: Result) -> Iterator[tuple[Mismatch, bool]]:
+    """What today's estimator does not bear out, and whether it is an interval that misses its estimate."""
+    metrics = [name for name in list(result.metrics)[1:] if name in today.metrics]
+    parts: list[tuple[str, Result | MetricResult, Result | MetricResult]] = [("", result, today)]
+    parts += [(f"metrics.{name}.", result.metrics[name], today.metrics[name]) for name in metrics]
+    intervals = []
+    for path, old, new in parts:
+        intervals.append((f"{path}interval", old.interval, new.interval, new.estimate))
+        if result.closed_by != "stopped":
+            fixed = old.interval_these_tasks, new.interval_these_tasks
+            intervals.append((f"{path}interval_these_tasks", *fixed, new.estimate))
+        intervals += [
+            (f"{path}by_group.{name}.interval", old.by_group[name].interval, own.interval, own.estimate)
+            for name, own in new.by_group.items()
+            if name in old.by_group
+        ]
+    if result.stop and today.stop:
+        intervals.append(("stop.interval", result.stop.interval, today.stop.interval, today.stop.difference))
+        if result.stop.outcome not in ("unmet", today.stop.outcome):
+            yield Mismatch("stop.outcome", result.stop.outcome, today.stop.outcome), False
+    for field, stored, ours, estimate in intervals:
+        if stored and ours and estimate is not None:
+            is_missed = not _same(min(max(estimate, stored[0]), stored[1]), estimate)
+            if is_missed or stored[1] - stored[0] < MUCH_NARROWER * (ours[1] - ours[0]):
+                yield Mismatch(field, stored, ours), is_missed
+
+
+def _shared_with_0_5(result: Result, today: Result) -> list[str]:
+    """Its intervals were others, but a plain estimate is still the same."""
+    is_plain = not any(one.flags.get("downweighted") or one.precision_share for one in (result, today))
+    return ["plain_mean", "rollouts"] + ["estimate"] * is_plain
 
 
 def values_of(spec: Spec, reports: Sequence[CountedReport]) -> NDArray[np.float64]:
@@ -154,13 +201,17 @@ def scores_and_names(spec: Spec, reports: Sequence[CountedReport]) -> tuple[Scor
     return Scores(shards, values_of(spec, reports), keys, unscored), name_of
 
 
-def pool_reports(spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True) -> Result:
+def pool_reports(
+    spec: Spec, reports: Sequence[CountedReport], *, to_goal: bool = True, version: int = ESTIMATOR_VERSION
+) -> Result:
     """What a job with this spec makes of these reports. Of a repeated shard, the first counts."""
     scores, name_of = scores_and_names(spec, reports)
     if spec.stop and to_goal and reports:
-        return pool_to_goal(spec, scores, name_of)
+        return pool_to_goal(spec, scores, name_of, version)
     shards, values, keys, unscored = scores
-    return pool_counted(shards, values, keys, name_of, unscored=unscored, **arguments_of(spec))
+    return pool_counted(
+        shards, values, keys, name_of, unscored=unscored, version=version, **arguments_of(spec)
+    )
 
 
 def with_unused(pooled: Result, unused: ShardSet) -> Result:

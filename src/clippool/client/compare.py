@@ -26,6 +26,7 @@ NO_FINDING = "no clear difference"
 MAX_CHANGED, PRINTED_CHANGES = 20, 5
 
 Reports = Sequence[CountedReport]
+Figures = Result | MetricResult | GroupResult
 
 
 class Difference(msgspec.Struct, frozen=True, kw_only=True):
@@ -265,16 +266,19 @@ def _figures(result: Result, metric: str | None) -> Result | MetricResult:
     return result.metrics[metric] if metric else result
 
 
-def _unpaired(
-    a: Result | MetricResult | GroupResult, b: Result | MetricResult | GroupResult
-) -> Difference | None:
-    """The jobs taken as independent: their chance errors add in quadrature, and their doubts add in full."""
+def _unpaired(a: Figures, b: Figures, ranges: Sequence[tuple[float, float] | None] = ()) -> Difference | None:
+    """The jobs taken as independent: their chance errors add in quadrature, and their doubts add in full.
+
+    For two groups, `ranges` has each job's `missing_range`.
+    """
     if a.estimate is None or a.interval is None or b.estimate is None or b.interval is None:
         return None
     difference, stderrs = b.estimate - a.estimate, (a.stderr or 0.0, b.stderr or 0.0)
+    ranges = ranges or [one.missing_range for one in (a, b) if not isinstance(one, GroupResult)]
+    by_chance = list(map(_by_chance, (a.interval, b.interval), stderrs, ranges))
 
     def margin(*margins: float) -> float:
-        chance = [min(own, Z_975 * stderr) for own, stderr in zip(margins, stderrs, strict=True)]
+        chance = list(map(min, margins, by_chance))
         return math.hypot(*chance) + sum(margins) - sum(chance)
 
     below = margin(a.interval[1] - a.estimate, b.estimate - b.interval[0])
@@ -295,12 +299,27 @@ def _unpaired(
     readings = [{one for one in (job.estimate, job.other_reading) if one is not None} for job in (a, b)]
     other = max((y - x for x in readings[0] for y in readings[1]), key=lambda one: abs(one - difference))
     groups = {
-        name: _unpaired(group, b.by_group[name]) for name, group in a.by_group.items() if name in b.by_group
+        name: _unpaired(group, b.by_group[name], ranges)
+        for name, group in a.by_group.items()
+        if name in b.by_group
     }
     by_group = {name: group for name, group in groups.items() if group}
     return replace(
         found, other_reading=None if other == difference else other, widened=widened, by_group=by_group
     )
+
+
+def _by_chance(
+    interval: tuple[float, float], stderr: float, missing_range: tuple[float, float] | None
+) -> float:
+    """The part of a margin that is chance. Only the share of the rollouts that have a score has any."""
+    margin = Z_975 * stderr
+    if not missing_range or interval[1] - interval[0] <= 2 * margin:
+        return margin
+    span = missing_range[1] - missing_range[0]
+    if span <= interval[1] - interval[0]:
+        return 0.0
+    return margin * (span - (interval[1] - interval[0])) / (span - 2 * margin)
 
 
 def _paired(unpaired: Difference, pairs: Pairs, groups: list[str]) -> Difference:

@@ -49,6 +49,7 @@ class Reading(NamedTuple):
     planned: Floats  # each group's share of the job
     parts: Floats  # each report's share of its group's weight
     terms: Floats  # and its part in the error of its group's mean
+    scatter: Floats  # the variance of each group's mean, by how its shards differ
 
 
 class Chance:
@@ -62,10 +63,16 @@ class Chance:
         self.rollout_freedom = reports.groups.sum(survey.believed_n) - reports.groups.counts
         self.is_fixed = survey.settings.weighting == "precision" and precision_cap(fit.judge, HERE) > 0
         self.may_tie = survey.typical[HERE] <= survey.noise[HERE] or reports.groups.several
-        self.unit = self._unit() if self.may_tie else 0.0
+        self.unit: Floats = 0.0
+        self.together: Floats = 1.0
+        if self.may_tie:
+            self.unit, self.together = self._unit()
 
-    def _unit(self) -> Floats:
-        """What one odd rollout is taken to differ by, in a group whose reports nearly all tie. Else 0."""
+    def _unit(self) -> tuple[Floats, Floats]:
+        """What one odd rollout is taken to differ by, in a group whose reports nearly all tie. Else 0.
+
+        And how many such rollouts come together.
+        """
         survey, reports = self.fit.judge.survey, self.fit.judge.reports
         groups, ends, noise = reports.groups, reports.value_range, survey.noise[HERE]
         ties = groups.sum(1.0 * (survey.distance <= noise))
@@ -75,10 +82,33 @@ class Chance:
         odd = most(survey.root * survey.distance * (self.fit.kept > 0))
         unit = ends[1] - ends[0] if ends else abs(survey.centre) or 1.0
         if odd <= noise * survey.cap:
-            return is_tied * unit
+            return is_tied * unit, self._together(is_tied, np.inf)
         if not ends and most(1.0 * is_tied):
             unit = groups.ops.maximum(unit, self._step())
-        return is_tied * groups.ops.minimum(odd, unit)
+        return is_tied * groups.ops.minimum(odd, unit), self._together(is_tied, odd / unit)
+
+    def _together(self, is_tied: Floats, limit: Floats) -> Floats:
+        """The job's design effect: 1 if rollouts differ as freely within a task as between, and n if never.
+
+        Where nothing differs, they may all go together. A look makes its own room for tasks not yet met.
+        """
+        survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
+        if survey.settings.is_look or survey.settings.version < 6 or not most(1.0 * is_tied):
+            return 1.0
+        size, weights = survey.size, survey.size * self.fit.kept
+        apart = np.abs(survey.offset - groups.each(self.fit.means - survey.centre))
+        between = np.square(apart * (survey.root * apart > survey.noise[HERE]))
+        spread = total(weights * (between + np.square(self.error) * (survey.believed_n - 1)))
+        effect = groups.sum(weights * size) / (groups.sum(weights) + TINY)
+        if spread > 0:
+            effect = groups.ops.minimum(effect, total(weights * size * between) / spread)
+        return groups.ops.where(
+            self._is_suite(), 1.0, groups.ops.maximum(groups.ops.minimum(effect, limit), 1.0)
+        )
+
+    def _is_suite(self) -> Floats:
+        reports = self.fit.judge.reports
+        return (reports.groups.planned == 1) & (reports.groups.max(reports.n) >= SUITE_ROLLOUTS)
 
     def _step(self) -> Floats:
         """How far from each group's mean the job's other rollouts lie: exact, if scores take two values."""
@@ -105,19 +135,22 @@ class Chance:
         seen = groups.sum(squares) * shards / maximum(shards - 1, 0.5)
         claimed = groups.sum(np.square(parts * self.error))
         # A sum that one shard dominates is skewed, and one of rare events may have missed them all.
-        tails, unseen = 2 * maximum(groups.max(squares) - 9 * seen / shards, 0.0), 0 * seen
-        if self.may_tie:
-            unseen = UNSEEN_ROLLOUTS * self.unit / (groups.sum(survey.size * kept) + 2 * UNSEEN_ROLLOUTS)
-            unseen *= unseen
+        tails, unseen, unmet = 2 * maximum(groups.max(squares) - 9 * seen / shards, 0.0), 0 * seen, 0 * seen
+        if self.may_tie and not self.is_fixed:
+            rollouts = groups.sum(survey.size * kept)
+            unseen, unmet = (
+                UNSEEN_ROLLOUTS * self.unit / (draws + 2 * UNSEEN_ROLLOUTS)
+                for draws in (rollouts, rollouts / self.together)
+            )
+            unseen, unmet = unseen * unseen, unmet * unmet
         if self.is_fixed:  # the fixed-effect model, as asked for
-            seen, claimed, tails, unseen = 0 * seen, (mean.known > 0) / mean.weight, 0 * seen, 0 * seen
+            seen, claimed, tails = 0 * seen, (mean.known > 0) / mean.weight, 0 * seen
         freedom, rollout_freedom = maximum(shards - 1, 1), self.rollout_freedom
         planned, means, unknown = mean.planned / groups.total(mean.planned), mean.of_group, 1 - mean.known
         if groups.several:
             own_freedom, is_single = freedom, (shards < 1.01) & (mean.known > 0)
             if count(is_single) and not survey.settings.is_look:
-                is_suite = (groups.planned == 1) & (groups.max(survey.reports.n) >= SUITE_ROLLOUTS)
-                is_single &= ~is_suite | (claimed == 0)
+                is_single &= ~self._is_suite() | (claimed == 0)
             if count(is_single) and not self.is_fixed:
                 seen, own_freedom = _with_borrowed_spread(mean, is_single, shards, seen, claimed)
             square = np.square(planned * mean.known / max(groups.total(planned * mean.known), TINY))
@@ -132,16 +165,23 @@ class Chance:
                 groups.with_job(own, groups.total(square * own) + in_stderr) for own in (seen, claimed)
             )
             tails = groups.with_job(tails, most(square * tails) + of_shares - in_stderr)
-            unseen = groups.with_job(unseen, most(square * unseen))
+            unseen, unmet = (groups.with_job(own, most(square * own)) for own in (unseen, unmet))
             unknown = groups.with_job(unknown, groups.total(planned * unknown))
         means, variance = survey.centre + groups.with_job(means, mean.of_job), maximum(seen, claimed)
         stderr = sqrt(groups.ops.where(variance <= 1e-26 * means * means, unseen, variance))
         margin = maximum(
             t_975(freedom) * sqrt(seen + tails),
-            t_975(maximum(rollout_freedom, freedom)) * sqrt(maximum(variance + tails, unseen)),
+            t_975(maximum(rollout_freedom, freedom)) * sqrt(maximum(variance + tails, unmet)),
         )
         return Reading(
-            means, stderr, Z_975 * stderr if self.is_fixed else margin, unknown, planned, parts, terms
+            means,
+            stderr,
+            Z_975 * stderr if self.is_fixed else margin,
+            unknown,
+            planned,
+            parts,
+            terms,
+            groups.of_groups(seen),
         )
 
 

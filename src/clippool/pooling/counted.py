@@ -17,17 +17,26 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Assignment, Spec, Weighting
 from clippool.pooling.bound import clip_bound, limits_of_verdict
 from clippool.pooling.doubts import interval_of
-from clippool.pooling.estimator import Weighed, fit, judges_of, on_log_scale, verdict_of
+from clippool.pooling.estimator import Fit, Weighed, fit, judges_of, on_log_scale, verdict_of
 from clippool.pooling.fixed_tasks import for_these_tasks
 from clippool.pooling.flags import accused, flags
-from clippool.pooling.interval import Interval
+from clippool.pooling.interval import Blanks, Interval
 from clippool.pooling.mean import mean_size
 from clippool.pooling.precision import precision_cap
-from clippool.pooling.reports import Groups, Ints, Mask, Range, Reports, Settings, Workers, count, most, total
-from clippool.pooling.survey import HERE
-
-# Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
-ESTIMATOR_VERSION = 5
+from clippool.pooling.reports import (
+    ESTIMATOR_VERSION,
+    Groups,
+    Ints,
+    Mask,
+    Range,
+    Reports,
+    Settings,
+    Workers,
+    count,
+    most,
+    total,
+)
+from clippool.pooling.survey import ABSURD_N, HERE
 
 MAX_SUSPECTS = 1000
 _NONE = ShardSet()
@@ -80,6 +89,7 @@ def pool_counted(
     equal_groups: bool = False,
     judged: Collection[str] = (),
     is_look: bool = False,
+    version: int = ESTIMATOR_VERSION,
     conflicting: ShardSet = _NONE,
     on_interval: OnInterval | None = None,
 ) -> Result:
@@ -95,7 +105,7 @@ def pool_counted(
     plan = Plan(
         total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
     )
-    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look)
+    settings = Settings(rollouts_per_shard, weighting, assignment, own_scores, equal_groups, is_look, version)
     return pool_planned(
         shard, values, unscored, of_report, worker, name_of, plan, settings, conflicting, on_interval
     )
@@ -132,7 +142,7 @@ def pool_planned(
     return Result(
         **first,
         interval_with_missing=figures[0].interval if _ranges(plan)[0] else None,
-        estimator_version=ESTIMATOR_VERSION,
+        estimator_version=settings.version,
         counted=counted,
         missing=missing,
         short=ShardSet.of_sorted(shard[are_short(values[:, :, 2], unscored)]),
@@ -193,6 +203,8 @@ def _pool_metrics(
         )
         if at in weighed and (fitted := fit(weighed[at], verdict)):
             reports, interval = fitted.judge.reports, interval_of(fitted)
+            if reports.count < k and settings.version >= 6:
+                interval.blanks = _blanks(fitted, (n[at] == 0) & ~verdict.false, shard, lacking[at], group)
             intervals[at] = interval
             is_whole = len(reports.groups.present) == len(groups.present)
             bound = clip_bound(judges[at], limits, fitted.estimate, is_whole)
@@ -202,10 +214,22 @@ def _pool_metrics(
     return figures, named, intervals
 
 
+def _blanks(fit: Fit, is_blank: Mask, shard: Ints, ran: Any, group: Ints | None) -> Blanks | None:
+    """A size that only makes room needs no witness. One that is absurd, or past the plan, says nothing."""
+    survey, present = fit.judge.survey, fit.judge.reports.groups.present
+    if survey.settings.rollouts_per_shard or survey.settings.weighting == "shards":
+        return None
+    at = (is_blank & (ran <= max(survey.max_size, ABSURD_N * survey.cap))).nonzero()[0]
+    own = 0 * at if group is None else group[at]
+    place = np.where(np.isin(own, present), present.searchsorted(own), len(present))
+    return Blanks(shard[at], ran[at], place) if len(at) else None
+
+
 def _figures(interval: Interval, plan: Plan) -> dict[str, Any]:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     absent_shards = plan.total_shards - int(reports.groups.total(reports.groups.planned))
     absent_groups, fixed = len(plan.group_shards) - len(reports.groups.present), for_these_tasks(interval)
+    interval.allow_for_skew()
     if is_missing := interval.allow_for_missing(absent_shards, absent_groups):
         fixed.allow_for_missing(absent_shards, absent_groups)
     groups, low, high, ends = reports.groups, interval.low, interval.high, reports.value_range

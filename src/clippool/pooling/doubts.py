@@ -8,7 +8,7 @@ from clippool.pooling.chance import Z_975, Reading
 from clippool.pooling.estimator import Fit
 from clippool.pooling.interval import Interval
 from clippool.pooling.proof import EXPLAINED_ERRORS
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, Reports, count, total
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, Reports, count, most, total
 from clippool.pooling.suites import ENOUGH_WITNESSES
 from clippool.pooling.survey import ABSURD_N, HERE, ordered
 from clippool.pooling.trust import FAR_MEDIANS, FENCE, NEAR
@@ -19,6 +19,7 @@ VAST_ERROR = 100.0  # times a report's distance: no wild rollout explains that
 FAR = 3.0  # typical distances
 GATHERED = 3.0  # times the pairs of far reports that chance gives to one worker
 BY_CHANCE, MAX_RUN = 0.05, 32  # honest jobs with a worker in doubt, and the most reports that tell
+THINNING = 1.5  # times as many scores farther in as next to an end
 STUCK_ROOTS = 1.4  # the root of a count varies by a half
 LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
 
@@ -37,6 +38,7 @@ def interval_of(fit: Fit) -> Interval:
     if fit.judge.survey.is_tested:
         _if_workers_differ(interval)
         _if_workers_are_stuck(interval)
+        _if_a_pile_lies(interval)
         (_if_far_reports_gather if fit.judge.survey.workers_vote else _if_far_set_lies)(interval)
     else:
         _if_untested_workers_are_broken(interval)
@@ -233,6 +235,34 @@ def _if_workers_are_stuck(interval: Interval) -> None:
         if count(are_many) or expected[0] < BY_CHANCE / 10:
             is_stuck &= chance <= own[are_many.nonzero()[0].max(initial=0)]
             interval.consider("workers_counted", reports.each(is_stuck) & (fit.kept > 0), 0.0)
+
+
+def _if_a_pile_lies(interval: Interval) -> None:
+    """Broken workers that ran one shard each pass every test of workers, but pile up at an end of the scores.
+
+    Honest scores do so too where they thicken toward that end. A pile is in doubt where they thin out.
+    """
+    fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
+    if survey.settings.is_look or survey.settings.version < 6:  # a look makes its own room for lies
+        return
+    is_lone = reports.workers.named & (reports.sent == 1)
+    if 2 * count(is_lone) <= reports.count:
+        return
+    for way in (-1, 1):
+        inward = most(way * survey.offset) - way * survey.offset
+        pile, depth = inward == 0, most(way * survey.offset)
+        if not WITNESSES <= count(pile) <= MAX_FAR_SHARE * reports.count:
+            continue
+        edge = max(depth / 4, -most(-inward[~pile])) * (1 + 1e-9)
+        near, beyond = inward[~pile & (inward <= edge)], count((inward > edge) & (inward <= 3 * edge)) / 2
+        commonest = most(np.unique(np.rint(near / edge * 1e6), return_counts=True)[1])
+        stands_out = math.sqrt(count(pile)) > math.sqrt(commonest) + max(
+            STUCK_ROOTS, math.sqrt(commonest) / 2
+        )
+        if stands_out and edge < 0.75 * depth and beyond > THINNING * len(near):
+            if reports.groups.several:  # a group that lies there accounts for its own
+                pile &= reports.groups.each(2 * reports.groups.sum(1.0 * pile) < reports.groups.counts)
+            interval.consider("far_counted", pile & reports.each(is_lone) & (fit.kept > 0), 0.0)
 
 
 def _if_untested_workers_are_broken(interval: Interval) -> None:

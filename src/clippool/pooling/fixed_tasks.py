@@ -10,6 +10,7 @@ from clippool.pooling.interval import Interval
 from clippool.pooling.reports import count, total
 
 UNSEEN_ROLLOUTS = 3.0  # no odd rollout in n leaves room for 3 in n
+SINGLE = 0.995  # of its group's weight
 
 
 def for_these_tasks(interval: Interval) -> Interval:
@@ -23,6 +24,11 @@ def for_these_tasks(interval: Interval) -> Interval:
         # With no precision, a shard's noise is unknown, unless its several rollouts all pass or all fail.
         is_silent = ~survey.has_claim & ((reports.n < 2) | ~np.isin(reports.x, reports.scale_ends))
         terms = share * chance.terms * is_silent
+        if survey.settings.version >= 6:
+            # Its distance from its group's other shards shows it. With none, its group has borrowed a spread.
+            is_single = chance.parts > SINGLE
+            borrowed = share * np.sqrt(groups.each(chance.scatter)) * is_silent
+            terms = np.where(is_single, borrowed, terms / np.maximum(1 - chance.parts, 1 - SINGLE))
         variance, claims = variance + total(terms * terms), claims + count(is_silent)
     ends = reports.value_range or (min(survey.ascending[0], 0.0), max(survey.ascending[-1], 1.0))
     unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) / total(survey.believed_n)

@@ -47,6 +47,8 @@ def accused(interval: Interval) -> Mask:
     if survey.settings.own_scores:
         return fit.false
     named, convicted = fit.false, (fit.trust < 0.25) & ~fit.absurd
+    if count(fit.absurd) == 1 and survey.settings.version >= 6:  # no other report is like it
+        named = fit.absurd
     if survey.settings.weighting != "shards":
         named = named | (reports.rollouts > ABSURD_N * survey.max_size)
     if 2 * reports.most_sent > reports.count and reports.senders > 2:  # one worker outvoted the rest

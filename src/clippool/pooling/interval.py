@@ -12,7 +12,8 @@ from clippool.model.result import Doubt, DoubtCause, RangeBasis
 from clippool.pooling.chance import Chance, Reading
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_size
-from clippool.pooling.reports import Floats, Mask, Range, count, most
+from clippool.pooling.reports import Floats, Ints, Mask, Range, count, most
+from clippool.pooling.skew import skewed_ends
 
 
 class Sized(NamedTuple):
@@ -23,6 +24,14 @@ class Sized(NamedTuple):
     size: Floats
 
 
+class Blanks(NamedTuple):
+    """The reports that have no score for this metric, and yet say how many rollouts ran."""
+
+    shard: Ints
+    size: Floats
+    place: Ints  # of its group among those that have a score, or past the last
+
+
 class Interval:
     """It starts as chance alone makes it, and only ever widens."""
 
@@ -30,17 +39,26 @@ class Interval:
         self.fit, self.groups, self.read = fit, fit.judge.reports.groups, Chance(fit).read
         self.chance = chance = self.read(fit.kept, fit.full)
         self.low, self.high = chance.mean - chance.margin, chance.mean + chance.margin
-        self._by_chance = self.groups.of_job(self.low), self.groups.of_job(self.high)
+        self._skewed = skewed_ends(fit, chance)
+        self._by_chance = tuple(map(self.groups.of_job, self._hull(*self._skewed)))
         self.doubts: dict[DoubtCause, Doubt] = {}
         self.other_reading: float | None = None
         self.undecided = np.zeros(len(fit.kept), bool)
         # The other readings. `compare` and a look pair two jobs under these same ones.
         self.other_kept: list[Floats] = []
         self.unclipped: Sized | None = None
+        self.blanks: Blanks | None = None
+
+    def _hull(self, low: Floats, high: Floats) -> tuple[Floats, Floats]:
+        return self.groups.ops.minimum(self.low, low), self.groups.ops.maximum(self.high, high)
+
+    def allow_for_skew(self) -> None:
+        """It is part of chance, but comes from how tasks differ, so a fixed benchmark goes without."""
+        self.low, self.high = self._hull(*self._skewed)
 
     def hold(self, cause: DoubtCause, low: Floats, high: Floats) -> None:
         groups = self.groups
-        self.low, self.high = groups.ops.minimum(self.low, low), groups.ops.maximum(self.high, high)
+        self.low, self.high = self._hull(low, high)
         below, above = self._by_chance[0] - groups.of_job(low), groups.of_job(high) - self._by_chance[1]
         if below > 0 or above > 0:
             known = self.doubts.get(cause, Doubt(cause, 0.0, 0.0))
@@ -136,6 +154,22 @@ class Interval:
         self.low, self.high = low, high
         return True
 
+    def _past_size(self, size: Floats, absent_shards: int) -> tuple[Floats, float]:
+        """The rollouts that shards with no score may have beyond `size`: by group, and in the absent groups.
+
+        A blank report has its own, and a shard with no report may be as large as a blank one.
+        """
+        if (blanks := self.blanks) is None:
+            return 0.0, 0.0
+        groups, size = self.groups, np.append(size, most(size))
+        past, largest = np.maximum(blanks.size - size[blanks.place], 0.0), np.zeros(len(size))
+        np.maximum.at(largest, blanks.place, past)
+        largest[-1] = max(most(blanks.size) - size[-1], 0.0)
+        silent = np.append(groups.planned - groups.counts, absent_shards)
+        silent = silent - np.bincount(blanks.place, minlength=len(size))
+        more = np.bincount(blanks.place, past, len(size)) + silent * largest
+        return more[:-1] if groups.several else float(more[0]), float(more[-1])
+
     def _filled_in(
         self, way: Sized, ends: list[Floats], absent_shards: int, absent_groups: int
     ) -> list[Floats]:
@@ -152,7 +186,8 @@ class Interval:
             size = groups.max(way.size * is_believed)
             size = groups.ops.maximum(groups.ops.where(size > 0, size, most(size)), usual)
         believed = (1 - groups.of_groups(reading.unknown)) * groups.counts
-        rollouts = believed * usual + (groups.planned - believed) * size
+        more, more_absent = self._past_size(size, absent_shards)
+        rollouts = believed * usual + (groups.planned - believed) * size + more
         gone, means = 1 - believed * usual / rollouts, groups.of_groups(reading.mean)
         shares = reading.planned if survey.settings.equal_groups else rollouts / groups.total(rollouts)
         left = 1 - groups.with_job(gone, groups.total(shares * gone))
@@ -160,7 +195,7 @@ class Interval:
         if most(reports.unscored):
             parts = reading.parts * reports.unscored / (reports.n + reports.unscored)
             unscored, scores = groups.sum(parts), groups.sum(parts * reports.x)
-        absent = absent_shards * most(size)
+        absent = absent_shards * most(size) + more_absent
         absent /= absent + groups.total(rollouts)
         if survey.settings.equal_groups and absent_groups:
             absent = absent_groups / (absent_groups + len(groups.present))

@@ -16,7 +16,7 @@ from clippool.pooling.chance import error_of_shares, t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
-from clippool.pooling.reports import TINY, Floats, Ints, Mask, total
+from clippool.pooling.reports import ESTIMATOR_VERSION, TINY, Floats, Ints, Mask, total
 from clippool.pooling.sides import Side
 
 MIN_PAIRS = 3
@@ -60,7 +60,18 @@ class _Reading(NamedTuple):
 class Pairs:
     """The shards `at[0]` of the first job against the shards `at[1]` of the second."""
 
-    def __init__(self, a: Side, b: Side, at: tuple[Ints, Ints], strata: Strata, by_shard: bool) -> None:
+    def __init__(
+        self,
+        a: Side,
+        b: Side,
+        at: tuple[Ints, Ints],
+        strata: Strata,
+        by_shard: bool,
+        is_look: bool = False,
+        version: int = ESTIMATOR_VERSION,
+    ) -> None:
+        """If `is_look`, the caller makes room for tasks unlike any of these."""
+        self._is_look, self._version = is_look, version
         scored = ~np.isnan(b.estimate[at[1]] - a.estimate[at[0]])
         self._gaps = strata.gaps.adding((at[0][~scored], at[1][~scored]), strata.of_pair[~scored])
         self.sides, self._strata, self._by_shard = (a, b), strata, by_shard
@@ -177,6 +188,7 @@ class Pairs:
             group=self.group[kept],
             group_names=[str(group) for group in range(len(self._count))],
             weighting="shards",
+            version=self._version,
         )
         if not any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts):
             return None
@@ -220,8 +232,11 @@ class Pairs:
         job_tails = 2 * max(of_job.max(initial=0) - 9 * total(of_job) / max(total(pairs), 1), 0.0)
         # Mostly equal differences hide their own noise.
         in_job, in_group = (np.bincount(one, kept)[one] for one in self._ties)
-        step = max(self._step, float((self._disagreement * kept).max(initial=0)))
-        hidden = np.square(TIE_ROLLOUTS * step * self._sum(parts / self._sizes) / np.maximum(pairs, 1))
+        step = max(self._step, widest := float((self._disagreement * kept).max(initial=0)))
+        # Where no pair disagrees, nothing shows that a task's rollouts would not all change together.
+        by_task = widest <= ROUNDING * step and not self._is_look and self._version >= 6
+        odd = self._sum(parts if by_task else parts / self._sizes)
+        hidden = np.square(TIE_ROLLOUTS * step * odd / np.maximum(pairs, 1))
         is_tied = (2 * self._max(in_group) > pairs) & ~is_single
         job_hidden = (square * hidden * (is_tied | (2 * in_job.max(initial=0) > total(pairs)))).max()
         if not strata.are_equal and len(pairs) > 1:  # other tasks would give the groups other shares
@@ -249,8 +264,11 @@ class Pairs:
         if not self._by_shard:  # with nothing to limit it, a gap may be as large as any pair
             weights = self._weights(beliefs[0][1], beliefs[1][1])
             largest = self._max(weights * (reading.parts > 0))
-            largest = np.where(largest > 0, largest, max(largest.max(), 1))[gaps.group]
-            heaviest = np.where(np.isinf(heaviest := np.minimum(a_size, b_size)), largest, heaviest)
+            largest = np.where(largest > 0, largest, max(largest.max(), 1))
+            is_limited = np.isfinite(heaviest := np.minimum(a_size, b_size))
+            if self._version >= 6:  # or as any other gap
+                np.maximum.at(largest, gaps.group[is_limited], heaviest[is_limited])
+            heaviest = np.where(is_limited, heaviest, largest[gaps.group])
         weight, scale = self._count * reading.usual, strata.planned / np.maximum(self._sampled, TINY)
         is_in, room = self._sampled > 0, []
         for way, of_pairs, top in (

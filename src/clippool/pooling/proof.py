@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from clippool.pooling.measured import SUITE_SHARE, borne_out, look_measured
 from clippool.pooling.reports import HUGE, WITNESSES, Mask, count, most
 from clippool.pooling.survey import (
     ABSURD_N,
@@ -20,7 +21,6 @@ LUCK = np.array([1, 1, 1e5, 10, 1])  # by n: two or three rollouts can agree clo
 OWN_DEVIATIONS = 15.0
 EXPLAINED_ERRORS = 4.0  # one wild rollout moves a shard's mean by about the error that the shard then claims
 COMMON_SHARE = 0.15  # more than a fleet's liars send
-SUITE_SHARE = 0.02
 MIN_SIZES = 8  # fewer reports do not show what size is usual
 
 
@@ -79,7 +79,11 @@ def absurd_claims(survey: Survey) -> tuple[list[Mask | None], list[Mask | None]]
             WITNESSES, (reports.senders + 1 - side) // 2
         )
         is_common = lone + 3 * side > COMMON_SHARE * (reports.count - side) + 2
-        return None if is_shared or is_common else is_absurd
+        if is_shared or is_common:
+            return None
+        if survey.settings.version < 6 or not count(is_absurd):
+            return is_absurd
+        return is_absurd & ~borne_out(survey, is_absurd, limits, side)
 
     is_clear = count(excess > limits[LENIENT]) == len(at)  # as it usually is, and then the sides agree
     found = (
@@ -147,7 +151,16 @@ def _either(first: Mask | None, second: Mask | None) -> Mask | None:
 
 
 def proved_false(survey: Survey, found: Mask) -> Mask:
-    """Those of the absurd reports that the interval leaves out too. It allows for two honest causes."""
+    """Those of the absurd reports that the interval leaves out too."""
+    false = _unless_rare_or_a_suite(survey, found)
+    if survey.settings.version < 6 or not count(false):
+        return false
+    others = _either(absurd_values(survey, HERE), absurd_sizes(survey))
+    claims = found if others is None else found & ~others
+    return false & ~look_measured(survey, claims) if count(claims) else false
+
+
+def _unless_rare_or_a_suite(survey: Survey, found: Mask) -> Mask:
     reports = survey.reports
     if count(found) < WITNESSES:
         return found

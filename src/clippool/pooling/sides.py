@@ -23,7 +23,7 @@ class Side(NamedTuple):
     high: Floats
     trusted: Mask  # in the job's likelier reading
     undecided: Mask
-    worker: NDArray[np.uint64]  # 0 for none
+    worker: NDArray[np.uint64]  # 0 for none, and where the job's scores are its own
     others: Mask  # a row for each other reading: the shards that it believes
     unclipped: Floats  # the size, had a doubtful n not been clipped
     extremes: Range  # of any score
@@ -79,11 +79,15 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
 
     estimate, trusted = by_shard(reports.x, math.nan), by_shard(fit.kept >= 1, False)
     size = ran if survey.settings.weighting == "shards" else np.minimum(ran, survey.max_size)
+    if blanks := interval.blanks:  # the cap on n is that of the scored shards
+        size[blanks.shard] = blanks.size
     unclipped = size
     if interval.unclipped:
         unclipped = np.maximum(size, by_shard(interval.unclipped.size, 0.0))
     others = {(row := by_shard(kept >= 1, False)).tobytes(): row for kept in interval.other_kept}
     others.pop(trusted.tobytes(), None)
+    if survey.settings.own_scores and survey.settings.version >= 6:  # they are facts, whoever sent them
+        worker = np.zeros_like(worker)
     (least, most), scored = extremes, np.minimum(n / np.maximum(ran, 1), 1)
     known = np.nan_to_num(estimate) * scored
     return Side(

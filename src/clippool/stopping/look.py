@@ -12,7 +12,7 @@ from clippool.model.coverage import metric_coverages
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.stop import Outcome
-from clippool.pooling import arguments_of
+from clippool.pooling import ESTIMATOR_VERSION, arguments_of
 from clippool.pooling.gaps import Gaps
 from clippool.pooling.pairs import Paired, Pairs, Strata
 from clippool.pooling.reports import TINY
@@ -72,6 +72,7 @@ class Look:
         z: float,
         baseline: Side | None,
         name_of: Callable[[int], str] = str,
+        version: int = ESTIMATOR_VERSION,
     ) -> None:
         if not spec.stop or not spec.first_range:
             raise ValueError("a look needs a goal and a range")
@@ -87,7 +88,8 @@ class Look:
         group = arguments["group"] if spec.groups else np.zeros(spec.shards, np.int64)
         self._group, self._planned = group[shards], (planned := np.bincount(group))
         self.sampled = np.bincount(self._group, minlength=len(planned)) / planned  # of each group's shards
-        arguments.update(total_shards=len(shards), group=self._group, is_look=len(shards) < spec.shards)
+        self._is_early, self._version = len(shards) < spec.shards, version
+        arguments.update(total_shards=len(shards), group=self._group, is_look=self._is_early, version=version)
         self.pooled, self._side_of = pool_sides(*self.scores, name_of, arguments)
 
     @property
@@ -137,7 +139,9 @@ class Look:
             return None
         at, by_shard = np.arange(len(self.shards)), self._spec.weighting == "shards"
         strata = Strata(self._group, Gaps.none(), self._planned, self._spec.equal_groups)
-        pairs = Pairs(whole.of_shards(self.shards), after, (at, at), strata, by_shard)
+        pairs = Pairs(
+            whole.of_shards(self.shards), after, (at, at), strata, by_shard, self._is_early, self._version
+        )
         if not (found := pairs.figures()[-1]):
             return None
         worker, width = after.worker[pairs.at[1]], self._range[1] - self._range[0]

@@ -46,12 +46,14 @@ def earlier_results(spec: Spec, old: Job) -> int:
     return old.spec.earlier_results + (old.status == "final" and ends_elsewhere)
 
 
-def pool_to_goal(spec: Spec, scores: Scores, name_of: Callable[[int], str]) -> Result:
+def pool_to_goal(
+    spec: Spec, scores: Scores, name_of: Callable[[int], str], version: int = ESTIMATOR_VERSION
+) -> Result:
     """At the first look that meets the goal, with `closed_by` "stopped", or else over the whole job.
 
     Reports past that look decide nothing but `unused`, so the result is the same whatever was in flight.
     """
-    rule, looks = Rule(spec), []
+    rule, looks = Rule(spec, version), []
     for size in (*rule.readable(rule.place[scores.shard], spare=1), spec.shards):
         looks.append(look := rule.look(rule.order[:size], scores, name_of))
         if look.is_met:

@@ -1,0 +1,72 @@
+"""Room on the long side of a skewed score.
+
+A sample that has missed its tail has a low mean and a small spread at once, so Student's t misses that way.
+"""
+
+import math
+
+import numpy as np
+
+from clippool.pooling.chance import Z_975, Reading, t_975
+from clippool.pooling.estimator import Fit
+from clippool.pooling.reports import TINY, Floats, most, total
+from clippool.pooling.survey import HERE, fade
+
+GROWTH, MAX_GROWTH = 12.0, 1.25  # of the margin: for each unit of the mean's squared skewness, and in all
+BY_CHANCE = 6.0  # over the squared number of shards: that squared skewness, on normal scores
+MILD = 0.008  # so much of it costs Student's t no coverage
+SKEWED, MIN_VARIATION = 0.7, 0.3  # a job's skewness, and its groups' squared coefficient of variation
+SMALL_GROUP = 30.0
+MIN_ROOT = 0.3  # the approximation of a gamma quantile fails below it
+
+
+def skewed_ends(fit: Fit, chance: Reading) -> tuple[Floats, Floats]:
+    """For every group and then the job. Each is the mean itself where that side needs no more room."""
+    groups, settings = fit.judge.reports.groups, fit.judge.survey.settings
+    if settings.is_look or settings.weighting == "precision" or settings.version < 6:
+        return chance.mean, chance.mean  # a look makes its own room for tasks not yet met
+    ops, shards = groups.ops, 1 / groups.ops.maximum(groups.sum(chance.parts * chance.parts), 1e-12)
+    error = ops.sqrt(groups.sum(chance.terms * chance.terms))
+    scaled = chance.terms / groups.each(error + TINY)
+    skew, freedom = groups.sum(scaled * scaled * scaled), shards - 1
+    if groups.several:
+        of_job = chance.planned * error
+        of_job = of_job / (math.sqrt(total(of_job * of_job)) + TINY)
+        skew = np.append(skew, total(skew * of_job * of_job * of_job))
+        freedom = np.append(freedom, total(np.maximum(freedom, 0)))
+        shards = np.append(shards, 1 / (total(np.square(of_job * of_job) / shards) + TINY))
+    growth = ops.minimum(
+        GROWTH * ops.maximum(skew * skew - MILD - BY_CHANCE / (shards * shards), 0.0), MAX_GROWTH
+    )
+    room = (growth > 0) * (1 + growth) * ops.minimum(t_975(freedom) * chance.stderr, chance.margin)
+    below, above = room * (skew < 0), room * (skew > 0)
+    if groups.several:
+        way, borrowed = _borrowed(fit, chance, shards[:-1])
+        own = above if way > 0 else below
+        own[:-1] = np.maximum(own[:-1], borrowed)
+    return chance.mean - below, chance.mean + above
+
+
+def _borrowed(fit: Fit, chance: Reading, shards: Floats) -> tuple[float, Floats]:
+    """The job's long side, and each small group's room there: a few shards do not show their own skew.
+
+    Measured from the job's short end, each group is taken for a gamma sample of the shape that all show.
+    """
+    groups, weights = fit.judge.reports.groups, fit.kept / total(fit.kept)
+    x = fit.judge.survey.offset * (fit.kept > 0)
+    apart = (x - total(weights * x)) * (fit.kept > 0)
+    apart = apart / (math.sqrt(total(weights * apart * apart)) + TINY)
+    if abs(skew := total(weights * apart * apart * apart)) < SKEWED:
+        return 1.0, 0.0
+    way = math.copysign(1.0, skew)
+    level = groups.sum(chance.parts * (way * x + most(-way * x[fit.kept > 0])))
+    degrees = (shards - 1) * (shards >= 1.01) * (level > fit.judge.survey.noise[HERE])
+    relative = np.minimum(np.sqrt(chance.scatter) / (level + TINY), 1.0)
+    variation = total(degrees * shards * relative * relative) / (
+        total(degrees * (1 - relative * relative)) + 1
+    )
+    if variation < MIN_VARIATION:
+        return way, 0.0
+    ninth = variation / (9 * shards)  # Wilson and Hilferty's cube root
+    root = np.maximum(1 - ninth - Z_975 * np.sqrt(ninth), MIN_ROOT)
+    return way, level * (1 / (root * root * root) - 1) * fade(shards, SMALL_GROUP, 2.0) * (degrees > 0)
