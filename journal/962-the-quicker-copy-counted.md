@@ -14,6 +14,6 @@ the first to finish. The liar now wins its first shard at most, for speeds of 2 
 Choosing by the two scores was not built. An honest pair differs as well when seeds are ignored, and any rule on the scores biases those jobs.
 
 **Cost.** A job's first shards, and all of them if seeds are ignored, wait for their first attempt, for up to 8 shard times. A record that waits is
-not saved yet, and its worker repeats it.
+not saved yet, and its worker repeats it. [The figures](967-the-scheduler-measured-for-0-7.md) have the times.
 
 **Test:** `tests/scheduler/test_races.py`.
