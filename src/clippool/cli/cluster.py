@@ -64,8 +64,9 @@ def add(
 ) -> None:
     """Add a node. It takes its share of the jobs once it is started."""
     from clippool.node import config
+    from clippool.node.newcomer import Newcomer
 
-    new = _run(folder, lambda operator: operator.add(host, name, port, reducers))
+    new = _run(folder, lambda operator: operator.add(Newcomer(host, name, port, reducers)))
     if as_json:
         print_json(config.load(folder).describe(new))
     else:
@@ -101,12 +102,16 @@ def replace(
     reducers: Reducers = None,
     timeout_s: Timeout = TIMEOUT_S,
 ) -> None:
-    """Add a node, wait for you to start it, then remove the old one. If interrupted, finish with `remove`."""
+    """Add a node, wait for you to start it, then remove the old one. It is safe to repeat."""
+    from clippool.node.newcomer import Newcomer
     from clippool.node.operations import find
 
     async def steps(operator: "Operator") -> "Node":
-        like = find(await operator.nodes(), old)
-        new = await operator.add(host, name, port, like.reducers if reducers is None else reducers)
+        newcomer = Newcomer(host, name, port, reducers, replaces=old)
+        if await operator.has_removed(old) and (successor := await operator.added_as(newcomer)):
+            return successor
+        find(await operator.nodes(), old)
+        new = await operator.add(newcomer)
         print(_how_to_start(folder, new), flush=True)
         await operator.wait_for_start(new)
         await operator.remove(old, successor=new.name)

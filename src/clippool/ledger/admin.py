@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
@@ -110,14 +110,14 @@ class LedgerAdmin(EtcdStore):
         return await read_membership(self, fresh=True) or (Membership(nodes=default), 0)
 
     async def change_membership(
-        self, default: list[Node], change: Callable[[Membership], Membership]
+        self, default: list[Node], change: Callable[[Membership], Membership], puts: Mapping[bytes, bytes]
     ) -> Membership:
-        """`change` may be applied more than once, and to its own result."""
+        """`change` may be applied more than once, and to its own result. `puts` are stored with it."""
         for _ in range(MAX_SWAP_TRIES):
             current, revision = await self.membership(default)
             changed = change(current)
             value = pack_membership(changed)
-            (found,) = await self.commit(Txn({MEMBERSHIP_KEY: revision}, {MEMBERSHIP_KEY: value}))
+            (found,) = await self.commit(Txn({MEMBERSHIP_KEY: revision}, {MEMBERSHIP_KEY: value, **puts}))
             if found and found.value == value:
                 return changed
         raise Conflict("someone else keeps changing the cluster's nodes")

@@ -29,26 +29,43 @@ def create_authority(folder: Path, cluster_id: str) -> None:
     _write(folder, "ca", key, builder.sign(key, hashes.SHA256()))
 
 
-def issue(folder: Path, node: Node) -> None:
-    if not (folder / "ca.key").exists():
-        raise Invalid(
-            f"{folder / 'ca.key'} is missing: run this where the cluster's config was first written"
+class Authority:
+    """Building one checks that the folder can sign."""
+
+    def __init__(self, folder: Path) -> None:
+        if not (folder / "ca.key").exists():
+            raise Invalid(
+                f"{folder / 'ca.key'} is missing: run this where the cluster's config was first written"
+            )
+        signer = serialization.load_pem_private_key((folder / "ca.key").read_bytes(), None)
+        if not isinstance(signer, ec.EllipticCurvePrivateKey):
+            raise Invalid(f"{folder / 'ca.key'} is not a key that `clippool init` wrote")
+        self._folder, self._signer = folder, signer
+        self._subject = x509.load_pem_x509_certificate((folder / "ca.pem").read_bytes()).subject
+
+    def issue(self, node: Node) -> None:
+        key, signer = ec.generate_private_key(ec.SECP256R1()), self._signer
+        uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        builder = (
+            _builder(_name(node.name), self._subject, key)
+            .add_extension(x509.SubjectAlternativeName([_alternative_name(node.host)]), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+            .add_extension(
+                x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False
+            )
         )
-    authority = x509.load_pem_x509_certificate((folder / "ca.pem").read_bytes())
-    signer = serialization.load_pem_private_key((folder / "ca.key").read_bytes(), None)
-    if not isinstance(signer, ec.EllipticCurvePrivateKey):
-        raise Invalid(f"{folder / 'ca.key'} is not a key that `clippool init` wrote")
-    key = ec.generate_private_key(ec.SECP256R1())
-    uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
-    builder = (
-        _builder(_name(node.name), authority.subject, key)
-        .add_extension(x509.SubjectAlternativeName([_alternative_name(node.host)]), critical=False)
-        .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
-        .add_extension(
-            x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), critical=False
-        )
-    )
-    _write(folder, f"node-{node.name}", key, builder.sign(signer, hashes.SHA256()))
+        _write(self._folder, f"node-{node.name}", key, builder.sign(signer, hashes.SHA256()))
+
+
+def is_issued(folder: Path, node: Node) -> bool:
+    """Whether the folder has a certificate for this node's host, with its key."""
+    try:
+        certificate = x509.load_pem_x509_certificate((folder / f"node-{node.name}.pem").read_bytes())
+        key = serialization.load_pem_private_key((folder / f"node-{node.name}.key").read_bytes(), None)
+    except (FileNotFoundError, ValueError):
+        return False
+    hosts = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return _alternative_name(node.host) in hosts and certificate.public_key() == key.public_key()
 
 
 def _name(common_name: str) -> x509.Name:

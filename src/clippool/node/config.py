@@ -157,7 +157,7 @@ def create(
         make_folder(folder / "tls")
         certificates.create_authority(folder / "tls", settings.id)
         for node in nodes:
-            certificates.issue(folder / "tls", node)
+            certificates.Authority(folder / "tls").issue(node)
         write_whole(folder / "secrets.json", _pretty(config.secrets))
         return config.save(settings)
     except OSError as error:

@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
-import itertools
+import fcntl
+import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from functools import partial, reduce
 
 from msgspec.structs import replace
@@ -12,20 +13,23 @@ from msgspec.structs import replace
 from clippool.client import AsyncClient
 from clippool.ledger import admin
 from clippool.ledger.partitions import change_map, read_map
-from clippool.model.cluster import PORTS_PER_NODE, ClusterView, Node
+from clippool.model.cluster import ClusterView, Node
 from clippool.model.errors import Conflict, Invalid, NotFound, Unavailable
 from clippool.node import certificates, guard
-from clippool.node.config import MIN_NODES, Config, check_node
+from clippool.node.config import MIN_NODES, Config, check_node, load
 from clippool.node.link import ForceStart, Link
+from clippool.node.newcomer import Newcomer, added_key, read_added
 from clippool.protocol.layout import reducers_of, replicas_for
 from clippool.protocol.partitions import PartitionMap, majority, node_of
 
 POLL_EVERY_S = 0.2
 PROPAGATION_S = 2.5  # for every reducer to read a change of membership, and to report its new state
 LEDGER_TIMEOUT_S = 20  # operators act while nodes fail, and a long backup should outlast an election
+FIRST_MOVE_TIMEOUT_S = 20
 MAX_LEDGER_MEMBERS = 7
 
 Check = Callable[[], Awaitable[str | None]]
+Change = Callable[[list[Node]], list[Node]]
 
 
 class Operator:
@@ -43,30 +47,41 @@ class Operator:
         self.ledger.set_nodes(membership.nodes)
         return membership.nodes
 
-    async def add(self, host: str | None, name: str | None, port: int | None, reducers: int | None) -> Node:
-        """The node joins once it is started from a copy of the config."""
+    async def added_as(self, newcomer: Newcomer) -> Node | None:
         nodes = await self.nodes()
-        if host is None and self.config.settings.tls:
-            raise Invalid("give the new machine's name or IP address with --host")
-        host = host or nodes[0].host
-        used = {node.name for node in nodes} | self.config.certified_names()
-        name = name or next(
-            f"n{number}" for number in itertools.count(len(nodes) + 1) if f"n{number}" not in used
-        )
-        ports = [node.port + PORTS_PER_NODE for node in nodes if node.host == host]
-        port = port or max(ports, default=min(node.port for node in nodes))
-        reducers = nodes[-1].reducers if reducers is None else reducers
-        new = Node(name=name, host=host, port=port, reducers=reducers, ledger=False)
+        return newcomer.among(nodes, await read_added(self.ledger, nodes))
 
-        def with_new(nodes: list[Node]) -> list[Node]:
-            others = [node for node in nodes if node != new]
-            check_node(new, others, self.config.settings.tls)
-            return [*others, new]
+    async def add(self, newcomer: Newcomer) -> Node:
+        """The node joins once it is started from a copy of the config."""
+        folder = self.config.ca.parent
+        async with self._folder_to_itself():
+            if found := await self.added_as(newcomer):
+                self._say(f"An earlier command has added {found.name} on {found.host}, so this adds no other")
+                if not certificates.is_issued(folder, found):
+                    certificates.Authority(folder).issue(found)
+                self._save(await self.nodes())
+                return found
+            if newcomer.host is None and self.config.settings.tls:
+                raise Invalid("give the new machine's name or IP address with --host")
+            new = newcomer.beside(await self.nodes(), self.config.certified_names())
 
-        with_new(nodes)
-        certificates.issue(self.config.ca.parent, new)
-        await self._change_nodes(with_new)
-        return new
+            def with_new(nodes: list[Node]) -> list[Node]:
+                if new not in nodes:
+                    check_node(new, nodes, self.config.settings.tls)
+                return nodes if new in nodes else [*nodes, new]
+
+            authority = certificates.Authority(folder)
+            nodes = await self._store_nodes(with_new, {added_key(new.name): newcomer.replaces.encode()})
+            authority.issue(new)  # only now is the name this node's
+            self._save(nodes)
+            return new
+
+    async def has_removed(self, name: str) -> bool:
+        """Whether the cluster had such a node, and has it no more. The config then lacks it too."""
+        if name not in self.config.certified_names() or any(node.name == name for node in await self.nodes()):
+            return False
+        await self._change_nodes(lambda nodes: nodes)
+        return True
 
     async def wait_for_start(self, node: Node) -> None:
         async def started() -> str | None:
@@ -112,8 +127,9 @@ class Operator:
 
     async def remove(self, name: str, successor: str | None = None) -> None:
         """Drains the node and drops it. Its place in the ledger goes to `successor`, or to any spare node."""
-        await self.drain(name)
-        await self._until(partial(self._hand_on_membership, name, successor))
+        if not await self.has_removed(name):
+            await self.drain(name)
+            await self._until(partial(self._hand_on_membership, name, successor))
 
     async def _hand_on_membership(self, name: str, successor: str | None) -> str | None:
         """One step of dropping a drained node. It follows from the stored nodes, and is stored only if they
@@ -217,7 +233,23 @@ class Operator:
         nodes = await self.nodes()
         running = await self.link.reports(nodes)
         gone = reducers_of(node for node in nodes if node.draining and node.name not in running)
-        await change_map(self.ledger, lambda latest: latest.give_up(gone).accept_loss())
+        accepted = await change_map(self.ledger, lambda latest: latest.give_up(gone).accept_loss())
+        # Their slots can move only now. A move starts an epoch, in which the partition would ask again.
+        stuck = [
+            partition
+            for placement, partitions in accepted.grouped
+            if len(set(placement.reducers).difference(gone)) < placement.quorum
+            and all(slot.settled for slot in placement.slots)
+            and gone.keys().isdisjoint(placement.target)
+            for partition in partitions
+        ]
+        give_up_at = time.monotonic() + FIRST_MOVE_TIMEOUT_S
+        while stuck and time.monotonic() < give_up_at:
+            await asyncio.sleep(POLL_EVERY_S)
+            latest = await read_map(self.ledger) or accepted
+            if moved := {p for p in stuck if latest.placement(p).slots != accepted.placement(p).slots}:
+                await change_map(self.ledger, PartitionMap.accept_loss)
+                stuck = [partition for partition in stuck if partition not in moved]
 
     async def recover(self, gone: list[str]) -> None:
         """Start the ledger if it is waiting, and give up the ledger members and the disks of `gone`."""
@@ -273,12 +305,38 @@ class Operator:
         await self._until(removed)
         await self.nodes()
 
-    async def _change_nodes(self, change: Callable[[list[Node]], list[Node]]) -> None:
+    async def _change_nodes(self, change: Change) -> None:
+        async with self._folder_to_itself():
+            self._save(await self._store_nodes(change, {}))
+
+    async def _store_nodes(self, change: Change, puts: Mapping[bytes, bytes]) -> list[Node]:
         membership = await self.ledger.change_membership(
-            self.config.nodes, lambda membership: replace(membership, nodes=change(membership.nodes))
+            self.config.nodes, lambda membership: replace(membership, nodes=change(membership.nodes)), puts
         )
         self.ledger.set_nodes(membership.nodes)
-        self.config = self.config.save(replace(self.config.settings, nodes=membership.nodes, founded=True))
+        return membership.nodes
+
+    def _save(self, nodes: list[Node]) -> None:
+        settings = load(self.config.folder).settings  # the operator may have edited them since this began
+        self.config = self.config.save(replace(settings, nodes=nodes, founded=True))
+
+    @contextlib.asynccontextmanager
+    async def _folder_to_itself(self) -> AsyncIterator[None]:
+        """Commands take turns, so that the folder changes in the ledger's order."""
+
+        async def locked() -> str | None:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return f"another command to write to {self.config.folder}"
+            return None
+
+        descriptor = os.open(self.config.folder, os.O_RDONLY)
+        try:
+            await self._until(locked)
+            yield
+        finally:
+            os.close(descriptor)
 
     async def _until(self, check: Check) -> None:
         """`check` says what is still awaited."""
@@ -334,7 +392,10 @@ def _partitions_on(partition_map: PartitionMap, node: str) -> int:
         len(partitions)
         for placement, partitions in partition_map.grouped
         if node
-        in map(node_of, [*placement.target, *placement.reducers, *(s.leaver for s in placement.slots)])
+        in map(
+            node_of,
+            [*placement.target, *placement.reducers, *(k for s in placement.slots for k in s.keepers)],
+        )
     )
 
 

@@ -33,6 +33,8 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks, resolve, within
 
 MAX_BEATS_PER_SLOW_TICK = 48  # to reducers that are not siblings, unless the heartbeat has changed
+HEARD_WITHIN_S = 8  # of this process's start, if a peer runs at all
+RETURNS_WITHIN_S = 20  # a peer that has run since then, and has crashed
 FORGET_CALL_AFTER_S = 30 * CALL_TIMEOUT_S
 MAX_ARRIVING_S = 10 * FORGET_CALL_AFTER_S  # the longest that a call waits on a slow link
 
@@ -236,6 +238,12 @@ class Peers:
     def is_lost(self, reducer: str) -> bool:
         """Whether it has been silent long enough to fail calls, which a short stall is not."""
         return self.silent_for_s(reducer) > SLOW_TICK_S
+
+    def may_be_gone(self, reducer: str) -> bool:
+        """Whether it has been silent for longer than one that its supervisor keeps restarting."""
+        return self.silent_for_s(reducer) > (
+            RETURNS_WITHIN_S if reducer in self.heartbeats else HEARD_WITHIN_S
+        )
 
     def unheard_s(self, reducer: str) -> float:
         return 0 if reducer == self.name else self._now() - self._heard_at.get(reducer, -math.inf)

@@ -28,6 +28,14 @@ PAGE_S = 0.01  # roughly the processor time that a page of open jobs takes a don
 logger = logging.getLogger(__name__)
 
 
+def operator_needed_for(placement: Placement) -> str:
+    return (
+        f"an operator: most of the disks of {', '.join(placement.reducers)} are lost, so saved "
+        "reports and results may be missing. Bring back any disk that you can, and then run "
+        "`clippool cluster accept-loss`"
+    )
+
+
 class Rejoin:
     def __init__(
         self,
@@ -286,18 +294,14 @@ class Rejoin:
 
     def _reason(self, placement: Placement, verdict: Readiness, probed: Mapping[str, Donation]) -> str:
         if verdict == Readiness.ASK_OPERATOR:
-            return (
-                f"an operator: most of the disks of {', '.join(placement.reducers)} are lost, so saved "
-                "reports and results may be missing. Bring back any disk that you can, and then run "
-                "`clippool cluster accept-loss`"
-            )
+            return operator_needed_for(placement)
         copied = {name: answer.disks[0] for name, answer in probed.items()}
         absent = missing_donors(self._replica.map, placement, self._replica.name, copied) or ["its peers"]
         reason = f"{' and '.join(absent)} to send the reports of its open jobs"
         return self.with_advice(reason, absent[0])
 
     def with_advice(self, reason: str, awaited: str) -> str:
-        if self._peers.is_live(awaited) or not (node := node_of(awaited)):
+        if not self._peers.may_be_gone(awaited) or not (node := node_of(awaited)):
             return reason
         is_staying = any(one.name == node and not one.draining for one in self._maps.membership.nodes)
         verb = f"recover DIR --without {node}" if is_staying else "accept-loss"

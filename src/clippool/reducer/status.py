@@ -4,6 +4,7 @@ from collections import Counter
 
 from clippool.model.cluster import ClusterView, ReducerHealth
 from clippool.model.files import LACK_OF_ROOM
+from clippool.protocol.layout import reducers_of
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.partitions import PARTITIONS, node_of
 from clippool.protocol.replica import Replica
@@ -13,7 +14,7 @@ from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Log
-from clippool.reducer.rejoin import Rejoin
+from clippool.reducer.rejoin import Rejoin, operator_needed_for
 
 
 class Status:
@@ -93,7 +94,7 @@ class Status:
             return (
                 "its own end: a later process has taken its name" if self._replica.run_id else "its own start"
             )
-        if reason := self._rejoin.waiting_for() or self.cut_off_from():
+        if reason := self._rejoin.waiting_for() or self.cut_off_from() or self._lost_with_drained():
             return reason
         if self._log.oldest_segment < self._archiver.first_sound_segment:
             return "its damaged log to be rewritten"
@@ -102,6 +103,17 @@ class Status:
         if self._catch_up.lacks_copies:
             return LACK_OF_ROOM if self._replica.spared else "copies of the reports of closed jobs"
         return self._waiting_to_leave(self._replica.name)
+
+    def _lost_with_drained(self) -> str | None:
+        """No slot of such a partition can move, so no replica recovers, which would ask for the operator."""
+        drained = reducers_of(node for node in self._maps.membership.nodes if node.draining)
+        given_up = self._replica.map.given_up
+        for placement, _ in self._replica.held() if drained else ():
+            gone = [name for name in placement.reducers if self._peers.may_be_gone(name)]
+            awaited = set(gone).difference(given_up)
+            if awaited and awaited <= drained.keys() and len(placement.slots) - len(gone) < placement.quorum:
+                return operator_needed_for(placement)
+        return None
 
     def _waiting_to_leave(self, reducer: str) -> str | None:
         node = node_of(reducer)
