@@ -1,11 +1,14 @@
 import lzma
+import re
 from pathlib import Path
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.compare import final_job, graded
+from clippool.cli import audit as verbs
 from clippool.client.audit import verify
 from clippool.model.codec import from_json
 from clippool.model.job import Job
@@ -88,3 +91,14 @@ def test_verify_checks_the_interval_of_an_earlier_estimator(version):
     assert wrong(forged(job, interval=(mean - 0.2, mean - 0.1)), reports) == {"interval"}
     narrow = verify(forged(job, interval=(mean - 1e-3, mean + 1e-3)), reports)
     assert [(one.field, one.recomputed) for one in narrow.outdated] == [("interval", job.result.interval)]
+
+
+def test_the_verb_says_plainly_that_a_stored_verdict_is_not_borne_out(monkeypatch, capsys):
+    job, reports = results_of_0_6()["false verdict"]
+    client = MagicMock()
+    handle = client.return_value.__enter__.return_value.job.return_value
+    handle.status.return_value, handle.reports.return_value = job, reports
+    monkeypatch.setattr("clippool.Client", client)
+    verbs.verify(job.id)
+    printed = capsys.readouterr().out
+    assert "does not bear out" in printed and re.search(r'stop.outcome +"better" +"unmet"', printed)

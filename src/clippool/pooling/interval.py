@@ -39,8 +39,7 @@ class Interval:
         self.fit, self.groups, self.read = fit, fit.judge.reports.groups, Chance(fit).read
         self.chance = chance = self.read(fit.kept, fit.full)
         self.low, self.high = chance.mean - chance.margin, chance.mean + chance.margin
-        self._skewed = skewed_ends(fit, chance)
-        self._by_chance = tuple(map(self.groups.of_job, self._hull(*self._skewed)))
+        self._by_chance = self.groups.of_job(self.low), self.groups.of_job(self.high)
         self.doubts: dict[DoubtCause, Doubt] = {}
         self.other_reading: float | None = None
         self.undecided = np.zeros(len(fit.kept), bool)
@@ -54,7 +53,7 @@ class Interval:
 
     def allow_for_skew(self) -> None:
         """It is part of chance, but comes from how tasks differ, so a fixed benchmark goes without."""
-        self.low, self.high = self._hull(*self._skewed)
+        self.low, self.high = self._hull(*skewed_ends(self.fit, self.chance))
 
     def hold(self, cause: DoubtCause, low: Floats, high: Floats) -> None:
         groups = self.groups
