@@ -9,6 +9,7 @@ has a later one.
 a time and with one disk wiped in each round, and then started cold. The scripts of disks and operators that touch the ledger ran on 3.5.16. Nothing broke for etcd's sake:
 one test on 3.5.30 lost a race with its own 8 s expiry on a busy machine, and passed once that race was taken out.
 
-**Fix.** 3.6 and 3.7 are refused, and the untried rules for stepping up to them are gone. A node that finds such a ledger says to go back, take a backup and restore it.
+**Fix.** No ledger may begin on 3.6 or 3.7, or move to them, and the untried rules for stepping up are gone. Refusing them outright came first, and was undone:
+it would have stopped a ledger that an earlier release had put there. Such a ledger goes on as before, untested.
 
 **Test:** `tests/node/test_wal.py` now needs a log of each accepted version. That of 3.5 was written by one member of 3.5.30, in two runs of seven puts.

@@ -37,7 +37,7 @@ def offline(tmp_path, monkeypatch):
     monkeypatch.setattr(etcd_install, "_install_conda_package", fail)
 
 
-@pytest.mark.parametrize("version", ["3.3.27", "3.5.0", "3.5.2", "3.5.5", "3.6.0", "4.0.0", "unknown"])
+@pytest.mark.parametrize("version", ["3.3.27", "3.5.0", "3.5.2", "3.5.5", "3.8.0", "4.0.0", "unknown"])
 def test_an_unusable_etcd_on_path_is_passed_over_for_a_fetched_one(
     version, put_on_path, offline, monkeypatch
 ):
@@ -69,7 +69,21 @@ def test_the_first_that_is_not_older_than_the_data_runs():
     ]
     assert etcd_program.choose([newer], (3, 4)) == newer
     assert "put a fitting etcd on PATH" in etcd_program.choose([older], (3, 5))
-    assert "restore it into a new cluster" in etcd_program.choose(programs, (3, 6))
+
+
+def test_an_untested_etcd_opens_only_a_ledger_that_is_at_its_version(put_on_path, offline):
+    put_on_path("3.6.4")
+    [untested] = etcd_program.find()
+    assert etcd_program.choose([untested], (3, 6)) == untested
+    assert all("untested" in etcd_program.choose([untested], ledger) for ledger in (None, (3, 5)))
+
+
+def test_a_tested_etcd_is_fetched_and_comes_before_an_untested_one(put_on_path, monkeypatch):
+    real, fetched = etcd_program.find()[0], []
+    monkeypatch.setattr(etcd_install, "installed", lambda: fetched)
+    monkeypatch.setattr(etcd_install, "from_apt", lambda: fetched.append(real.path))
+    put_on_path("3.6.4")
+    assert [one.version for one in etcd_program.find()] == [real.version, (3, 6, 4)]
 
 
 def claim_a_later_version(cluster, name):

@@ -33,21 +33,26 @@ class Etcd(NamedTuple):
 
 
 def usable() -> list[Etcd]:
-    """The etcd programs that can run: the one on PATH, then those in our cache, newest first."""
+    """The etcd programs that can run: the one on PATH, then those in our cache, newest first.
+
+    Untested ones come last.
+    """
     on_path = _examine(shutil.which("etcd"))
     cached = filter(None, map(_examine, etcd_install.installed()))
     found = [*filter(None, [on_path]), *sorted(cached, key=lambda etcd: etcd.version, reverse=True)]
-    return sorted(found, key=lambda etcd: not etcd_versions.is_for_production(etcd.version))
+    found.sort(key=lambda etcd: not etcd_versions.is_for_production(etcd.version))
+    return sorted(found, key=lambda etcd: not etcd_versions.is_tested(etcd.version))
 
 
 def find(for_production: bool = False) -> list[Etcd]:
-    """As `usable`, but fetches one if there is none."""
+    """As `usable`, but fetches one if there is none that a new ledger may use."""
     sources = [etcd_install.from_apt] + ([] if for_production else [etcd_install.from_conda_forge])
     trouble = "none that fits could be fetched"
     while True:
         found = usable()
-        if found and (not for_production or etcd_versions.is_for_production(found[0].version)):
-            return found
+        fitting = [one for one in found if not for_production or etcd_versions.is_for_production(one.version)]
+        if fitting and (etcd_versions.is_tested(fitting[0].version) or not sources):
+            return fitting if for_production else found
         if not sources:
             kind = "etcd that is fit for production" if for_production else "usable etcd"
             raise ClippoolError(f"there is no {kind}, and {trouble}. {HOW_TO_INSTALL}")
@@ -99,7 +104,9 @@ def ledger_version(folder: Path) -> Version | None:
 def choose(programs: list[Etcd], ledger: Version | None) -> Etcd | str:
     """The first etcd that can open the ledger, or the reason why none can."""
     reasons = [etcd_versions.why_unfit(etcd.version, ledger) for etcd in programs]
-    return programs[reasons.index(None)] if None in reasons else str(reasons[0])
+    if None in reasons:
+        return programs[reasons.index(None)]
+    return f"{reasons[0]}: put a fitting etcd on PATH, and restart this node"
 
 
 def environment() -> dict[str, str]:
@@ -115,6 +122,8 @@ def command(
 ) -> list[str]:
     """`members` and `state` ("new" or "existing") matter only while `folder` holds no log."""
     tls, tuning = config.tls(node.name), config.settings.tuning
+    # Peers are identified by certificate, not by source address, which a NAT may change.
+    any_source = ("experimental-" if etcd.version < (3, 6) else "") + "peer-skip-client-san-verification"
     flags: dict[str, object] = {
         "name": node.name,
         "data-dir": folder,
@@ -138,8 +147,7 @@ def command(
         "logger": "zap",
         "log-outputs": "stderr",
         "log-level": "error",
-        # Peers are identified by certificate, not by source address, which a NAT may change.
-        "experimental-peer-skip-client-san-verification": "true",
+        any_source: "true",
     }
     for side in ("", "peer-"):
         flags |= {f"{side}cert-file": tls.cert, f"{side}key-file": tls.key, f"{side}trusted-ca-file": tls.ca}
