@@ -9,9 +9,11 @@ Every figure is from one run, on 32 cores under a load average of 60 to 200, so 
 | The first late report of a job with 500,000 redone ranges ([862](862-scattered-redos-weighed-on-every-message.md)) | Its outline made an object of each range | numpy reads the ranges from the JSON | 1.14 and 0.52 s |
 | A restart beside 1,000,000 reports with 16 metrics took 25 s | Comparing one slice walked all 405, and a page did not count its bitmaps | It reads only that slice, and they count. The restart took 15 s | 0.35 and 0.13 s |
 | Under 25,000 open jobs stalled each reducer several times a second, and admission nearly stopped | Fingerprints and ages of all open jobs were made in one step, every 2 and 5 s | Sweeps take 500 jobs, and rest. A listing yields, and a page of recovery sorts keys with numpy | |
-| 49,900 waits on one job ended together, and stopped its reducer for 8 s | Each read the job's status from a quorum | Waits that end together share a read | |
+| While 424 MB of one job's reports waited for the archive, 8 small jobs got 429 for "disk speed" | The limit of 128 MiB counted them | The largest waiting job is left out | |
+| 49,900 waits on one job ended together, and stopped its reducer for 8 s | Each read the job's status from a quorum | Waits that end together share a read | 8.2 and 0.44 s |
 
-A reducer still visits every open job when an epoch begins: 1.0 s for 47,000. `max_open_jobs` alone let one reducer take 1,000,000, so each now refuses new jobs past 50,000 of its own.
+A reducer still visits every open job when an epoch begins: 1.0 s for 47,000. `max_open_jobs` alone let one reducer take 1,000,000, so each now refuses new jobs past 25,000 of its own.
+We tried 50,000 first, and a restarted node twice failed to recover within 90 s.
 
 The same run logged a write to a peer's closed TLS connection, which dropped that turn's frames to the other peers too. Each write now fails alone. That has no test.
 

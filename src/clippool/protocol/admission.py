@@ -23,7 +23,7 @@ IDLE_SHARE = 0.3  # of its speed: with that much work, none of the burst is left
 # A large job pays one instalment to get in, and the rest over time, so that it does not shut small ones out.
 INSTALMENT_S, MAX_OWED_DEPTHS = 0.1, 8
 RESERVE = 0.25  # of the limits on open jobs: room for small jobs, and for owners that have little
-MAX_JOBS_PER_REDUCER = 50_000  # each is visited when an epoch begins, and copied in a recovery
+MAX_JOBS_PER_REDUCER = 25_000  # each is visited when an epoch begins, and copied in a recovery
 RETRY_AFTER_S = 2
 RECENT_S = 4.0  # for how long an owner's admissions count against it
 # Kept free while a replica is down, for the copies that it will want. A cut at its return would be too late.
