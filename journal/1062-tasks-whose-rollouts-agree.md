@@ -7,6 +7,7 @@ Found by an independent test of the statistics, run by a model: `numbers2-tied-t
 **Cause:** ties left room for two odd rollouts, as if each were drawn alone.
 
 **Fix:** the rollouts are divided by the job's design effect, which is *n* where nothing varies. In `compare`, the room is for whole tasks if no pair disagrees.
+Many small groups each shrank that room as if they were a whole job, and now share one job's.
 `stderr`, `interval_these_tasks` and early looks are as before, since a look has its own room for unmet tasks.
 
 **Cost:** no pass in 30 tasks of 20 rollouts now gives 0 to 0.116, where it gave 0 to 0.007. One shard of 100 rollouts or more is still read as a suite.

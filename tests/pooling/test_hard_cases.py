@@ -321,6 +321,15 @@ def rare_tasks_whose_rollouts_all_pass(rng):
 
 
 @case
+def rare_tasks_among_many_small_groups(rng):
+    levels, rate, n, _ = tasks_whose_rollouts_agree(rng)
+    ids = np.arange(len(levels))
+    return Run.of_passes(rng, 1.0 * (levels < rate), n, 0).pool(
+        group=ids // rng.choice([1, 2, 5])
+    ).interval, rate
+
+
+@case
 def rare_tasks_whose_rollouts_all_flip(rng):
     levels, rate, n, fields = tasks_whose_rollouts_agree(rng)
     a, b = (

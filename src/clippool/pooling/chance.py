@@ -165,7 +165,16 @@ class Chance:
                 groups.with_job(own, groups.total(square * own) + in_stderr) for own in (seen, claimed)
             )
             tails = groups.with_job(tails, most(square * tails) + of_shares - in_stderr)
-            unseen, unmet = (groups.with_job(own, most(square * own)) for own in (unseen, unmet))
+            of_job = square * unmet
+            if self.may_tie and not (self.is_fixed or survey.settings.is_look or survey.settings.version < 6):
+                # The odd rollouts that a count is taken to lack are the job's, not each small group's own.
+                share = sqrt(square)
+                draws = rollouts / self.together + 2 * UNSEEN_ROLLOUTS * share
+                of_job = np.square(share * UNSEEN_ROLLOUTS * self.unit / (draws + TINY))
+            unseen, unmet = (
+                groups.with_job(unseen, most(square * unseen)),
+                groups.with_job(unmet, most(of_job)),
+            )
             unknown = groups.with_job(unknown, groups.total(planned * unknown))
         means, variance = survey.centre + groups.with_job(means, mean.of_job), maximum(seen, claimed)
         stderr = sqrt(groups.ops.where(variance <= 1e-26 * means * means, unseen, variance))

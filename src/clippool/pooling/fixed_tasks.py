@@ -42,4 +42,6 @@ def for_these_tasks(interval: Interval) -> Interval:
         below, above, ops = chance.mean - interval.low, interval.high - chance.mean, groups.ops
         narrowed.low = chance.mean - ops.sqrt(ops.maximum(below * below - removed, 0.0))
         narrowed.high = chance.mean + ops.sqrt(ops.maximum(above * above - removed, 0.0))
+    else:  # all of the scatter may be the rollouts'
+        narrowed.allow_for_skew()
     return narrowed

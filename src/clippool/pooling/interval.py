@@ -52,7 +52,7 @@ class Interval:
         return self.groups.ops.minimum(self.low, low), self.groups.ops.maximum(self.high, high)
 
     def allow_for_skew(self) -> None:
-        """It is part of chance, but comes from how tasks differ, so a fixed benchmark goes without."""
+        """It is part of chance, but comes late, since a fixed benchmark may go without."""
         self.low, self.high = self._hull(*skewed_ends(self.fit, self.chance))
 
     def hold(self, cause: DoubtCause, low: Floats, high: Floats) -> None:

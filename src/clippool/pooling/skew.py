@@ -17,7 +17,7 @@ BY_CHANCE = 6.0  # over the squared number of shards: that squared skewness, on 
 MILD = 0.008  # so much of it costs Student's t no coverage
 SKEWED, MIN_VARIATION = 0.7, 0.3  # a job's skewness, and its groups' squared coefficient of variation
 SMALL_GROUP = 30.0
-MIN_ROOT = 0.3  # the approximation of a gamma quantile fails below it
+MIN_ROOT = 0.2  # the approximation of a gamma quantile fails below it
 
 
 def skewed_ends(fit: Fit, chance: Reading) -> tuple[Floats, Floats]:
