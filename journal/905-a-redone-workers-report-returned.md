@@ -9,6 +9,8 @@ heal, the first try won by its earlier stamp.
 
 **Fix.** From format 5, a redo that names workers keeps the job's last stamp. Their reports up to that stamp lose every tie (`protocol/rivals.py`), in tables and in reads.
 
+[1165](1165-a-hung-up-batch-beat-the-reruns.md) then put the generation in the place of that stamp.
+
 **Dropped:** refusing all of the worker's reports of earlier generations, since it may still be running other shards; and dropping them at the redo, since a replica that is
 behind may hold one that was saved afterwards.
 

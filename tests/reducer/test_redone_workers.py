@@ -4,7 +4,8 @@ import asyncio
 
 import pytest
 
-from clippool.model.errors import Invalid
+from clippool.model.errors import Invalid, Unavailable
+from clippool.model.presence import Presence
 from clippool.model.spec import key_of
 from clippool.protocol.values import CONFLICTING
 from tests.reducer.staging import links_of, restart, run, until
@@ -27,6 +28,57 @@ def test_an_earlier_try_on_a_replica_that_was_away_does_not_beat_the_report_that
         await until(lambda: not world.waiting())
         await asyncio.sleep(15)
         assert [job.table.column("worker").tolist() for job in team.replicas()] == [[key_of("good")]] * 3
+
+    run(scenario)
+
+
+def test_a_batch_that_only_a_cut_replica_has_does_not_replace_the_reruns_of_its_workers_redo():
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        await team.report([0], worker="broken")
+        world.cuts.update(links_of(world, "n2"))
+        assert await Team(world, via="n2/0").report([1], worker="broken") == ["unavailable"]
+        await team.call("redo", [], ["broken"])
+        assert await team.report([0, 1], generation=1, worker="good") == []
+        world.cuts.clear()
+        await asyncio.sleep(15)
+        assert [job.table.column("worker").tolist() for job in team.replicas()] == [[key_of("good")] * 2] * 3
+
+    run(scenario)
+
+
+def test_a_redo_that_only_a_cut_replica_has_does_not_void_the_reruns_of_a_later_one():
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        await team.report([0, 1])
+        world.cuts.update(links_of(world, "n2"))
+        assert isinstance(await Team(world, via="n2/0").call("redo", [0], [], "first"), Unavailable)
+        await team.call("redo", [0, 1], [], "second")
+        await team.report([0, 1], generation=1)
+        world.cuts.clear()
+        await asyncio.sleep(15)
+        progress = (await team.read()).progress
+        assert (progress.generation, list(progress.counted)) == (1, [0, 1])
+        assert (await team.call("redo", [0], [], "first")).generation == 2
+
+    run(scenario)
+
+
+def test_a_redo_whose_caller_still_waits_is_asked_again_behind_a_later_one():
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        looks, overtaken = [], asyncio.Event()
+
+        class Slow(Presence):
+            async def confirm(self, *, is_thorough=True):
+                looks.append(is_thorough)
+                await overtaken.wait()
+
+        first = asyncio.ensure_future(Team(world, via="n2/0").call("redo", [0], [], "first", Slow()))
+        await asyncio.sleep(0.1)
+        assert (await team.call("redo", [1], [], "second")).generation == 1
+        overtaken.set()
+        assert (await first).generation == 2 and len(looks) == 2
 
     run(scenario)
 

@@ -12,6 +12,8 @@ class RedoRequest(msgspec.Struct, frozen=True):
     shards: list[tuple[int, int]] = []
     workers: list[str] = []
     packed: bytes = b""  # in place of many `shards`. See `protocol.redone`
+    # By the `SharedClock`, when its caller was last known to wait. It lapses if a later one is decided first.
+    asked_ms: int = 0
 
 
 class Note(msgspec.Struct, frozen=True, omit_defaults=True):

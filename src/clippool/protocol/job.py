@@ -82,10 +82,10 @@ class JobReplica:
             self.redos.append(one)
             self._next_step()
             if one.request:
-                self.notes.redos.pop(one.request, None)
                 self.table.redo(shards_of(one), now)
-                self.table.outdate(Outdated.by([one]))
+                self.table.outdate(Outdated.by([one], self.table.generation))
         if self.table.generation > before:
+            self.notes.drop_redos(self.redos)
             self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
             self.setbacks.clear()
             self.start_map(now)
@@ -156,8 +156,7 @@ class JobReplica:
         self.notes.add(note)
         self.noted_at, self._fingerprint = now, _NO_FINGERPRINT
         if note.redos:
-            for redo in self.redos:
-                self.notes.redos.pop(redo.request, None)
+            self.notes.drop_redos(self.redos)
 
     def _failures_from(self, shard: int) -> int:
         """The least generation whose failures stand. After any redo, a scheduler retries every shard."""

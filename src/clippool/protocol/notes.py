@@ -1,12 +1,19 @@
 """The sum of a job's notes. Like reports, they merge in any order, and only a redo undoes any."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from clippool.model.job import Failure
 from clippool.model.note import Note, RedoRequest
 from clippool.protocol.failures import Failures
+from clippool.protocol.values import RedoDecision
 
 _NO_NOTE = Note()
+
+
+def last_asked_ms(decided: Sequence[RedoDecision]) -> int:
+    return max((one.asked_ms for one in decided), default=0)
 
 
 class Notes:
@@ -24,7 +31,8 @@ class Notes:
     def add(self, note: Note) -> None:
         self.cancelled |= note.cancelled
         for redo in note.redos:
-            self.redos.setdefault(redo.request, redo)
+            if redo.asked_ms > self.redos.setdefault(redo.request, redo).asked_ms:
+                self.redos[redo.request] = redo
         for failure in note.failures:
             self.failures.add(failure)
         for fingerprint, workers in note.task_code.items():
@@ -33,6 +41,13 @@ class Notes:
         self._unvouched.update(note.unvouched_workers)
         for scheduler, count in note.rollouts_run.items():
             self._rollouts_run[scheduler] = max(count, self._rollouts_run.get(scheduler, 0))
+
+    def drop_redos(self, decided: Sequence[RedoDecision]) -> None:
+        """Those that are done, and those that would now undo a later one. A caller who waits asks again."""
+        if self.redos:
+            done, latest_ms = {one.request for one in decided}, last_asked_ms(decided)
+            waiting = (one for one in self.redos.values() if one.request not in done)
+            self.redos = {one.request: one for one in waiting if not 0 < one.asked_ms < latest_ms}
 
     def total(self, failures: list[Failure]) -> Note:
         workers = self._task_code or self._convicted or self._unvouched

@@ -16,7 +16,7 @@ from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
 
 BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
 EXACT_FORMAT = 4  # an earlier release would drop a redo's reports, so their shards are redone too
-OUTDATING_FORMAT = 5  # an earlier release would choose among rivals without `last_stamp`
+ORDERING_FORMAT = 5  # an earlier release would ignore `outdates` and `asked_ms`
 # A decision takes redos until their work reaches this. Work is in shards passed over.
 MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
 
@@ -51,10 +51,8 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
     is_batch, is_exact = known_format >= BATCH_FORMAT, known_format >= EXACT_FORMAT
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count = None, job.table.count
-    is_dated = known_format >= OUTDATING_FORMAT and any(one.workers for one in job.notes.redos.values())
-    last_stamp = job.table.last_stamp() if is_dated else 0
     decisions, work = list[RedoDecision](), 0
-    for _, request in sorted(job.notes.redos.items()):
+    for request in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
         named = shards_of(request)
         first, end = (0, job.spec.shards) if request.workers or not named else _span(named)
         void = np.zeros(end - first, bool)
@@ -75,7 +73,8 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
                 without=request.workers if is_batch else [],
                 kept=count if is_exact else None,
                 packed=packed,
-                last_stamp=last_stamp if request.workers else 0,
+                outdates=known_format >= ORDERING_FORMAT,
+                asked_ms=request.asked_ms,
             )
         )
         work += REDO_WORK + end - first + RANGE_WORK * (shards.range_count + len(request.workers))

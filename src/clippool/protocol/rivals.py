@@ -13,25 +13,26 @@ Cells = NDArray[np.void]  # with no fields, since numpy copies such items far fa
 
 
 class Outdated(NamedTuple):
-    """A job's redone workers, each with the last stamp before its redo. Their older reports lose every tie.
+    """A job's redone workers, each with the generation that its redo began. Older reports lose ties.
 
-    A redo voids a worker's reports that count, and the others have lost. But a replica that was away may
-    hold an earlier try of one of those, with a stamp that would win after all.
+    A redo voids a worker's reports that count. But a replica that was away may hold others, with stamps that
+    would win against the rivals that beat them, or against the reruns.
     """
 
-    last_stamps: dict[int, int]
+    generations: dict[int, int]
     start: int = 0  # the places of the job's cells
     end: int = 2**62
 
     @classmethod
-    def by(cls, redos: Iterable[RedoDecision]) -> "Outdated":
-        dated = sorted((one.last_stamp, name) for one in redos if one.last_stamp for name in one.without)
-        return cls({worker_key(name): stamp for stamp, name in dated})
+    def by(cls, redos: Iterable[RedoDecision], first: int = 1) -> "Outdated":
+        """`first` is the generation that the first of them began."""
+        began = enumerate((one for one in redos if one.request), first)
+        return cls({worker_key(name): at for at, one in began if one.outdates for name in one.without})
 
     def among(self, cells: NDArray[np.void], places: NDArray[np.int64]) -> NDArray[np.bool_]:
-        keys, stamps = np.array(sorted(self.last_stamps.items()), np.uint64).T
+        keys, generations = np.array(sorted(self.generations.items()), np.uint64).T
         at = keys.searchsorted(workers := cells["row"]["worker"]).clip(max=len(keys) - 1)
-        is_older: NDArray[np.bool_] = (keys[at] == workers) & (cells["stamp"] <= stamps[at])
+        is_older: NDArray[np.bool_] = (keys[at] == workers) & (cells["row"]["generation"] < generations[at])
         return is_older & (places >= self.start) & (places < self.end)
 
 
@@ -57,7 +58,7 @@ def resolve(
         np.concatenate([contested, wanted]),
     )
     rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
-    are_outdated = [one.among(cells.view(dtype), places) for one in outdated if one.last_stamps]
+    are_outdated = [one.among(cells.view(dtype), places) for one in outdated if one.generations]
     order = np.lexsort((stamps, *are_outdated, rows["attempt"] & (CONFLICTING - 1), places))
     cells, places = cells.take(order), places.take(order)
     rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)

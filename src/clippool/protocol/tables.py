@@ -324,15 +324,9 @@ class Table:
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
         return int(np.count_nonzero((stamps == 0) & self._own(self.tables._seen)))
 
-    def last_stamp(self) -> int:
-        self._settle()
-        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
-        return int(stamps.max(where=self._own(self.tables._seen), initial=0))
-
     def outdate(self, more: Outdated) -> None:
         self._settle()
-        known = self.outdated.last_stamps
-        known |= {key: max(stamp, known.get(key, 0)) for key, stamp in more.last_stamps.items()}
+        self.outdated.generations.update(more.generations)
 
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))

@@ -85,7 +85,8 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     without: list[str] = []  # the workers that the request named. The job is dealt to them no more
     kept: int | None = None  # how many reports the job has left. None before format 4
     packed: bytes = b""  # in place of many `shards`. See `redone`
-    last_stamp: int = 0  # of the job's reports, if the request named workers. See `rivals.Outdated`
+    outdates: bool = False  # the earlier reports of `without`. See `rivals.Outdated`
+    asked_ms: int = 0  # the request's
 
 
 class _WithSpec(msgspec.Struct):

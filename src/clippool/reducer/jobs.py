@@ -40,7 +40,9 @@ from clippool.protocol.messages import (
     encode,
 )
 from clippool.protocol.names import distinct
+from clippool.protocol.notes import last_asked_ms
 from clippool.protocol.outcome import redone, task_code_of
+from clippool.protocol.redo import ORDERING_FORMAT
 from clippool.protocol.redone import fields_of
 from clippool.protocol.refused_ids import stamped
 from clippool.protocol.register import Proposal
@@ -429,13 +431,20 @@ class Jobs:
         asked = RedoRequest(request, ranges, list(workers), packed)
         if not request:
             asked = replace(asked, request=await self._request_for(key, asked))
-        await presence.confirm(is_thorough=not request)
+            await presence.confirm()
+
+        async def ask(after_ms: int = 0) -> Closed | None:
+            nonlocal asked
+            if known_format >= ORDERING_FORMAT:
+                asked = replace(asked, asked_ms=max(self._peers.clock.ms(), after_ms))
+            await presence.confirm(is_thorough=False)
+            return await self.note(key, Note(redos=[asked]))
 
         async def poll() -> Closed | list[JobState]:
             await asyncio.sleep(RETRY_S)
             return await self.look(key, "count")
 
-        answer: Closed | list[JobState] | None = await self.note(key, Note(redos=[asked]))
+        answer: Closed | list[JobState] | None = await ask()
         give_up_at = self._clock.now() + CALL_TIMEOUT_S + total * TRANSFER_S_PER_SHARD
         while not isinstance(answer, Closed):
             redos = answer[0].redos if answer else []
@@ -444,7 +453,8 @@ class Jobs:
                     return replace(redone([redo])[0], generation=generation)
             if self._clock.now() > give_up_at:
                 raise self._quorum.unavailable(key)
-            answer = await self._redo_polls.get(key, poll)
+            has_lapsed = 0 < asked.asked_ms < (latest_ms := last_asked_ms(redos))
+            answer = (has_lapsed and await ask(latest_ms)) or await self._redo_polls.get(key, poll)
         if asked.request in answer.redo_requests and (result := answer.job.result):
             return result.redone[answer.redo_requests.index(asked.request)]
         raise Conflict(
