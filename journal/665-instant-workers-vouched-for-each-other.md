@@ -12,4 +12,4 @@ still be wrong, and the result says whom to check.
 
 **Test:** `tests/scheduler/test_no_stalls.py`.
 
-Since then, [such a majority is left out](963-an-instant-majority.md) if its scores never vary.
+[An attempt to leave such a majority out](970-sound-workers-voided-as-hollow.md) failed.

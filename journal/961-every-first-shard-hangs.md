@@ -10,6 +10,8 @@
 follows on another worker, if the two lose under a twentieth of the deadline. Further ones come only when shards that long could not finish the job
 anyway. If a fresh attempt then finishes in under half of the time lost, the rest are restarted. A restart is no failure.
 
+That fix [ended sound jobs, and was narrowed](971-restarts-ended-sound-jobs.md). The paragraph above and the next one describe its first form.
+
 **Cost.** A sound job whose shards give no score for over a minute loses up to two attempts, and up to a twentieth of its deadline: 3 minutes of
 an hour. Under a deadline of 200 s it is 10 s, or a tenth. A job that needed that last part loses those shards. One that cannot finish in
 any case loses up to two shard times on a few slots.

@@ -11,6 +11,8 @@ that ignore their seeds, the estimate moved by 23 standard errors.
 has not been confirmed. Another's record waits for that one. Rivals' scores of one shard are compared, and a job whose rivals always agree goes back to
 the first to finish. The liar now wins its first shard at most, for speeds of 2 to 7 and jobs of 6 to 24 shards.
 
+Two holes in this fix were mended later: [pairs that agreed because both were quick](972-quick-pairs-agreed-first.md), and [an outage](973-an-outage-ended-the-waits.md).
+
 Choosing by the two scores was not built. An honest pair differs as well when seeds are ignored, and any rule on the scores biases those jobs.
 
 **Cost.** A job's first shards, and all of them if seeds are ignored, wait for their first attempt, for up to 8 shard times. A record that waits is

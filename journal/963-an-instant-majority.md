@@ -1,5 +1,7 @@
 # A majority of instant workers set the estimate
 
+**The fix below [was undone](970-sound-workers-voided-as-hollow.md), and the bug is open.**
+
 **Found by** a model's reading of the manual's caveats: `known-K19-instant-workers`. [The first fix](665-instant-workers-vouched-for-each-other.md) only named them.
 
 **How it showed.** Two workers of three gave 0 at once, and the estimate was near 0 for a true 0.5.

@@ -11,7 +11,9 @@ the other's worker leave, or be given the answers to its requests. A banned `HOS
 its name is a default. A verdict on a default name holds for each default-named process that starts on that machine afterwards. For a worker of an earlier
 release, the scheduler goes by the name's likeness to the zone, and by when it first heard of the process.
 
-**Cost.** A sound worker with a default name that restarts beside a banned one is kept out too. Teams' workers begin a new record at the upgrade. A team's worker
+That spread to other default names [was undone](974-verdicts-spread-to-sound-workers.md).
+
+**Cost.** Teams' workers begin a new record at the upgrade. A team's worker
 that 0.5 convicted gets no probation, since that verdict has no team: `clear` lifts it.
 
 **Still open.**

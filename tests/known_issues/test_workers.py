@@ -2,12 +2,13 @@
 
 import json
 import math
+import statistics
 
 import pytest
 
 from clippool.model.fleet import Verdict
 from clippool.wire.work import WorkerInfo
-from tests.scheduler.fleet import Machine
+from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_hangs import fleet_of
 from tests.scheduler.test_identities import is_dealt
 from tests.scheduler.test_no_stalls import record
@@ -25,10 +26,23 @@ def test_a_teams_conviction_keeps_no_namesake_from_jobs_with_no_owner():
     assert is_dealt(WorkerInfo("w", "t", "host"), verdict)
 
 
+@known("a sound worker of that machine sends the same")
+def test_a_banned_worker_does_not_return_under_another_name():
+    ban = Verdict(worker="host-1", kind="banned", reason="")
+    assert not any(is_dealt(WorkerInfo(name, "t", "host"), ban) for name in ("host-1", "host-2"))
+
+
 @known("it sends what another worker of that machine, or a new machine, would")
 def test_a_banned_worker_does_not_return_under_a_name_that_it_is_given():
     ban = Verdict(worker="gpu-1", kind="banned", reason="")
-    assert not is_dealt(WorkerInfo("gpu-2", "t", "box", host=""), ban)
+    assert not is_dealt(WorkerInfo("gpu-2", "t", "box"), ban)
+
+
+@known("a sound task whose failures are instant, and whose passes are slow, begins the same way")
+def test_a_majority_that_gives_one_score_at_once_does_not_count():
+    fleet = instant_and_sound(2, 3, lambda _: RECORDS[0], record)
+    job = fleet.submit()
+    assert fleet.run() and job.closed_at and min(job.wins) >= 2
 
 
 @known("a quick task with one slow, broken machine sends the same")
@@ -36,6 +50,30 @@ def test_an_instant_majority_whose_scores_vary_does_not_set_the_estimate():
     fleet = instant_and_sound(2, 3, lambda shard: RECORDS[shard % 4], record)
     job = fleet.submit()
     assert fleet.run() and job.wins[2] > 50
+
+
+@known("a first attempt that takes so long looks like a slow or hung worker's")
+def test_replicate_does_not_favour_an_outcome_that_is_twenty_times_quicker_and_ignores_its_seed():
+    def plan(*_):
+        passes = fleet.random.random() < 0.3
+        return Plan(20 if passes else 1, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine() for _ in range(600)], plan)
+    job = fleet.submit(shards=300, redundancy="replicate:2", rollouts_per_shard=1)
+    assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) > 0.22
+
+
+@known("until a slow shard ends, it looks like a job that follows its seeds and has slow workers")
+def test_replicate_does_not_favour_the_quick_outcome_if_only_some_shards_ignore_their_seeds():
+    def plan(_worker, _job, shard):
+        if shard % 2:
+            return Plan(0.5 + fleet.random.random() / 4, record(shard), [])
+        passes = fleet.random.random() < 0.5
+        return Plan(4 if passes else 1, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(120) for _ in range(10)], plan)
+    job = fleet.submit(shards=600, redundancy="replicate:2", rollouts_per_shard=1)
+    assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) > 0.45
 
 
 @known("so small a shift needs about 600 shards to be told from chance")
@@ -49,6 +87,20 @@ def test_a_job_of_long_shards_finishes_though_most_of_them_hang():
     fleet = fleet_of([Machine() for _ in range(8)], 250, 250, *[math.inf] * 6, 250)
     job = fleet.submit(shards=8, deadline_s=3600, redundancy="none")
     assert len(fleet.run(until=3600) and job.reports) == 8
+
+
+@known("a first shard that takes long to load a model looks the same, and each restart would load it again")
+def test_a_job_recovers_though_every_shard_that_starts_in_its_first_ten_minutes_hangs():
+    fleet = Fleet([Machine() for _ in range(4)], lambda *_: Plan(math.inf if fleet.now < 600 else 1))
+    job = fleet.submit(redundancy="none")
+    assert len(fleet.run(until=3600) and job.reports) == 100
+
+
+@known("it looks like a hang until it ends, and by then no rerun would fit")
+def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_is_not_restarted():
+    fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(250 if shard else 3500, ends=[]))
+    job = fleet.submit(shards=8, redundancy="none")
+    assert fleet.run(until=3600) and job.closed_at
 
 
 @known("a shard that was lost looks like one that is still running")

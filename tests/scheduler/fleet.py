@@ -65,6 +65,7 @@ class Replicas:
     closed_at: float | None = None
     down_until: float = -math.inf
     taken_over: int = 0
+    outage_s: float = 0  # of every node, which does not count toward the deadline
 
     @property
     def wins(self):
@@ -138,9 +139,9 @@ class Fleet:
         return job
 
     def announce(self, job):
-        accepted_ms, age_s = round(job.accepted_at * 1000), self.now - job.accepted_at
+        accepted_ms = round(job.accepted_at * 1000)
         self.scheduler.open(
-            job.id, job.spec, accepted_ms, job.owner, job.generation, age_s, self.now, job.taken_over
+            job.id, job.spec, accepted_ms, job.owner, job.generation, self.now, job.taken_over
         )
         self._act()
 
@@ -214,7 +215,8 @@ class Fleet:
         elif isinstance(step, Read):
             workers = [report.worker for report in replicas.reports.values()]
             rows = replicas.rows() if replicas.spec.stop else None
-            scheduler.read(job, replicas.generation, list(replicas.reports), workers, now, rows)
+            age_s = now - replicas.accepted_at - replicas.outage_s
+            scheduler.read(job, replicas.generation, list(replicas.reports), workers, age_s, now, rows)
         else:
             if isinstance(step, RedoWorkers):
                 names = set(step.workers)

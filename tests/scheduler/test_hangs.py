@@ -87,7 +87,7 @@ def test_it_does_so_soon_and_loses_no_shard(policy, max_attempts, workers, slots
     assert len(fleet.run(until=120) and job.reports) == shards
 
 
-@pytest.mark.parametrize(("hangs_until", "shard_s", "shards"), [(5, 250, 12), (600, 1, 100), (100, 1, 4)])
+@pytest.mark.parametrize(("hangs_until", "shard_s", "shards"), [(5, 250, 12), (100, 1, 4)])
 def test_also_if_shards_are_long_or_the_cause_lasts(hangs_until, shard_s, shards):
     def plan(_worker, _job, shard):
         return Plan(math.inf if fleet.now < hangs_until else shard_s, record(shard), [])
@@ -107,3 +107,43 @@ def test_a_sound_job_loses_at_most_a_twentieth_of_its_deadline_on_two_attempts(s
     fleet.run(until=3600)
     assert job.closed_at < waves * shard_s + 3600 / 20 + 15
     assert not stops(job) and (len(fleet.given) <= slots * waves + 2 or job.spec.redundancy == "hedge")
+
+
+def test_one_slow_rollout_in_a_long_shard_is_no_hang():
+    def plan(_worker, _job, shard):
+        ends = [0.3 * step for step in range(1, 100)] + [30 if shard else 46]
+        return Plan(ends[-1], record(shard), ends)
+
+    fleet = Fleet([Machine(6)], plan)
+    job = fleet.submit(shards=6, deadline_s=80, rollouts_per_shard=100)
+    assert fleet.run(until=50) and job.closed_at
+
+
+def test_nor_is_a_silence_that_is_short_beside_the_attempts_own_length():
+    ends = [120 * step for step in range(1, 20)] + [3500]
+    fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(250) if shard else Plan(3500, ends=ends))
+    job = fleet.submit(shards=8, redundancy="none")
+    assert fleet.run(until=3600) and job.closed_at and len(fleet.given) == 8
+
+
+def test_a_shard_that_is_restarted_near_the_deadline_and_then_missing_says_why():
+    fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(250 if shard else math.inf))
+    job = fleet.submit(shards=8, redundancy="none")
+    assert fleet.run(until=3600) and job.failures[0].error.startswith("restarted: no score for")
+
+
+@pytest.mark.parametrize(("load_s", "deadline_s"), [(32, 100), (900, 3600)])
+def test_a_first_shard_that_loads_a_model_costs_at_most_a_twentieth_of_the_deadline(load_s, deadline_s):
+    shard_s = 0.0045 * deadline_s
+    fleet = Fleet([Machine()], lambda *_: Plan(shard_s + load_s * (not fleet.finished[0]), ends=[]))
+    job = fleet.submit(deadline_s=deadline_s)
+    assert fleet.run(until=load_s + 100 * shard_s + deadline_s / 20 + 10) and job.closed_at
+
+
+def test_a_short_shard_that_starts_late_does_not_get_the_long_ones_restarted():
+    def plan(_worker, _job, shard):
+        return Plan(70 if shard in [each for _, each, _ in fleet.given[:6]] else 4, ends=[])
+
+    fleet = Fleet([Machine(2), Machine(2), Machine(2), Machine(joins_at=50)], plan)
+    job = fleet.submit(shards=7, deadline_s=200)
+    assert fleet.run(until=90) and job.closed_at

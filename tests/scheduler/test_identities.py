@@ -1,4 +1,4 @@
-"""A worker is its name and its token's team, and a default name stands for its machine."""
+"""A worker is its name and its token's team."""
 
 import pytest
 from msgspec.structs import replace
@@ -50,43 +50,7 @@ def test_nor_can_it_make_that_worker_leave_or_have_its_answers():
     assert "w" in [one.name for one in scheduler.standings.statuses() if one.live]
 
 
-def test_a_banned_worker_does_not_return_under_another_name():
-    ban = Verdict(worker="host-1", kind="banned", reason="")
-    assert not any(is_dealt(WorkerInfo(name, "t", "host"), ban) for name in ("host-1", "host-2"))
-
-
-@pytest.mark.parametrize(
-    ("name", "host", "started_ms", "is_kept_out"),
-    [
-        ("box-2", "box", 2000, True),
-        ("box-2", "box", 500, False),  # it ran beside the banned one
-        ("box-2", "", 2000, False),  # it was given its name
-        ("box-1-2", "box-1", 2000, False),
-        ("other-1", "other", 2000, False),
-    ],
-)
-def test_only_a_later_process_with_a_default_name_shares_a_verdict(name, host, started_ms, is_kept_out):
-    ban = Verdict(worker="box-1", kind="banned", reason="", at_ms=1000)
-    assert is_dealt(WorkerInfo(name, "t", "box", host=host, started_ms=started_ms), ban) != is_kept_out
-
-
-def test_an_earlier_releases_worker_that_ran_beside_the_banned_one_carries_on():
-    fleet = Fleet([Machine(zone="7") for _ in range(2)], lambda *_: Plan(1))
-    fleet.infos = [replace(info, name=f"7-{at + 1}") for at, info in enumerate(fleet.infos)]
-    fleet.submit(shards=20)
-    fleet.verdicts["7-1"] = Verdict(worker="7-1", kind="banned", reason="", at_ms=1000)
-    fleet.at(3, lambda: fleet.scheduler.set_verdicts(fleet.verdicts.values(), fleet.now))
-    fleet.at(8, fleet.move_scheduler)
-    assert fleet.run(until=60).now < 30
-
-
-def test_a_mended_machine_passes_probation_under_its_new_default_name():
-    fleet = Fleet([Machine() for _ in range(5)], lambda worker, job, shard: Plan(1, RECORDS[shard % 21]))
-    fleet.infos[0] = replace(fleet.infos[0], name="box-2", host="box", started_ms=2000)
-    fleet.verdicts["box-1"] = Verdict(
-        worker="box-1", kind="convicted", reason="", task="t", bet=8, at_ms=1000
-    )
-    fleet.move_scheduler()
-    job = fleet.submit(shards=1000)
-    assert fleet.run().trials and not fleet.verdicts
-    assert "box-2" in {report.worker for report in job.reports.values()}
+@pytest.mark.parametrize("kind", ["banned", "convicted"])
+def test_a_verdict_keeps_out_no_other_worker_of_its_machine(kind):
+    verdict = Verdict(worker="box-1", kind=kind, reason="", task="t", at_ms=1000)
+    assert [is_dealt(WorkerInfo(name, "t", "box"), verdict) for name in ("box-1", "box-2")] == [False, True]

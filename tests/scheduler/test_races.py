@@ -71,14 +71,21 @@ def instant_and_sound(instant, workers, instant_record, sound_record, sound_s=0.
     return Fleet([Machine() for _ in range(workers)], plan, seed)
 
 
-@pytest.mark.parametrize("policy", ["none", "hedge", "replicate:2"])
-@pytest.mark.parametrize("sound_s", [0.5, 5])
-@pytest.mark.parametrize(("instant", "workers", "shards"), [(2, 3, 100), (2, 3, 24), (3, 5, 50), (4, 5, 100)])
-def test_a_majority_that_gives_one_score_at_once_does_not_count(instant, workers, shards, sound_s, policy):
-    fleet = instant_and_sound(instant, workers, lambda _: RECORDS[0], record, sound_s)
-    job = fleet.submit(shards=shards, redundancy=policy)
-    assert fleet.run() and job.closed_at and min(job.wins) >= instant
-    assert job.unvouched == set(map(str, range(instant)))
+@pytest.mark.parametrize("seed", range(3))
+def test_sound_workers_count_though_most_shards_score_zero_at_once_and_the_rest_take_long(seed):
+    def plan(_worker, _job, shard):
+        draw = Random(f"{seed} {shard}")
+        return Plan(draw.uniform(12, 20), record(shard)) if draw.random() < 0.17 else Plan(0.01, RECORDS[0])
+
+    fleet = Fleet([Machine() for _ in range(40)], plan, seed)
+    job = fleet.submit(shards=120, deadline_s=30)
+    assert fleet.run(until=30) and job.closed_at and not job.generation
+
+
+def test_one_hung_worker_does_not_hold_a_quick_job_whose_scores_are_all_the_same():
+    fleet = Fleet([Machine() for _ in range(7)], lambda worker, *_: Plan(0.01 if worker else math.inf))
+    job = fleet.submit(shards=140, deadline_s=600)
+    assert fleet.run(until=3) and job.closed_at
 
 
 @pytest.mark.parametrize("rate", [0, 0.02, 0.5])
@@ -101,3 +108,38 @@ def test_a_copy_does_not_wait_for_a_hung_first_attempt_until_it_is_too_late(shar
     fleet = Fleet([Machine() for _ in range(4)], plan)
     job = fleet.submit(shards=2, deadline_s=3600, redundancy="replicate:2")
     assert fleet.run(until=3600) and job.closed_at
+
+
+@pytest.mark.parametrize(("rate", "shards"), [(0.5, 300), (0.1, 600), (0.9, 1500)])
+def test_quick_pairs_that_agree_first_do_not_hand_the_other_races_to_the_quick_outcome(rate, shards):
+    def plan(*_):
+        passes = fleet.random.random() < rate
+        return Plan((3.5 if passes else 0.8) + 0.6 * fleet.random.random(), RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(shards // 5) for _ in range(10)], plan)
+    job = fleet.submit(shards=shards, redundancy="replicate:2", rollouts_per_shard=1)
+    assert fleet.run() and job.closed_at
+    error = statistics.fmean(report.values[0] for report in job.reports.values()) - rate
+    assert abs(error) < 3 * (rate * (1 - rate) / shards) ** 0.5
+
+
+@pytest.mark.parametrize("score", [record, lambda shard: RECORDS[20 * (shard % 2)]])
+def test_a_job_whose_rollouts_follow_their_seeds_does_not_wait_for_slow_first_attempts(score):
+    def plan(worker, _job, shard):
+        return Plan(1 + fleet.random.random() / 4 if worker % 100 else 30, score(shard))
+
+    fleet = Fleet([Machine() for _ in range(400)], plan)
+    job = fleet.submit(shards=200, redundancy="replicate:2")
+    assert fleet.run(until=3) and job.closed_at
+
+
+def test_an_outage_longer_than_the_deadline_does_not_end_the_waits():
+    def plan(*_):
+        passes = fleet.random.random() < 0.5
+        return Plan(1.2 if passes else 0.4, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(5, joins_at=60) for _ in range(10)], plan)
+    job = fleet.submit(shards=500, deadline_s=50, redundancy="replicate:2", rollouts_per_shard=1)
+    job.outage_s = 60
+    assert fleet.run() and job.closed_at
+    assert abs(statistics.fmean(report.values[0] for report in job.reports.values()) - 0.5) < 0.07

@@ -43,11 +43,10 @@ class Crew:
         self.workers = {}
         (folder / f"{self.module}.py").write_text("from tests.worker.tasks import run\n")
 
-    def hire(self, *names, options=(), is_named=True, **env):
+    def hire(self, *names, options=(), **env):
         for name in names:
-            naming = ("--name", name) if is_named else ()
             self.workers[name] = subprocess.Popen(
-                [sys.executable, "-m", "clippool", "worker", "--task", self.task, *naming, *options],
+                [sys.executable, "-m", "clippool", "worker", "--task", self.task, "--name", name, *options],
                 cwd=self.folder,
                 env=os.environ | self.cluster.env() | {"PYTHONPATH": str(REPOSITORY), "WHO": name} | env,
             )

@@ -5,7 +5,6 @@ from contextlib import closing
 import pytest
 
 import clippool
-from clippool.node.local import LocalCluster
 from tests.plain_http import Api, new_id
 from tests.promises.test_teams import make_token
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
@@ -76,18 +75,3 @@ def test_a_worker_that_a_job_leaves_out_is_dealt_none_of_its_shards(crew):
     assert not again.status().progress.counted
     crew.hire("sound")
     assert workers_of(again) == {"sound"}
-
-
-def test_a_banned_machine_stays_out_under_another_default_name(tmp_path):
-    def live():
-        return {one.name: one for one in crew.client.workers().workers if one.live}
-
-    with LocalCluster(tmp_path / "nodes", reducers=1) as cluster, closing(Crew(cluster, tmp_path)) as crew:
-        crew.hire("first", is_named=False)
-        (name,) = wait_for(live)
-        crew.client.ban(name)
-        crew.hire("second", is_named=False, options=("--zone", "rack"))
-        crew.hire("sound")
-        wait_for(lambda: len(live()) == 3)
-        assert workers_of(crew.submit(12)) == {"sound"}
-        assert sorted(one.standing for one in live().values()) == ["banned", "banned", "new"]

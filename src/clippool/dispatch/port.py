@@ -31,6 +31,7 @@ class SoFar(NamedTuple):
     generation: int
     shards: Sequence[int]
     workers: Sequence[str]
+    age_s: float
     without: Sequence[str] = ()  # the workers that the job's team named in a redo
     rows: Rows | None = None
 

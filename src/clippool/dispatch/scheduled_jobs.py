@@ -211,8 +211,8 @@ class ScheduledJobs:
         reports, seen = reports_in(answer), [from_bitmap(one.seen, shards) for one in answer]
         rows = reports.array[np.logical_and.reduce(seen)[reports.array["shard"]]]
         workers = list(map(reports.names.__getitem__, rows["worker"].tolist()))
-        redos = answer[0].redos
-        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, kept_out(redos), rows)
+        redos, age_s = answer[0].redos, max(one.age_s for one in answer)
+        return SoFar(len(redone(redos)), rows["shard"].tolist(), workers, age_s, kept_out(redos), rows)
 
     async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:
         metrics = (await self._jobs.find(job)).spec.metric_names

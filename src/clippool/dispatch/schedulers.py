@@ -82,16 +82,8 @@ class Schedulers:
                 task.scheduler.close(job)
 
     def _open(self, task: _Task, job: OpenJob) -> None:
-        age_s = self._port.wall_s() - job.accepted_ms / 1000
         task.scheduler.open(
-            job.id,
-            job.spec,
-            job.accepted_ms,
-            job.owner,
-            job.generation,
-            age_s,
-            self._port.now(),
-            job.taken_over,
+            job.id, job.spec, job.accepted_ms, job.owner, job.generation, self._port.now(), job.taken_over
         )
         self._act_soon(task)
 
@@ -211,7 +203,9 @@ class Schedulers:
                 elif isinstance(step, Read):
                     seen = await port.so_far(job.id)
                     job.keep_out(seen.without)
-                    scheduler.read(job, seen.generation, seen.shards, seen.workers, port.now(), seen.rows)
+                    scheduler.read(
+                        job, seen.generation, seen.shards, seen.workers, seen.age_s, port.now(), seen.rows
+                    )
                 elif isinstance(step, RedoWorkers):
                     await port.redo(
                         job.id, step.workers, redo_request(job.generation, is_verdict=step.is_verdict)

@@ -27,7 +27,6 @@ class Worker:
     team: str | None = None
     info: WorkerInfo | None = None  # None: known only from a stored record
     heard_at: float = -math.inf
-    arrived_at: float = -math.inf  # of its process, unless that may be older than this scheduler
     shards: int = 0
     failures: int = 0
     running: int = 0

@@ -12,7 +12,7 @@ from clippool.model.codec import to_json
 from clippool.model.job import Failure
 from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler import hedging, hollow
+from clippool.scheduler import hedging
 from clippool.scheduler.adviser import Adviser
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.blocks import MIN_WORKERS, Blocks
@@ -214,7 +214,6 @@ class TaskJob:
         shards.attempts.move_to_end(attempt)
         lateness.note(attempt, now)
         if attempt.hear(news.steps, now):
-            attempt.member.scored_at = now
             if not attempt.member.finished:
                 self.paces.note_steps(attempt.member, news.steps, min(news.elapsed_s, attempt.elapsed_s))
             if not attempt.is_past_share:
@@ -251,6 +250,7 @@ class TaskJob:
             self.fail(attempt, f"hung: no score for {attempt.stalled_s:.0f} s", now)
             return True
         if self.hangs.is_last_call(shard, attempt, self._census(now), now):
+            self._note(attempt, f"restarted: no score for {attempt.stalled_s:.0f} s, near the deadline")
             self._restart(attempt, now)
             return True
         if attempt.stalled_s > 2 * PATIENCE * self.spec.deadline_s and not attempt.is_noted:
@@ -267,7 +267,6 @@ class TaskJob:
             self.hangs.note_finished(attempt)
         paces.note_finished(member, news.steps, elapsed_s, attempt.longest_pause_s if attempt else 0)
         paces.refresh(now)
-        member.scored_at = now
         if paces.shard_s:
             worker.note_time(max(elapsed_s, MIN_SHARD_S) / paces.shard_s)
         self._shares.judge(worker, member, self._census(now))
@@ -281,7 +280,7 @@ class TaskJob:
             self.accept(attempt.worker, attempt, report, now)
             return
         shard = self.shards.attempts[attempt]
-        self._races.note_record(shard, attempt)
+        self._races.note_record(shard, attempt, self._estimate(report.values))
         attempt.report = report
         if attempt.is_drawn:
             self.blocks.note_outcome(shard.index, attempt.worker, report.values)
@@ -320,11 +319,6 @@ class TaskJob:
             self._adviser.add(report)
         if len(self.shards.done) == self.spec.shards:
             self._shares.judge_all(fleet)
-        if not member.is_hollow and (wrong := hollow.shown_wrong(self.paces)):
-            for name in wrong:
-                self._list(name, self.paces.members[name])
-            self.keep_out(wrong)
-            self.drop_kept_out(now)
 
     def _estimate(self, values: Sequence[float]) -> float:
         return values[3 * next(iter(self.judged.values()))]
@@ -406,8 +400,10 @@ class TaskJob:
                 self._lose(attempt, now)
             elif self._hedges:
                 self._review_backup(shards.attempts[attempt], now)
-        if stalled := self.hangs.to_restart(self._census(now), now):
+        if stalled := self.hangs.to_restart(now):
+            shard, member = shards.attempts[stalled], stalled.member
             self._restart(stalled, now)
+            member.rest_until = max(member.rest_until, shard.retry_at)  # its slot is kept for the rerun
         for index in shards.spent if not shards.open else ():
             self.blocks.note_outcome(index)
 

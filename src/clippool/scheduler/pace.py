@@ -5,14 +5,12 @@ none may be hung or on a long shard, so it counts as slower than all that have o
 """
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from clippool.scheduler.fleet import Worker
 
 MIN_SHARD_S = 0.002  # below this, timings are noise
-INSTANT_S = 0.1  # a quicker shard is unlikely to have run its rollouts
 RECENT_SHARDS = 4
-MAX_ESTIMATES = 64
 MAX_STALE_S = 1.0
 
 
@@ -28,20 +26,15 @@ class Member:
     failures_in_a_row: int = 0
     rest_until: float = 0
     suspect_shard: int = -1  # the latest that it was dealt of those that may take a worker down
-    estimates: list[float] = field(default_factory=list)  # of the first shards that it won
-    scored_at: float = -math.inf
+    first_estimate: float | None = None
     has_varied: bool = False  # its estimates are not all the same, as they are if no rollout really runs
     is_listed: bool = False  # in `unvouched_workers`
 
-    @property
-    def is_hollow(self) -> bool:
-        return len(self.estimates) > 1 and not self.has_varied and (self.shard_s or math.inf) < INSTANT_S
-
     def note_won(self, estimate: float) -> None:
         self.won += 1
-        if len(self.estimates) < MAX_ESTIMATES:
-            self.estimates.append(estimate)
-        self.has_varied |= estimate != self.estimates[0]
+        if self.first_estimate is None:
+            self.first_estimate = estimate
+        self.has_varied |= estimate != self.first_estimate
 
 
 class Paces:
@@ -57,7 +50,6 @@ class Paces:
         self.slowest_shard_s = 0.0  # of the workers that have a score
         self.longest_pause_s = 0.0  # between two scores, in a shard that then finished in ordinary time
         self.longest_s = 0.0  # of the shards that have finished
-        self.is_mostly_hollow = False
         self.finishes = 0
         self.voters = self.recounts = 0
         self._steps = self._changes = 0
@@ -101,7 +93,6 @@ class Paces:
         self.recounts += 1
         times = sorted([each.shard_s for each in members if each.shard_s])
         self.voters = len(times) + len([each for each in members if each.running and not each.shard_s])
-        self.is_mostly_hollow = 2 * sum(each.is_hollow for each in members) > self.voters > 2
         lower, upper = (self.voters - 1) // 2, self.voters // 2
         self.shard_s = times[lower] if 0 <= lower < len(times) else 0
         self.slower_shard_s = times[upper] if upper < len(times) else math.inf

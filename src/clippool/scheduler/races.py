@@ -15,10 +15,11 @@ from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.fleet import LEASE_S, SLOW
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.share import HASTY
-from clippool.scheduler.shared import PAIR_S, PATIENCE, Shared
+from clippool.scheduler.shared import PATIENCE, Shared
 
 QUICK = 1.5  # times the typical worker's speed
-MIN_AGREEMENTS = 4  # to confirm a worker. Twice as many show that a job's rollouts follow their seeds
+MIN_AGREEMENTS = 4  # to confirm a worker
+MAX_CHANCE = 1e-4  # that a job's rivals would have agreed so often, if its rollouts ignore their seeds
 MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 MAX_UNANSWERED = 2  # records that waited in vain for a rival's
 MIN_WAIT_S = 1.0
@@ -55,11 +56,17 @@ class Races:
         self._paces, self._shared = paces, shared
         self._patience_s, self._saving_s = PATIENCE * spec.deadline_s, max(SAVING * spec.deadline_s, LEASE_S)
         self._opinions: dict[str, _Opinions] = {}
-        self._agreements = self._disputes = 0
+        self._scores: Counter[float] = Counter()  # of the records so far, until the job's seeds are judged
+        self._records = 0
+        self._chance, self._is_disputed = 1.0, False
         self._copied_at = -math.inf
 
     def _of(self, worker: str) -> _Opinions:
         return self._opinions.get(worker) or self._opinions.setdefault(worker, _Opinions())
+
+    @property
+    def _follows_seeds(self) -> bool:
+        return self._chance < MAX_CHANCE and not self._is_disputed
 
     def gives_way(self, worker: str, member: Member) -> bool:
         """Ask when an attempt is dealt, so that the answer cannot depend on its score."""
@@ -70,15 +77,23 @@ class Races:
         if shard.index in self.waiting:
             self._copied_at = now
 
-    def note_record(self, shard: OpenShard, attempt: Attempt) -> None:
+    def note_record(self, shard: OpenShard, attempt: Attempt, estimate: float) -> None:
+        if not (self._follows_seeds or self._is_disputed):
+            self._scores[estimate] += 1
+            self._records += 1
         self._of(attempt.worker.name).firsts += not any(each.report for each in shard.live)
         self.waiting[shard.index] = shard
 
     def compare(self, one: str, its: float, other: str, others: float) -> None:
-        """Two workers' estimates for one shard."""
-        is_same = math.isclose(its, others)
-        self._agreements += is_same
-        self._disputes += not is_same
+        """Two workers' estimates for one shard.
+
+        The first pairs to finish are those of the quick outcome, which agree in any case. So an agreement
+        says only as much as its score is rare among the records so far.
+        """
+        if not (is_same := math.isclose(its, others)):
+            self._is_disputed = True
+        elif its in self._scores:
+            self._chance *= self._scores[its] / self._records
         for worker, rival, is_higher in (one, other, its > others), (other, one, others > its):
             opinions = self._of(worker)
             (opinions.agreed if is_same else opinions.disputed)[rival] += 1
@@ -92,13 +107,11 @@ class Races:
         """For a shard that has a record, or None while that waits. `left_s` is the time to the deadline."""
         ranked = sorted(shard.live, key=lambda each: (each.gives_way, each.number))
         best = next(each for each in ranked if each.report)
-        follows_seeds = self._agreements >= 2 * MIN_AGREEMENTS and not self._disputes
-        is_hollow = self._is_hollow(best)
-        if follows_seeds and not (best.gives_way or is_hollow):
+        if self._follows_seeds and not best.gives_way:
             return best
         if best.worker.id not in self._shared.fleet.live or left_s < self._saving_s:
             return best
-        wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), PAIR_S if is_hollow else MIN_WAIT_S)
+        wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), MIN_WAIT_S)
         wait_s = min(wait_s, best.elapsed_s + self._patience_s)
         ahead = [each for each in ranked[: ranked.index(best)] if not each.gives_way]
         if any(now < each.started_at + wait_s and self._is_awaited(each, best, now) for each in ahead):
@@ -114,8 +127,4 @@ class Races:
         member, typical_s = rival.member, self._paces.shard_s or math.inf
         is_slow = member.finished > 1 and (member.shard_s or 0) > SLOW * typical_s
         is_slow = is_slow or rival.worker.is_shown_slow
-        is_doubted = finished.gives_way or self._is_hollow(finished)
-        return not self._shared.lateness.is_silent(rival, now) and (is_doubted or not is_slow)
-
-    def _is_hollow(self, attempt: Attempt) -> bool:
-        return self._paces.is_mostly_hollow and attempt.member.is_hollow
+        return not self._shared.lateness.is_silent(rival, now) and (finished.gives_way or not is_slow)

@@ -11,13 +11,13 @@ import math
 from bisect import bisect_right
 
 from clippool.model.spec import Spec, key_of
-from clippool.scheduler import hollow
 from clippool.scheduler.fleet import Census, Worker
-from clippool.scheduler.pace import INSTANT_S, Member, Paces
+from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.shared import PAIR_S, PATIENCE, Shared
 
 HASTY = 8  # times faster than the workers that could vouch for it
+INSTANT_S = 0.1  # a quicker shard is unlikely to have run its rollouts
 IDLE_FLEET_S = 10.0
 FIRST_SCORES_S = 1.0  # how long instant workers wait for the others to show that they are as quick
 
@@ -56,8 +56,6 @@ class Shares:
         self._paces.refresh(now)
         is_early = now - self._began_at < FIRST_SCORES_S
         if is_early and self._paces.slow_shard_s == math.inf and self.is_disputed(member):
-            return False
-        if hollow.must_wait(member, self._paces, self._began_at, PATIENCE * self._spec.deadline_s, now):
             return False
         return self.is_vouched_for(worker, member, fleet, now) or (
             now - self.progress_at >= self._wait_s(member, fleet, now)

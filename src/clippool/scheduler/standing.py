@@ -11,7 +11,7 @@ from clippool.model.fleet import Standing, Verdict, WorkerStatus
 from clippool.model.tokens import may_report
 from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry
 from clippool.scheduler.fleet import Eligibility, Fleet, Worker
-from clippool.scheduler.identities import id_of, may_have_been, subject_of
+from clippool.scheduler.identities import id_of, subject_of
 from clippool.scheduler.probation import Probation
 from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
 
@@ -24,12 +24,6 @@ _Records = dict[
 ]  # shards, failures, vouched_s, evidence by metric
 
 
-def _reason(worker: Worker) -> str | None:
-    if not (verdict := worker.verdict):
-        return None
-    return verdict.reason if verdict.worker == worker.name else f"as {verdict.worker}: {verdict.reason}"
-
-
 class Standings:
     def __init__(self, task: str, fleet: Fleet, random: Random) -> None:
         self.is_in_doubt = True
@@ -39,7 +33,6 @@ class Standings:
         self._task, self._fleet = task, fleet
         self.reputation = Reputation()
         self._verdicts: dict[str, Verdict] = {}  # by the worker's id, as is `to_store`
-        self._set_at: dict[str, float] = {}
         self._elsewhere: list[Verdict] = []
 
     def barred_from(self, owner: str | None) -> frozenset[str]:
@@ -63,9 +56,9 @@ class Standings:
         self.has_changed = True
         self.probation.end(id)
         if verdict is None:
-            del self._verdicts[id], self._set_at[id]
+            del self._verdicts[id]
             return
-        self._verdicts[id], self._set_at[id] = verdict, now
+        self._verdicts[id] = verdict
         if verdict.kind == "convicted" and verdict.task == self._task:  # no other task shows the fault
             self.probation.begin(verdict, now)
 
@@ -81,29 +74,11 @@ class Standings:
     def apply_to(self, worker: Worker) -> None:
         """A verdict with no team holds for the name in every team, since reports have only names."""
         verdict = self._verdicts.get(id_of(worker.name, None)) or self._verdicts.get(worker.id)
-        if (verdict := verdict or self._inherited(worker)) != worker.verdict:
+        if verdict != worker.verdict:
             worker.verdict, worker.is_suspect = verdict, False
             self.reputation.forget(worker.id)
             self._fleet.recount()
             self._fleet.has_grown |= not verdict
-
-    def _inherited(self, worker: Worker) -> Verdict | None:
-        """A process that began after a verdict on its machine may be the same worker with another number."""
-        if not (info := worker.info) or not may_have_been(info, info.name):
-            return None
-        for id, verdict in self._verdicts.items():
-            if verdict.team in (None, worker.team) and may_have_been(info, verdict.worker):
-                is_dated = info.started_ms and verdict.at_ms
-                if info.started_ms > verdict.at_ms if is_dated else worker.arrived_at > self._set_at[id]:
-                    return verdict
-        return None
-
-    def on_probation_as(self, worker: Worker) -> str:
-        """The id of the convicted worker, if this one's trials may lift that verdict, and else nobody's."""
-        if not (verdict := worker.verdict) or verdict.team != worker.team:
-            return ""
-        id = id_of(verdict.worker, verdict.team)
-        return id if id == worker.id or id not in self._fleet.live else ""
 
     def score(
         self, block: Sequence[BlockEntry], metrics: Mapping[str, int], eligibility: Eligibility, now: float
@@ -126,8 +101,8 @@ class Standings:
                 self._find(id, verdict, now)
 
     def end_trial(self, worker: Worker, values: Sequence[float] | None, now: float) -> None:
-        if self.probation.judge(id := self.on_probation_as(worker), values, now):
-            self._find(id, None, now)
+        if self.probation.judge(worker.id, values, now):
+            self._find(worker.id, None, now)
 
     def review(self, now: float) -> None:
         """The fleet is in doubt until it has a record, and again whenever that record is alarming."""
@@ -178,7 +153,7 @@ class Standings:
                 shards=worker.shards,
                 failures=worker.failures,
                 speed=None if worker.log_time is None else round(exp(-worker.log_time), 3),
-                reason=_reason(worker),
+                reason=worker.verdict.reason if worker.verdict else None,
             )
             for worker in self._fleet.known.values()
             if worker.id in self._fleet.live or (worker.verdict and worker.shards)
@@ -186,11 +161,7 @@ class Standings:
 
     def _standing(self, worker: Worker) -> Standing:
         if worker.verdict:
-            return (
-                "probation"
-                if self.probation.is_under_way(self.on_probation_as(worker))
-                else worker.verdict.kind
-            )
+            return "probation" if self.probation.is_under_way(worker.id) else worker.verdict.kind
         signs: dict[Standing, bool] = {
             "suspect": worker.is_suspect,
             "failing": worker.streak.is_wide,

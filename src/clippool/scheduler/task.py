@@ -62,7 +62,7 @@ class TaskScheduler:
         self._references: dict[str, list[BlockEntry]] = {}  # by job: a scored block, for trials
         self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
-        self._flush_at, self._deals, self._listens_until = now, 0, now + LISTEN_S
+        self._flush_at, self._deals = now, 0
 
     @property
     def is_idle(self) -> bool:
@@ -82,7 +82,6 @@ class TaskScheduler:
         accepted_ms: int,
         owner: str | None,
         generation: int,
-        age_s: float,
         now: float,
         taken_over: int = 0,
     ) -> None:
@@ -94,8 +93,7 @@ class TaskScheduler:
             return
         job = self.jobs[id] = TaskJob(id, spec, accepted_ms, owner, self._shared, now)
         job.opens_at = self.unknown_jobs.pop(id, -math.inf) + LISTEN_S
-        job.hold_until = now - age_s + MAX_HOLD * spec.deadline_s
-        job.hangs.deadline_at, job.taken_over = now - age_s + spec.deadline_s, taken_over
+        job.taken_over = taken_over
         job.bar(self.standings.barred_from(owner))
         self._unread[id] = job
         self.standings.reputation.judge_on(job.judged)
@@ -162,8 +160,6 @@ class TaskScheduler:
     def _greet(self, info: WorkerInfo, now: float) -> Worker:
         worker = self._worker(info)
         if is_news := worker.id not in self.fleet.live or worker.info != info:
-            if now > self._listens_until and (not worker.info or worker.info.run_id != info.run_id):
-                worker.arrived_at = now
             if not self.fleet.live and now > self._opens_at:
                 self._opens_at = now + LISTEN_S  # so that shares are of the whole fleet
             self._review_at = min(self._review_at, now + MATCH_S)
@@ -256,8 +252,8 @@ class TaskScheduler:
             yield from ((job, True) for job in kept)
 
     def _deal_trial(self, worker: Worker, info: WorkerInfo, now: float) -> Assignment | None:
-        probation, convict = self.standings.probation, self.standings.on_probation_as(worker)
-        if not (worker.verdict and probation.is_due(convict, now)):
+        probation = self.standings.probation
+        if not (worker.verdict and probation.is_due(worker.id, now)):
             return None
         for id, block in reversed(self._references.items()):
             job = self.jobs[id]
@@ -265,7 +261,7 @@ class TaskScheduler:
             if column is None or job.shards.undealt <= 1 or not job.invited.admits(info):
                 continue
             if sound := comparable(block):
-                trial = probation.deal(convict, id, sound, column, now)
+                trial = probation.deal(worker.id, id, sound, column, now)
                 return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
         return None
 
@@ -322,8 +318,7 @@ class TaskScheduler:
         return False
 
     def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
-        convict = self.standings.on_probation_as(worker)
-        if not (job and (trial := self.standings.probation.trial(convict, news.attempt))):
+        if not (job and (trial := self.standings.probation.trial(worker.id, news.attempt))):
             return None
         if news.state == "running":
             trial.heard_at = now
@@ -464,10 +459,15 @@ class TaskScheduler:
         generation: int,
         shards: Sequence[int],
         workers: Sequence[str],
+        age_s: float,
         now: float,
         rows: Rows | None = None,
     ) -> None:
+        """`age_s` is the replicas', which close the job. It leaves out the time that they were down."""
         if self.jobs.get(job.id) is job:
+            job.hangs.deadline_at = now - age_s + job.spec.deadline_s
+            if not job.shards.deck:
+                job.hold_until = now - age_s + MAX_HOLD * job.spec.deadline_s
             job.reconcile(generation, shards, workers, rows, now)
             job.drop_kept_out(now)
         self.done(job, now)

@@ -43,8 +43,6 @@ class WorkerInfo(Struct, frozen=True, omit_defaults=True, gc=False):
     code: Name | None = None
     team: str | None = None
     run_id: Name | None = None  # new each time that the worker starts
-    host: Annotated[str, Meta(max_length=limits.MAX_WORKER_CHARS)] | None = None  # of a default name, or ""
-    started_ms: Serial = 0  # on its wall clock
 
 
 class Take(Struct, gc=False):

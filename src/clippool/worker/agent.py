@@ -5,7 +5,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import time
 from collections.abc import Coroutine, Mapping, Sequence
 
 import msgspec
@@ -35,13 +34,16 @@ class Worker:
         slots: Sequence[Slot],
         peers: ParityPeers,
         task_version: str | None = None,
-        host: str = "",
     ) -> None:
         self._slots, self._peers, run_id = slots, peers, os.urandom(4).hex()
-        info = WorkerInfo(name, "", zone, len(slots), peers.mailbox, task_version)
-        info = msgspec.structs.replace(info, run_id=run_id, host=host, started_ms=time.time_ns() // 10**6)
         self._uplinks = [
-            Uplink(client, msgspec.structs.replace(info, task=task), peers, self._spawn) for task in tasks
+            Uplink(
+                client,
+                WorkerInfo(name, task, zone, len(slots), peers.mailbox, task_version, run_id=run_id),
+                peers,
+                self._spawn,
+            )
+            for task in tasks
         ]
         peers.pass_on = self._pass_on
         self._free: list[Slot] = []

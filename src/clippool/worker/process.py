@@ -33,7 +33,7 @@ async def serve(
 ) -> None:
     """The first SIGTERM or Ctrl-C drains, the second hands running shards back, and the third exits."""
     host, tasks = socket.gethostname(), list(dict.fromkeys(tasks))
-    name, zone, named_after = name or claim_name(host), zone or host, "" if name else host
+    name, zone = name or claim_name(host), zone or host
     for task in tasks:
         module, _, function = task.partition(":")
         if not (module and function):
@@ -46,8 +46,7 @@ async def serve(
     _allow_files(slots)
     peers = await ParityPeers.listen(_own_address(), parity_port)
     async with AsyncClient() as client:
-        processes = [ProcessSlot(tasks) for _ in range(slots)]
-        worker = Worker(client, name, tasks, zone, processes, peers, version, named_after)
+        worker = Worker(client, name, tasks, zone, [ProcessSlot(tasks) for _ in range(slots)], peers, version)
         running = asyncio.create_task(worker.run())
         steps: list[tuple[Callable[[], object], str]] = [
             (worker.drain, "finishing the running shards; signal again to hand them back"),
