@@ -28,3 +28,4 @@ submitted jobs on every node 24 s later, a new one got 401, and n2 could not be 
 
 **Tests,** each seen to fail with its half of the fix undone: `test_reducers_read_the_ledger_while_its_move_waits_for_a_dead_member` in
 `tests/node/test_ledger_changes.py`, and the last in `tests/reducer/test_following.py`.
+The test of a ledger of five that gave up two members and lost a third covers the same count.

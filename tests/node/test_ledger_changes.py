@@ -10,6 +10,7 @@ import pytest
 
 from clippool.ledger import admin
 from clippool.ledger.etcd import EtcdStore
+from clippool.ledger.partitions import MAP_KEY
 from clippool.ledger.tokens import glimpse_tokens
 from clippool.model.errors import Unavailable
 from clippool.node.local import LocalCluster
@@ -111,3 +112,20 @@ def test_reducers_read_the_ledger_while_its_move_waits_for_a_dead_member(tmp_pat
             eventually(lambda api=api: api("GET", "/v1/jobs").status == 401)
         cli("cluster", "remove", own.dir, "n2", "--timeout", PATIENCE_S)
         assert [node.name for node in own.config.nodes if node.ledger] == ["n1", "n3", "n4"]
+
+
+def test_reducers_read_a_ledger_of_five_that_gave_up_two_members_and_lost_a_third(tmp_path):
+    async def scan():
+        store = EtcdStore(own.config.nodes, own.config.tls(), trust_s=0.1)
+        try:
+            return await store.scan(MAP_KEY, MAP_KEY + b"\0")
+        except Unavailable:
+            return None
+        finally:
+            await store.close()
+
+    with LocalCluster(tmp_path, nodes=5, reducers=1, ledger_members=5) as own:
+        own.kill("n4", "n5")
+        cli("cluster", "recover", own.dir, "--without", "n4,n5")
+        own.kill("n3")
+        eventually(lambda: asyncio.run(scan()))
