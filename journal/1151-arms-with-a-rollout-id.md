@@ -8,7 +8,7 @@ headed the column `model` and `Model`.
 **Cause.** The check for arms ran only with no rollout column. It passed over any heading with "date" or "run" anywhere in it, and took a column by its exact heading.
 It also let a file through if one row was lost.
 
-**Fix.** It runs for every table of scores, and a tenth of the tasks may be uneven. A heading is that of a run only if its last word says so. Columns that no row has both of,
+**Fix.** It runs for every table of scores, and a tenth of the tasks may be uneven. A heading is that of a run only if a whole word in it says so. Columns that no row has both of,
 and whose headings mean the same, are one. A column that only names the epoch is no arm.
 
 **Tests.** `test_arms_are_refused_though_each_row_has_an_id_or_a_few_are_lost`, `test_two_files_need_not_spell_a_heading_alike` and

@@ -6,6 +6,7 @@
 
 **Cause.** The redo outdated only stamps up to the last that its quorum had seen.
 
-**Fix.** A redone worker's reports of earlier generations lose every tie, whatever their stamps. A lower attempt still counts first, as it does for any report that comes later.
+**Fix.** A redone worker's reports of earlier generations come last, whatever their stamps and attempts. Letting a lower attempt count first was tried, and the same test broke it
+with reruns of attempt 1 (`core3-stranded-report-beats-next-attempt`). The checker's and the seeded simulation's rules for rivals have this exception too.
 
 **Test.** `test_a_batch_that_only_a_cut_replica_has_does_not_replace_the_reruns_of_its_workers_redo` in `tests/reducer/test_redone_workers.py`.

@@ -209,6 +209,37 @@ async def test_a_submit_hangs_up_on_a_silent_node_before_the_try_whose_429_it_ra
         await until(paused.writers[-1].is_closing)
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@on_fakes(1)
+async def test_a_change_that_is_given_up_on_is_hung_up_on(nodes, is_cancelled):
+    node = nodes[0]
+    node.hold = True
+    async with client_of(nodes) as client:
+        with pytest.raises(clippool.Unavailable):
+            await client.call("GET", "/", timeout=0.2)
+        assert not node.writers[0].is_closing()
+        call = asyncio.ensure_future(
+            client.call("POST", "/v1/workers/ban", timeout=60 if is_cancelled else 1)
+        )
+        await until(lambda: node.calls[-1:] and node.calls[-1].method == "POST")
+        if is_cancelled:
+            call.cancel()
+        await asyncio.wait([call])
+        assert call.cancelled() or isinstance(call.exception(), clippool.Unavailable)
+        await until(lambda: any(writer.is_closing() for writer in node.writers))
+
+
+@on_fakes(2)
+async def test_reports_that_another_node_has_saved_are_hung_up_on_at_the_silent_one(nodes):
+    async with client_of(nodes) as client:
+        paused = await serving(client, nodes)
+        paused.awake.clear()
+        async with client.reporter("w") as reporter:
+            reporter.report("job", 0, 0.5, 80, 20)
+        paused.awake.set()
+        await until(lambda: paused.writers[0].is_closing())
+
+
 @on_fakes(1)
 async def test_a_submit_whose_last_try_has_no_answer_does_not_raise_an_earlier_429(nodes):
     (node,) = nodes

@@ -40,10 +40,11 @@ class Direct:
         address = urlsplit(self.cluster.urls[0])
         return socket.create_connection((address.hostname, address.port), timeout=60)
 
-    def send(self, method, path, body):
+    def send(self, method, path, body, **headers):
         connection = http.client.HTTPConnection("node")
         connection.sock = self.connect()
-        connection.request(method, path, json.dumps(body), {"Authorization": f"Bearer {self.cluster.token}"})
+        headers["Authorization"] = f"Bearer {self.cluster.token}"
+        connection.request(method, path, json.dumps(body), headers)
         return connection
 
     def give_up(self, connection):
@@ -136,6 +137,23 @@ def test_a_request_whose_caller_gave_up_undoes_no_later_call(own, way):
         "ban": standings.get(cleared) == "banned",
         "clear": standings.get(banned) != "banned",
     } == dict.fromkeys(["close", "failure", "redo", "cancel", "ban", "clear"], False)
+
+
+def test_a_clear_with_a_nonce_whose_caller_gave_up_lifts_no_later_ban(own):
+    api, way, choice = Api(own), Direct(own), {"worker": new_id()}
+    api.urls = own.urls[1:]
+    own.pause(own.names[0])
+    try:
+        way.give_up(way.send("POST", "/v1/workers/clear", choice, **{"Clippool-Nonce": "once"}))
+        assert insist(api, "POST", "/v1/workers/ban", choice).status == 200
+    finally:
+        own.resume(own.names[0])
+    own.wait_healthy()
+    api.urls = own.urls[:1]
+    for _ in range(3):
+        assert insist(api, "POST", "/v1/workers/clear", {"worker": new_id()}).status == 200
+    standings = {one["name"]: one["standing"] for one in api("GET", "/v1/workers").json["workers"]}
+    assert standings.get(choice["worker"]) == "banned"
 
 
 def is_saved_after_a_resume(own, job):

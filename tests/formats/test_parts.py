@@ -151,7 +151,8 @@ def test_a_printed_spec_keeps_its_choice_of_rows(submit, report, tmp_path):
     rows = [(f"t{at}", seed, int(seed == 7)) for at in range(4) for seed in (7, 8)]
     (path := tmp_path / "all.csv").write_text(as_csv("task_id,seed,score", rows))
     job = submit(path, "--where", "seed=7")
-    assert report(stdin=as_csv("task_id,seed,score", rows[:6]))[0] == 0
+    assert report(stdin=as_csv("task_id,seed,score", rows[:4]))[0] == 0
+    assert report(path, "--where", "task_id=t2")[0] == 0
     assert report(stdin="task_id,score\nt3,1\n")[0] == 0
     assert job.result(timeout=60).estimate == 1
 

@@ -23,6 +23,7 @@ from inspect_ai.scorer import (
     stderr,
 )
 from inspect_ai.solver import solver, system_message
+from inspect_ai.util import EarlyStop
 
 import clippool.inspect
 from clippool import formats
@@ -222,6 +223,30 @@ def test_a_run_that_was_replaced_whole_is_not_held_against_later_parts(options):
     assert estimate(read(options["log_dir"])) == 0.75
 
 
+def test_nor_are_trial_runs_against_each_other(options):
+    for id, temperature in (3, 0.1), (7, 0.2), (None, 0.3):
+        inspect_ai.eval(task(), sample_id=id, temperature=temperature, **options)
+    assert estimate(read(options["log_dir"])) == 0.75
+
+
+def test_epochs_that_early_stopping_skipped_have_not_failed(options):
+    class OnlyTheFirst:
+        async def start_task(self, task, samples, epochs):
+            return "first"
+
+        async def schedule_sample(self, id, epoch):
+            return EarlyStop(id=id, epoch=epoch) if epoch > 1 and id % 4 else None
+
+        async def complete_sample(self, id, epoch, scores):
+            pass
+
+        async def complete_task(self):
+            return {}
+
+    inspect_ai.eval(task(epochs=Epochs(3, "max"), early_stopping=OnlyTheFirst()), **options)
+    assert estimate(read(options["log_dir"])) == 0.75
+
+
 def test_samples_weigh_alike_beside_clusters_whatever_their_epochs(options, cluster, client, name, tmp_path):
     samples = [Sample(f"q{at}", target="no", metadata={"passage": at // 2}) for at in range(8)]
     metrics = [accuracy(), stderr(cluster="passage")]
@@ -249,6 +274,17 @@ def passages(lookups):
 def test_groups_weigh_alike_though_a_passage_is_in_two(options, client, name):
     job = clippool.inspect.run(passages(range(5)), name, client=client, **options)
     assert job.result(timeout=60).estimate == as_json("pool", options["log_dir"])[0]["estimate"] == 0.5
+
+
+def test_a_part_has_its_jobs_shards_however_many_of_its_passages_are_in_two(options, cluster, client, name):
+    logs = [inspect_ai.eval(passages(range(5)), limit=limit, **options)[0] for limit in ((0, 8), (8, 40))]
+    job = client.submit(
+        name, deadline_s=600, **json.loads(run("pool", options["log_dir"], "--print-spec")[1])
+    )
+    for log in logs:
+        code, _, error = run("report", log.location, "--job", name, env=cluster.env())
+        assert not code, error
+    assert job.result(timeout=60).estimate == 0.5
 
 
 def test_groups_that_share_many_passages_are_refused_unless_they_are_of_one_size(options):

@@ -84,6 +84,18 @@ def test_arms_are_refused_though_each_row_has_an_id_or_a_few_are_lost(ids, lost)
     assert "--where 'variant=" in refusal(stdin=as_csv(f"task_id,variant,score,{ids}", rows))
 
 
+@pytest.mark.parametrize("heading", ["run_dir", "timestamp_utc", "trialPath", "seed_hex"])
+def test_a_column_that_says_where_or_when_a_pass_ran_is_no_arm(heading):
+    rows = [(task, f"r{at}", task % 2) for task in range(6) for at in range(4)]
+    assert pool(f"task_id,{heading},score", rows)[0]["rollouts"] == 24
+
+
+@pytest.mark.parametrize("heading", ["host", "log_file"])
+def test_nor_is_the_machine_or_file_of_a_rollout_that_has_an_id(heading):
+    rows = [(task, at, f"h{at % 2}", task % 2) for task in range(6) for at in range(4)]
+    assert pool(f"task_id,epoch,{heading},score", rows)[0]["rollouts"] == 24
+
+
 def test_another_name_for_the_epoch_is_no_arm():
     rows = [(task, epoch, f"part-{'ab'[epoch]}", task % 2) for task in range(6) for epoch in range(2)]
     assert pool("task_id,epoch,source,score", rows)[0]["rollouts"] == 12

@@ -32,14 +32,15 @@ def test_an_earlier_try_on_a_replica_that_was_away_does_not_beat_the_report_that
     run(scenario)
 
 
-def test_a_batch_that_only_a_cut_replica_has_does_not_replace_the_reruns_of_its_workers_redo():
+@pytest.mark.parametrize("attempt", [0, 1])
+def test_a_batch_that_only_a_cut_replica_has_does_not_replace_the_reruns_of_its_workers_redo(attempt):
     async def scenario(world):
         team = await Team(world).submit(close="hold")
         await team.report([0], worker="broken")
         world.cuts.update(links_of(world, "n2"))
         assert await Team(world, via="n2/0").report([1], worker="broken") == ["unavailable"]
         await team.call("redo", [], ["broken"])
-        assert await team.report([0, 1], generation=1, worker="good") == []
+        assert await team.report([0, 1], attempt, generation=1, worker="good") == []
         world.cuts.clear()
         await asyncio.sleep(15)
         assert [job.table.column("worker").tolist() for job in team.replicas()] == [[key_of("good")] * 2] * 3

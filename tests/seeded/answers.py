@@ -149,9 +149,13 @@ def _headline(spec):
 def _check_choice(story, counted):
     """Of a shard's saved reports, the lowest attempt counts, and a difference is flagged."""
     values = defaultdict(set)
+    requests = (story.redo_requests.get(redone.request) for redone in story.redone)
+    redone_in = {worker: at for at, asked in enumerate(requests, 1) for worker in (asked[1] if asked else ())}
     for report in story.standing(story.closed_at):
         values[report.shard].add(report.values)
-        require(counted[report.shard][1] <= report.attempt, "wrong report", story, f"beats {report}")
+        comes_last = report.generation < redone_in.get(report.worker, 0)
+        is_beaten = counted[report.shard][1] <= report.attempt
+        require(is_beaten or comes_last, "wrong report", story, f"beats {report}")
     for shard, seen in values.items():
         is_flagged = (
             shard in story.closed.job.result.flags["conflicting"] or shard in story.closed.job.result.unused

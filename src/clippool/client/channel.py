@@ -151,7 +151,16 @@ class Channel:
         self._ticker.watch(self)
 
     def abandon(self, request: Request) -> None:
-        self._requests.pop(request.message.id, None)
+        if self._requests.pop(request.message.id, None):
+            self._hang_up_on([request])
+
+    def _hang_up_on(self, given_up: list[Request]) -> None:
+        """A node acts while its caller seems to wait, so such a change could undo the caller's next call."""
+        for request in given_up:
+            if isinstance(request.message, Call) and request.message.method != "GET":
+                for link in filter(None, (*request.left_on, request.link)):
+                    if link.transport and self._loop and not self._loop.is_closed():
+                        link.drop("has not answered a call in its time")
 
     def turn_from(self, answered: Request, error: ClippoolError) -> None:
         """Prefer another node to the one that has just answered this request."""
@@ -275,7 +284,10 @@ class Channel:
             del self._requests[answer.id]
             if isinstance(answer, Saved):
                 self._usual_s += (min(self._ticker.now - request.sent_at, MAX_USUAL_S) - self._usual_s) / 4
-            if request.left_on and _may_change(answer):
+            # A paused node would take a saved report for a new one, and keep it as late had it lost since.
+            now, is_saved = self._ticker.now, isinstance(answer, Saved)
+            is_paused = is_saved and any(one.silent_s(now) > PING_TIMEOUT_S for one in request.left_on)
+            if request.left_on and (is_paused or _may_change(answer)):
                 self._hang_up_on_other_tries(request, link)
             request.link = link
             request.done(answer)
@@ -339,9 +351,11 @@ class Channel:
         hopeless = not self.reached and all(node.error for node in self._nodes)
         most_retries = FIRST_CONTACT_ROUNDS * len(self._nodes)
         overdue: dict[Link, list[Request]] = {}
+        given_up = []
         for request in list(self._requests.values()):
             if real_now > request.deadline or (hopeless and request.retries >= most_retries):
                 self._finish(request, self.why_unanswered(request))
+                given_up.append(request)
             elif request.link is None:
                 if real_now >= request.retry_at:
                     self._place(request)
@@ -353,6 +367,7 @@ class Channel:
             self._check_on(link, requests)
         if overdue:
             self._close_dead_links()
+        self._hang_up_on(given_up)
 
     @property
     def late_after_s(self) -> float:

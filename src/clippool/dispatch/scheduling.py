@@ -295,7 +295,9 @@ class Scheduling:
         """All tries of one call have the same nonce, and only the first is carried out."""
         call = ascii((worker, bool(verdict), nonce or self._random.getrandbits(128))).encode()
         request = hashlib.sha256(call).hexdigest()[:32].encode()
-        ruling = await self._verdicts.rule(worker, verdict, request, PRESENT if nonce else presence)
+        ruling = await self._verdicts.rule(
+            worker, verdict, request, presence.briefly() if nonce else presence
+        )
         if self._verdicts.has_older_peers:
             await self._ask_all(_Changed(worker, ruling.verdict))
         await self._verdicts.spread(ruling)

@@ -22,6 +22,7 @@ from clippool.formats.inspect_metrics import (
     weighs_groups_alike,
 )
 from clippool.formats.inspect_scores import Reduction, Scores, run_of, scores_of
+from clippool.formats.numbering import short_name
 from clippool.formats.rules import Rules, choose, choose_metrics
 from clippool.formats.settings import check_one_model
 from clippool.formats.table import Table, listed, shown
@@ -61,25 +62,23 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
     notes: list[str] = []
     samples: list[_Sample] = []
     tasks: dict[str, Log] = {}  # each one's latest log
-    history: dict[str, list[tuple[str, Log]]] = {}  # each one's logs that still count
     kept = inspect_tasks.in_order(logs, notes)
     task_of = inspect_tasks.name_tasks(logs, rules)
+    is_rerun: dict[str, bool] = {}
+    for task in dict.fromkeys(map(task_of.__getitem__, kept)):
+        own = [inspect_tasks.Run(name, log) for name, log in kept.items() if task_of[name] == task]
+        is_rerun.update(zip((run.file for run in own), inspect_tasks.reruns_among(own, rules), strict=True))
     for name, log in kept.items():
         own_notes: list[str] = []
         task, reducer = task_of[name], _choose_reducer(log, rules.filter_name, own_notes)
-        is_retry = task in tasks and tasks[task]["eval"].get("task_id") == log["eval"].get("task_id")
-        unlike = [inspect_tasks.is_unlike(one, (name, log), rules) for one in history.setdefault(task, [])]
-        is_rerun = (log.get("status") == "success" and not is_retry) or any(unlike)
         if not log.get("reductions") and _has_own_reducer(task, task_of, logs, reducer):
             log = log | {"converts_epochs": True}
         samples += (
-            replace(one, is_rerun=is_rerun) for one in _samples(name, task, log, reducer, rules, own_notes)
+            replace(one, is_rerun=is_rerun[name])
+            for one in _samples(name, task, log, reducer, rules, own_notes)
         )
         notes += [f"{name}: {note}" for note in own_notes] if len(logs) > 1 else own_notes
         tasks[task] = log
-        if is_rerun and rules.repeats != "rollouts":
-            history[task] = [one for one in history[task] if not inspect_tasks.replaces(one[1], log)]
-        history[task].append((name, log))
     count = len(samples)
     if rules.repeats != "rollouts":
         samples = _latest(samples, notes)
@@ -193,7 +192,9 @@ def _samples(
     if reduction and (reducer != "mean" or not reduction.is_default or log.get("converts_epochs")):
         reduced, spoiled = reduction.by_sample(notes), {id for id, _ in invalid}
         # Inspect reduces what there is, but the best of one epoch is not the best of four.
-        if short := {id for id in reduced if id in samples and not all(samples[id].runs.values())} - spoiled:
+        # An epoch that a finished run has no entry for was skipped on purpose, by early stopping.
+        due = latest if status == "success" else [(id, epoch) for id in samples for epoch in epochs]
+        if short := {id for id, epoch in due if id in reduced and not samples[id].runs[epoch]} - spoiled:
             notes.append(
                 f"{len(short):,} of the samples lack an epoch's score, so they have no {shown(reducer)}; "
                 "--reducer mean pools the epochs that there are"
@@ -303,8 +304,16 @@ def _add_ids(
     if not others and weighs_groups_alike(own) and rules.group_by in (None, option(own, "group_key")):
         table.equal_groups = True
         notes.append("the groups weigh alike, as in Inspect's headline")
-        if keys and not rules.may_lack_first:
+        if keys and rules.job_names:  # the whole decided, and this may be a part
+            pairs = zip(columns["sample"], columns["group"], strict=True)
+            parted = ((one, _part_of(one, group)) for one, group in pairs)
+            columns["sample"] = [part if short_name(part) in rules.job_names else one for one, part in parted]
+        elif keys and not rules.may_lack_first:
             _part_shared_clusters(table, listed(keys))
+
+
+def _part_of(cluster: str, group: Any) -> str:
+    return f"{cluster} in {group}"
 
 
 def _part_shared_clusters(table: Table, key: str) -> None:
@@ -320,7 +329,7 @@ def _part_shared_clusters(table: Table, key: str) -> None:
             f"is in several groups, such as {shown(shared[0])}. Pass --shard-by with a key that lies within "
             f"one group, or --group-by {key} to weigh samples alike"
         )
-    table.columns["sample"] = [f"{one} in {group}" if groups_of[one] > 1 else one for one, group in pairs]
+    table.columns["sample"] = [_part_of(one, group) if groups_of[one] > 1 else one for one, group in pairs]
     table.notes.append(
         f"a {key} that is in several groups is a shard in each: {listed(dict.fromkeys(shared))}"
     )

@@ -3,7 +3,7 @@
 import re
 from collections import defaultdict
 from datetime import datetime
-from itertools import combinations, islice, pairwise
+from itertools import combinations, compress, islice, pairwise
 from pathlib import PurePath
 from typing import Any
 
@@ -150,49 +150,73 @@ def _time_of(log: Log) -> tuple[float, str]:
     return created, max((sample.get("started_at") or "" for sample in log.get("samples") or []), default="")
 
 
-def is_unlike(earlier: tuple[str, Log], later: tuple[str, Log], rules: Rules) -> bool:
+class Run:
+    """A log, with what it is held against the others of its task by."""
+
+    def __init__(self, file: str, log: Log) -> None:
+        self.file, self.log = file, log
+        self.ids = {str(entry["id"]) for entry in log.get("samples") or []}
+        self.setup = setup_of(log)
+
+    def replaces(self, old: "Run") -> bool:
+        """Whether it finished, with every sample of the old one."""
+        return self.log.get("status") == "success" and old.ids <= self.ids
+
+
+def reruns_among(runs: list[Run], rules: Rules) -> list[bool]:
+    """For each of one task's runs, in order: whether it takes the place of the scores that came before.
+
+    A retry does not. Raises if scores of unlike runs would be mixed.
+    """
+    ids = [run.log["eval"].get("task_id") for run in runs]
+    are_fresh = [
+        run.log.get("status") == "success" and ids[at] not in ids[at - 1 : at] for at, run in enumerate(runs)
+    ]
+    can_replace, counting, found = rules.repeats != "rollouts", list[Run](), []
+    for at, run in enumerate(runs):
+        later = compress(runs[at + 1 :], are_fresh[at + 1 :])
+        is_moot = can_replace and any(other.replaces(run) for other in later)
+        unlike = [_is_unlike(old, run, rules) for old in counting if not is_moot or old.ids & run.ids]
+        found.append(are_fresh[at] or any(unlike))
+        counting = [*(old for old in counting if not (found[-1] and can_replace and run.replaces(old))), run]
+    return found
+
+
+def _is_unlike(old: Run, new: Run, rules: Rules) -> bool:
     """Whether the later log of a task ran something else under the same ids. Raises unless it is a rerun."""
-    (old_file, old), (new_file, new) = earlier, later
-    if not (old.get("samples") and new.get("samples")):
+    if not (old.ids and new.ids):
         return False
-    shared = _ids(old) & _ids(new)
-    before, after = (_inputs(old), _inputs(new)) if shared else ({}, {})
+    shared = old.ids & new.ids
+    before, after = (_inputs(old.log), _inputs(new.log)) if shared else ({}, {})
     changed = [id for id in before if id in shared and before[id] != after[id]]
-    is_whole = replaces(old, new)  # so nothing is mixed
+    is_whole = new.replaces(old)  # so nothing is mixed
     is_reshuffled = is_whole and not rules.repeats and set(before.values()) <= set(after.values())
     if changed and rules.repeats != "last" and not is_reshuffled:
         raise Invalid(
-            f"sample {shown(changed[0])} has another input in {new_file} than in {old_file}, as after a "
+            f"sample {shown(changed[0])} has another input in {new.file} than in {old.file}, as after a "
             f"shuffle of samples with no ids. {_OPTIONS}"
         )
-    reducers = [_reduction_of(log, rules) for log in (old, new)]
+    reducers = [_reduction_of(run.log, rules) for run in (old, new)]
     if reducers[0] != reducers[1] and (not is_whole or rules.repeats == "rollouts"):
         raise Invalid(
-            f"{old_file} reduces a sample's epochs by {reducers[0]}, and {new_file} by {reducers[1]}. "
+            f"{old.file} reduces a sample's epochs by {reducers[0]}, and {new.file} by {reducers[1]}. "
             "Pass --reducer mean to pool the epochs, or --repeats apart if they are two tasks"
         )
-    keys = [] if _share(old, new, "task_id") else differing([setup_of(old), setup_of(new)])
+    is_alike = old.setup == new.setup or _share(old.log, new.log, "task_id")
     # Parts that share no sample may come from a file each.
-    keys = [key for key in keys if shared or key != "dataset"]
+    keys = (
+        [] if is_alike else [key for key in differing([old.setup, new.setup]) if shared or key != "dataset"]
+    )
     solvers = [key for key in keys if key in ("solver", "dataset") or not (is_whole or key in _LIMITS)]
     if solvers and not rules.repeats:
-        raise Invalid(f"{old_file} and {new_file} have one task's name, but another {solvers[0]}. {_OPTIONS}")
+        raise Invalid(f"{old.file} and {new.file} have one task's name, but another {solvers[0]}. {_OPTIONS}")
     return bool(changed)
-
-
-def replaces(old: Log, new: Log) -> bool:
-    """Whether the new log finished, with every sample of the old."""
-    return new.get("status") == "success" and _ids(old) <= _ids(new)
 
 
 def _reduction_of(log: Log, rules: Rules) -> str:
     config = log["eval"].get("config") or {}
     reducer = rules.filter_name or (reducers_of(log) or ["mean"])[0]
     return "their mean" if reducer == "mean" else f"{shown(reducer)} of {config.get('epochs') or 1}"
-
-
-def _ids(log: Log) -> set[str]:
-    return {str(entry["id"]) for entry in log.get("samples") or []}
 
 
 def _inputs(log: Log) -> dict[str, str]:

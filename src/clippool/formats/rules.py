@@ -30,7 +30,7 @@ class Rules:
     job_shards: int | None = None
     job_names: frozenset[str] = frozenset()
     job_groups: frozenset[str] = frozenset()
-    job_where: tuple[tuple[str, str], ...] = ()  # for the files that have these columns, if `where` is empty
+    job_where: tuple[tuple[str, str], ...] = ()  # for such columns as files have, and `where` lacks
     job_filter: str | None = None  # for logs, if there is no `filter_name`
     by_sample: bool = False  # it takes the mean of a sample's epochs for one rollout
 

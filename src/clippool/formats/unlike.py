@@ -17,11 +17,12 @@ from clippool.formats.rules import Rules
 from clippool.formats.table import Table, listed, shown, take
 from clippool.model.errors import Invalid
 
-# Headings of columns that tell one rollout from another.
+# Words in headings: of columns that tell one rollout from another, that say where it ran, and that name arms.
 _RUN = re.compile(
-    r"(.* )?((re)?run|seed|trial|repeat|attempt|sample|rollout|epoch|time(stamp)?|date(time)?)s?"
-    r" ?(u?u?id|name|label|tag|no|num|number|idx|index)?"
+    r"((re)?run|seed|trial|repeat|attempt|sample|rollout|epoch|time(stamp)?|date(time)?)s?(id|name|no|idx)?"
 )
+_PLACE = re.compile(r"(host|node|machine|gpu|device|pod|log|file|path|dir|folder)(id|name|path)?")
+_KIND = re.compile(r"type|kind|mode|method|config|variant|setting|arm|condition|strategy")
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _MAX_ARMS = 100
 _MIN_CROSSED_SHARDS = 3
@@ -43,7 +44,8 @@ def _text(cell: Any) -> str:
 def select(table: Table, rules: Rules) -> Table:
     """The rows of one file in which each of these columns has this value. A job's need not be columns."""
     by_heading = {plain(heading): cells for heading, cells in table.by_heading().items()}
-    if not (conditions := rules.where or [one for one in rules.job_where if plain(one[0]) in by_heading]):
+    free = by_heading.keys() - {plain(heading) for heading, _ in rules.where}
+    if not (conditions := [*rules.where, *(one for one in rules.job_where if plain(one[0]) in free)]):
         return table
     rows = list(range(len(table)))
     for heading, value in conditions:
@@ -189,6 +191,13 @@ def _check_passes_agree(table: Table, rows: Ints, scores: Floats) -> None:
         )
 
 
+def _describes_rollouts(heading: str, have_ids: bool) -> bool:
+    """A file for each arm is as common as one for each pass, so a place counts only beside ids."""
+    words = [word.lower() for word in _WORD.findall(heading)]
+    is_so = any(_RUN.fullmatch(word) or (have_ids and _PLACE.fullmatch(word)) for word in words)
+    return is_so and not _KIND.fullmatch(words[-1])
+
+
 def check_no_arms(check: Checker, order: Ints, starts: Ints) -> None:
     """Refuse a column of names that nearly every task has equally often: those are an experiment's arms."""
     if len(starts) < _MIN_CROSSED_SHARDS or len(order) == len(starts):
@@ -196,7 +205,7 @@ def check_no_arms(check: Checker, order: Ints, starts: Ints) -> None:
     rows, spans = order.tolist(), list(pairwise([*starts.tolist(), len(order)]))
     rollout = check.labels("rollout")[0][order].tolist()
     for heading, cells in _unread(check.table).items():
-        if _RUN.fullmatch(" ".join(_WORD.findall(heading)).lower()):
+        if _describes_rollouts(heading, "rollout" in check.table.columns):
             continue
         texts = [_text(cells[row]) for row in rows]
         if not 1 < len(names := set(texts)) <= _MAX_ARMS:

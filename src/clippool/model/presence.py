@@ -16,5 +16,17 @@ class Presence:
         its way takes a round trip, which only a thorough look waits for.
         """
 
+    def briefly(self) -> "Presence":
+        """The same caller, for a call that needs no thorough look."""
+        return _Brief(self)
+
+
+class _Brief(Presence):
+    def __init__(self, whole: Presence) -> None:
+        self._whole = whole
+
+    async def confirm(self, *, is_thorough: bool = True) -> None:
+        await self._whole.confirm(is_thorough=False)
+
 
 PRESENT = Presence()

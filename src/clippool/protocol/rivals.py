@@ -13,10 +13,10 @@ Cells = NDArray[np.void]  # with no fields, since numpy copies such items far fa
 
 
 class Outdated(NamedTuple):
-    """A job's redone workers, each with the generation that its redo began. Older reports lose ties.
+    """A job's redone workers, each with the generation that its redo began. Older reports come last.
 
-    A redo voids a worker's reports that count. But a replica that was away may hold others, with stamps that
-    would win against the rivals that beat them, or against the reruns.
+    A redo voids a worker's reports that count. But a replica that was away may hold others, whose attempts or
+    stamps would win against the reruns.
     """
 
     generations: dict[int, int]
@@ -59,7 +59,7 @@ def resolve(
     )
     rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
     are_outdated = [one.among(cells.view(dtype), places) for one in outdated if one.generations]
-    order = np.lexsort((stamps, *are_outdated, rows["attempt"] & (CONFLICTING - 1), places))
+    order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), *are_outdated, places))
     cells, places = cells.take(order), places.take(order)
     rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)
     winners = cells.take(starts)

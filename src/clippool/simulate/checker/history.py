@@ -136,6 +136,12 @@ class JobHistory:
         in_order = sorted(self.redone, key=lambda redo: redo["generation"])
         return {shard: redo["generation"] for redo in in_order for shard in shards_of(redo["shards"])}
 
+    def comes_last(self, sent: Sent) -> bool:
+        """Whether it may be a redone worker's report of an earlier generation, which any rival beats."""
+        named = (call for call in self.of("redo") if sent.worker in call.sent.get("workers", []))
+        begun = (call.json["generation"] if call.status == 200 else len(self.redone) for call in named)
+        return generation_of(sent.report) < max(begun, default=0)
+
     def is_void(self, report: Json) -> bool:
         """In the end, whatever it was when it was sent."""
         return bool(generation_of(report) < self._least_generations.get(report["shard"], 0))

@@ -140,7 +140,8 @@ def progress_holds_saved(job: JobHistory, _: History) -> Findings:
 def lowest_attempt_counts(job: JobHistory, _: History) -> Findings:
     counted = {(one["shard"], generation_of(one)): one["attempt"] for one in job.counted_reports}
     for sent in saved_while_open(job):
-        if (attempt := counted.get((sent.shard, generation_of(sent.report)), 0)) > sent.report["attempt"]:
+        attempt = counted.get((sent.shard, generation_of(sent.report)), 0)
+        if attempt > sent.report["attempt"] and not job.comes_last(sent):
             yield f"attempt {attempt} counts, but {sent.report} was saved ({sent.call})"
 
 

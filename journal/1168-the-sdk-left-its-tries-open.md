@@ -1,0 +1,13 @@
+# The SDK left open the tries that it had given up on
+
+**Scripts:** `core3-sdk-timed-out-submit-after-429`, `core3-sdk-timed-out-ban-undoes-clear` and `core3-sdk-beaten-report-kept-late`. **Found by** an independent test of [902](902-a-request-whose-caller-has-gone.md), run by a model.
+
+**How it showed.** A submit timed out, its repeat raised `Overloaded`, and the job appeared when a paused node resumed. A `ban` that had timed out undid a later `clear`. A report that another node had saved was kept as late.
+
+**Cause.** A node acts while its caller's connection is open. The SDK shares one connection among its calls, and kept it.
+
+**Fix.** It closes each connection that holds a try of a change that has timed out or was cancelled, and a silent one that holds a batch which another node has saved.
+
+**Cost.** The other calls on such a connection are sent again, on a new one.
+
+**Tests.** `test_a_change_that_is_given_up_on_is_hung_up_on` and the one after it, in `tests/client/test_failover.py`.
