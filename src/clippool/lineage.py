@@ -10,16 +10,31 @@ import logging  # noqa: F401
 import multiprocessing
 import os
 import socket
+import sys
 import threading
 from contextlib import suppress
 from importlib import import_module
 from multiprocessing import context, reduction
+from pathlib import Path
 from typing import Any
 
 BUFFER_BYTES = 2**20
+POOL_PACKAGES = "multiprocessing", "multiprocess", "billiard"  # the last two are copies of the first
+
+_PF_FORKNOEXEC = 0x40
+
+
+def _was_forked() -> bool:
+    """Linux knows of a fork that came before this module's hooks."""
+    try:
+        return bool(int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[6]) & _PF_FORKNOEXEC)
+    except OSError:
+        return False
+
 
 lines: list[socket.socket] = []  # to the ancestors, the parent last
 has_had_client = False
+is_forked = _was_forked()
 
 _lock = threading.RLock()
 _ends: tuple[socket.socket, socket.socket] | None = None  # this process's, and its children's
@@ -43,10 +58,20 @@ def drop_broken_lines() -> None:
         lines[:] = [line for line in lines if line not in _disused]
 
 
-def may_be_ended() -> bool:
-    """Whether this is a pool's worker, which gets no exit hook. A spawned one cannot tell as it starts."""
-    process = multiprocessing.current_process()
-    return process.daemon or is_starting()
+def _selves() -> list[Any]:
+    """This process, as each package knows it."""
+    finders = (getattr(sys.modules.get(name), "current_process", None) for name in POOL_PACKAGES)
+    return [find() for find in finders if find]
+
+
+def is_pools_worker() -> bool:
+    """Such a process gets no exit hook. A spawned one cannot tell as it starts."""
+    return is_starting() or any(one.daemon for one in _selves())
+
+
+def is_child() -> bool:
+    """Any may get no exit hook: a fork ends with `os._exit`, and an executor kills its workers."""
+    return is_forked or is_pools_worker() or any(getattr(one, "_parent_pid", None) for one in _selves())
 
 
 def is_starting() -> bool:
@@ -125,7 +150,8 @@ def _in_parent() -> None:
 
 
 def _in_child() -> None:
-    global _lock, _ends, _is_listening
+    global _lock, _ends, _is_listening, is_forked
+    is_forked = True
     ends, _lock, _ends, _is_listening = _ends, threading.RLock(), None, False
     if ends:
         lines.append(ends[1])
@@ -135,4 +161,6 @@ def _in_child() -> None:
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_before_fork, after_in_parent=_in_parent, after_in_child=_in_child)
     _process: Any = multiprocessing.current_process()
-    _process._config = _Settings(_process._config, clippool=_Heritage())
+    # The field is private. Without it, children get no line, and so wait for their answers.
+    if isinstance(getattr(_process, "_config", None), dict):
+        _process._config = _Settings(_process._config, clippool=_Heritage())

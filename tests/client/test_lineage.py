@@ -103,6 +103,13 @@ def work(shard):
     clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 600)
     reporter.report("j", shard, 0.5, 10, 20)
     assert signal.getsignal(signal.SIGTERM) == signal.SIG_DFL
+def run_killed_child():
+    (child := multiprocessing.get_context("spawn").Process(target=work_and_die)).start()
+    child.join()
+def work_and_die():
+    for shard in range(4):
+        work(shard)
+    os._exit(0)
 def run_pool():
     with multiprocessing.get_context(sys.argv[2]).Pool(2) as pool:
         pool.map(work, range(4))
@@ -191,7 +198,7 @@ async def test_a_parent_raises_only_the_refusals_that_its_child_has_not(nodes, t
 CANCELLING = """
     from clippool.client import relay
     relay.TAKE_OVER_S = 600
-    run_pool()
+    run_killed_child()
     try:
         connect().job("j").cancel()
     finally:
@@ -200,7 +207,7 @@ CANCELLING = """
 
 
 @on_fakes(1)
-async def test_a_call_on_a_job_comes_after_the_reports_of_a_pool_that_has_ended(nodes, tmp_path):
+async def test_a_call_on_a_job_comes_after_the_reports_of_a_child_that_has_ended(nodes, tmp_path):
     await run_main(tmp_path, pool(CANCELLING), nodes[0].url, "spawn")
     assert set(nodes[0].shards) == {0, 1, 2, 3} and nodes[0].calls
 
@@ -293,6 +300,7 @@ forking.Process(target=os.read, args=[reading, 1]).start()
 if not os.fork():
     reporter = client.reporter()
     clippool.lineage.lines.clear()
+    clippool.lineage.is_forked = False  # or the report would wait
     clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 1)
     reporter.report("j", 0, 0.5, 10, 20)
     sys.exit()

@@ -1,11 +1,13 @@
 """The thread whose event loop runs every blocking client of this process."""
 
 import asyncio
+import logging
 import math
 import os
+import signal
 import socket
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from clippool.model.errors import ClippoolError, Unavailable
@@ -20,7 +22,32 @@ class Stuck(Unavailable):
     """The client's thread is held up, so its own time-outs cannot fire."""
 
 
+def start_thread(name: str, run: Callable[[], object]) -> threading.Thread:
+    """It takes no signal from outside, since the program may have blocked that in its own threads."""
+    thread = threading.Thread(target=run, name=name, daemon=True)
+    if not hasattr(signal, "pthread_sigmask"):  # Windows
+        thread.start()
+        return thread
+    faults = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, ())
+    try:
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals() - faults)
+        thread.start()
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    return thread
+
+
 class _Loop(asyncio.SelectorEventLoop):
+    def __init__(self) -> None:
+        """It logs nothing, since a fork's hook may make it while a log's handler is locked."""
+        log, thread = logging.getLogger("asyncio"), threading.get_ident()
+        log.addFilter(is_anothers := lambda record: record.thread != thread)
+        try:
+            super().__init__()
+        finally:
+            log.removeFilter(is_anothers)
+
     async def getaddrinfo(self, host: Any, port: Any, **options: Any) -> Any:
         # Thread pools refuse work once the main thread has ended, and the last flush comes after that.
         try:
@@ -32,8 +59,7 @@ class _Loop(asyncio.SelectorEventLoop):
 class Background:
     def __init__(self) -> None:
         self.loop = _Loop()
-        self._thread = threading.Thread(target=self.loop.run_forever, name="clippool-client", daemon=True)
-        self._thread.start()
+        self._thread = start_thread("clippool-client", self.loop.run_forever)
 
     @property
     def is_current(self) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import atexit
+import functools
 import json
 import logging
 import math
@@ -9,9 +10,11 @@ import os
 import socket
 import sys
 import threading
+import time
 import weakref
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from multiprocessing.process import BaseProcess
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -40,7 +43,9 @@ _by_number: "WeakValueDictionary[int, ReporterInProcess]" = WeakValueDictionary(
 
 _children: Children | None = None
 _stand_ins: dict[str, "ClientInProcess"] = {}  # by settings, for children's clients that are not open here
-_behind: set[Sender] = set()  # that have taken children's reports over since they were last waited for
+# Those that have taken children's reports over since they were last waited for, with a mark of the last time.
+_behind: dict[Sender, object] = {}
+_waited_in_vain_at = -math.inf
 _has_exit_hook = False
 
 
@@ -141,7 +146,7 @@ class ReporterInProcess:
     def _forget_if_closed(self) -> None:
         if self._started and self._started.outbox.closed:
             reporters.pop(self._number, None)
-            _behind.discard(self._started)
+            _behind.pop(self._started, None)
 
 
 async def with_children(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -153,19 +158,51 @@ async def with_children(coroutine: Coroutine[Any, Any, T]) -> T:
 async def after_children(coroutine: Coroutine[Any, Any, T], timeout_s: float) -> T:
     """Run a call on a job once what children have reported is in, as when their pool has just ended."""
     try:
-        _take_over_all()
-        if senders := list(_behind):
-            await asyncio.gather(*(one.wait_for_answers(min(timeout_s, BRIEF_WAIT_S)) for one in senders))
-            _behind.difference_update(senders)
+        await _catch_up(timeout_s)
         return await coroutine
     finally:
         coroutine.close()
 
 
+async def _catch_up(timeout_s: float) -> bool:
+    """Wait briefly for what children have reported so far. True if it is settled."""
+    _take_over_all()
+
+    async def wait_for(sender: Sender, mark: object) -> bool:
+        position = await sender.wait_for_answers(min(timeout_s, BRIEF_WAIT_S))
+        if _behind.get(sender) is mark:
+            del _behind[sender]
+        return sender.outbox.is_settled_to(position)
+
+    return not _behind or all(await asyncio.gather(*(wait_for(*one) for one in _behind.items())))
+
+
+def _then_catching_up(end: Callable[[BaseProcess], None]) -> Callable[[BaseProcess], None]:
+    """A pool ends its workers by this method, and the program's next step may be an exec or `os._exit`."""
+
+    @functools.wraps(end)
+    def end_and_catch_up(self: BaseProcess) -> None:
+        global _waited_in_vain_at
+        end(self)
+        # In an outage, a pool waits once, and not for each worker.
+        if _children and not background().is_current and time.monotonic() > _waited_in_vain_at + BRIEF_WAIT_S:
+            with suppress(Stuck):
+                if background().run(_catch_up(BRIEF_WAIT_S), 0):
+                    return
+                log.warning("child processes' reports are not saved yet: this process goes on sending them")
+            _waited_in_vain_at = time.monotonic()
+
+    return end_and_catch_up
+
+
+for _name in "terminate", "kill":
+    setattr(BaseProcess, _name, _then_catching_up(getattr(BaseProcess, _name)))
+
+
 async def _wait_for_children(timeout_s: float) -> None:
     """As `after_children`, from an `AsyncClient`'s own loop."""
     if _children and not background().is_current:
-        waiting = after_children(asyncio.sleep(0), timeout_s)
+        waiting = _catch_up(timeout_s)
         with suppress(TimeoutError):
             async with asyncio.timeout(2 * BRIEF_WAIT_S):
                 await asyncio.wrap_future(asyncio.run_coroutine_threadsafe(waiting, background().loop))
@@ -275,7 +312,7 @@ def _take_over(owner: Owner, source: Source | None, job: str, records: bytes) ->
     except Invalid as error:  # as when the file of its CA is gone
         log.error("cannot send a child process's reports, which may not be saved: %s", error)
         return
-    _behind.add(sender)
+    _behind[sender] = object()
     if source is None:
         sender.failures.add(job, from_json(records[TAG_BYTES:], Failure), records[:TAG_BYTES])
     else:

@@ -20,8 +20,8 @@ from clippool.model.result import Failure
 class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ignore[override]
     """From `Client.reporter`. One that is left open is flushed when the process exits.
 
-    From then on nothing else will flush it, so each report waits for its answer. So does one in a pool's
-    worker that no other process answers for.
+    From then on nothing else will flush it, so each report waits for its answer. So does one in a child
+    that no other process answers for.
     """
 
     _is_behind = False  # a spooled report has waited in vain, and some are still unsaved
@@ -56,8 +56,11 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
         if self._is_late:
             if not background().is_current:
                 self._wait(process.flush_for_exit(self._sender), None)
-        elif not is_told and lineage.may_be_ended() and not background().is_current:
-            self._wait(self._wait_for_answers(), None)
+        elif not is_told and lineage.is_child() and not background().is_current:
+            # What a spool has is safe. But a pool's worker is always ended, and should leave nothing there.
+            spool = self._sender.outbox.spool
+            if not spool or spool.is_failing or lineage.is_pools_worker():
+                self._wait(self._wait_for_answers(), None)
 
     async def _wait_for_answers(self) -> None:
         """As `flush`, but refusals are left for that, and a spool's reports wait out no outage."""

@@ -1,0 +1,89 @@
+"""A child's reports outlast a process that runs no exit hook, and a parent's work for them disturbs nothing."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.client.fake_node import on_fakes
+from tests.client.test_lineage import METHODS, pool, run_main
+
+AT_ONCE = """
+    from clippool.client import relay
+    relay.TAKE_OVER_S = 600
+    {}
+    os._exit(0)
+"""
+KILLED = """spawning = multiprocessing.get_context("spawn")
+    (child := spawning.Process(target=work_and_stay, args=[ready := spawning.Semaphore(0)])).start()
+    ready.acquire(), child.kill()"""
+STAYING = "def work_and_stay(ready):\n    list(map(work, range(4))), ready.release(), time.sleep(600)"
+
+
+@pytest.mark.parametrize(("method", "ending"), [*((one, "run_pool()") for one in METHODS), ("", KILLED)])
+@on_fakes(1)
+async def test_a_parent_may_exit_as_soon_as_it_has_ended_its_children(nodes, tmp_path, method, ending):
+    await run_main(tmp_path, pool(AT_ONCE.format(ending), at_import=STAYING), nodes[0].url, method)
+    assert set(nodes[0].shards) == {0, 1, 2, 3}
+
+
+@on_fakes(1)
+async def test_in_an_outage_a_pool_ends_with_one_warning(nodes, tmp_path):
+    nodes[0].hold = True
+    done = await run_main(tmp_path, pool(AT_ONCE.format("run_pool()")), nodes[0].url, "fork")
+    assert (done.returncode, done.stderr.count("not saved yet")) == (0, 1)
+
+
+UNANSWERED = """
+import concurrent.futures, multiprocessing, os, sys, time, types
+def work():
+    import clippool
+    reporter = clippool.Client(sys.argv[1], "secret").reporter()
+    clippool.client.background.background().loop.call_soon_threadsafe(time.sleep, 1)
+    reporter.report("j", 0, 0.5, 10, 20)
+    os._exit(0)
+def run_executor(method):
+    concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context(method)).submit(work).exception()
+if __name__ == "__main__":
+    {}
+"""
+CHILDREN = {
+    "a fork after the import": "import clippool; os.wait() if os.fork() else work()",
+    "a fork before the import": "os.wait() if os.fork() else work()",
+    **{f"an executor's, by {method}": f"run_executor({method!r})" for method in METHODS},
+    "a spawned one of a copy of multiprocessing": """worker = types.SimpleNamespace(daemon=True)
+    sys.modules["multiprocess"] = types.SimpleNamespace(current_process=lambda: worker); work()""",
+    "with no private field to replace": """process = multiprocessing.current_process()
+    config = vars(process).pop("_config"); import clippool; process._config = config; run_executor("spawn")""",
+}
+
+
+@pytest.mark.parametrize("child", CHILDREN)
+@on_fakes(1)
+async def test_any_child_that_nobody_answers_for_waits(nodes, tmp_path, child):
+    (await run_main(tmp_path, UNANSWERED.format(CHILDREN[child]), nodes[0].url)).check_returncode()
+    assert 0 in nodes[0].shards
+
+
+def test_the_clients_thread_takes_no_signal_that_the_program_has_blocked():
+    program = """
+import multiprocessing, os, signal, clippool
+multiprocessing.Process()
+assert not signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.kill(os.getpid(), signal.SIGTERM)
+signal.sigwait([signal.SIGTERM])
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
+
+
+def test_a_fork_in_a_child_with_an_unused_client_logs_nothing():
+    program = """
+import logging, os, clippool
+clippool.Client("http://127.0.0.1:9", "secret")
+logging.basicConfig(level=0)
+if not os.fork():
+    os.fork() and os.wait()
+    os._exit(0)
+os.wait()
+"""
+    assert subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=120).stderr == b""
