@@ -1,4 +1,4 @@
-"""A child's reports outlast a process that runs no exit hook, and a parent's work for them disturbs nothing."""
+"""A child's reports outlast a process that runs no exit hook, and the work for them disturbs nothing."""
 
 import subprocess
 import sys
@@ -54,7 +54,8 @@ CHILDREN = {
     "a spawned one of a copy of multiprocessing": """worker = types.SimpleNamespace(daemon=True)
     sys.modules["multiprocess"] = types.SimpleNamespace(current_process=lambda: worker); work()""",
     "with no private field to replace": """process = multiprocessing.current_process()
-    config = vars(process).pop("_config"); import clippool; process._config = config; run_executor("spawn")""",
+    config = vars(process).pop("_config"); import clippool; process._config = config
+    run_executor("spawn")""",
 }
 
 

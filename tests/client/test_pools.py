@@ -79,7 +79,7 @@ def test_a_parent_reads_its_childrens_news_without_giving_up_the_gil(monkeypatch
     """Beside a thread that computes, each `socket.recv` would cost 5 ms."""
     loop, taken = asyncio.new_event_loop(), []
     reading, line = lineage.new_ends()
-    children = relay.Children(loop, reading, lambda *news: taken.append(news[-1]), None, None)
+    children = relay.Children(loop, reading, lambda *news: taken.append(news[-1]), None)
     monkeypatch.setattr(lineage, "lines", [line])
     relay.ToParent(relay.Owner(0, 0)).tell("taken", None, "j", b"news")
     monkeypatch.setattr(socket.socket, "recv", None)

@@ -30,9 +30,10 @@ from clippool.client.channel import Channel, Outcome, Request
 from clippool.client.errors import Cancelled, Incomplete, StillRunning, body_of, raise_together
 from clippool.client.names import job_key, plain
 from clippool.client.outbox import Outbox
+from clippool.client.receipts import OnRecords
 from clippool.client.records import Metrics, rows_of_records
 from clippool.client.reporter import AsyncReporter, worker_name
-from clippool.client.sender import OnRecords, Sender
+from clippool.client.sender import Sender
 from clippool.client.submits import check_is_open
 from clippool.client.tables import ReportList
 from clippool.client.waits import HeldRequest, Waits

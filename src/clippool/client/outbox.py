@@ -2,13 +2,13 @@
 
 import os
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, NamedTuple
 
 from clippool.client.names import job_id_of, job_key, plain
-from clippool.client.records import Source, by_job, record_bytes
+from clippool.client.records import Source, by_job, each_record, record_bytes, take_one
 from clippool.model.errors import ClippoolError, Invalid, Overloaded
 
 if TYPE_CHECKING:
@@ -65,6 +65,17 @@ class Batcher:
             parts = (bytes(records[at : at + step]) for at in range(0, len(records), step))
             self._cut.extend(Batch(source, part, start) for part in parts)
         return self._cut.popleft() if self._cut else None
+
+    def sift(self, source: Source, keep: Callable[[bytes], bytes]) -> None:
+        """Leave, of that source's records, only those that `keep` returns."""
+        for batch in self._cut:
+            if batch.source == source:
+                batch.records = keep(batch.records)
+        self._cut = deque(batch for batch in self._cut if batch.records)
+        if gathered := self._open.get(source):
+            gathered[1][:] = keep(bytes(gathered[1]))
+            if not gathered[1]:
+                del self._open[source]
 
     def starts(self) -> list[int]:
         return [*(batch.start for batch in self._cut), *(start for start, _ in self._open.values())]
@@ -254,6 +265,33 @@ class Outbox:
         self.settled += (count := size // record_bytes(batch.source.metrics))
         self.tend_spool()
         return count
+
+    def withdraw(self, source: Source, records: bytes) -> tuple[bytes, list[Batch]]:
+        """Settle these with no answer. Returns those that it had, and the batches that it took out of flight.
+
+        The rest of such a batch waits to be sent again.
+        """
+        wanted, found = Counter(each_record(records, source.metrics)), list[bytes]()
+
+        def keep(records: bytes) -> bytes:
+            others = list[bytes]()
+            for one in each_record(records, source.metrics):
+                (found if take_one(wanted, one) else others).append(one)
+            return b"".join(others)
+
+        self.to_retry.sift(source, keep)
+        self.fresh.sift(source, keep)
+        recalled = []
+        for batch in list(self.in_flight):
+            if batch.source == source and (rest := keep(batch.records)) != batch.records:
+                self.in_flight.remove(batch)
+                recalled.append(batch)
+                if rest:
+                    self.to_retry.add(source, rest, batch.start)
+        self.settled += len(found)
+        self._settled_bytes += sum(map(len, found))
+        self.tend_spool()
+        return b"".join(found), recalled
 
     def is_settled_to(self, position: float) -> bool:
         return self._settled_before() >= position

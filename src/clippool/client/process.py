@@ -23,8 +23,8 @@ from clippool.client.address import Access
 from clippool.client.aio import DEFAULT_TIMEOUT_S, AsyncClient, before_closing_a_job
 from clippool.client.background import Stuck, background, keep_untouched
 from clippool.client.failures import TAG_BYTES
-from clippool.client.records import Source
-from clippool.client.relay import Children, Owner, ToParent
+from clippool.client.records import Source, record_bytes
+from clippool.client.relay import Children, Kind, Owner, ToParent
 from clippool.client.sender import Sender
 from clippool.model.codec import from_json
 from clippool.model.errors import Invalid
@@ -33,6 +33,8 @@ from clippool.model.result import Failure
 T = TypeVar("T")
 
 BRIEF_WAIT_S = 2  # for reports that are safe without it, so that they arrive in order
+MAX_KNOWN_JOBS = 10_000  # the latest, for each client
+MAX_IDLE_STAND_INS = 8
 
 log = logging.getLogger("clippool.reporter")
 
@@ -42,7 +44,7 @@ reporters: "dict[int, ReporterInProcess]" = {}  # open ones, which must outlive 
 _by_number: "WeakValueDictionary[int, ReporterInProcess]" = WeakValueDictionary()  # inherited ones too
 
 _children: Children | None = None
-_stand_ins: dict[str, "ClientInProcess"] = {}  # by settings, for children's clients that are not open here
+_stand_ins: dict[Access, "ClientInProcess"] = {}  # for children's clients that are not open here
 # Those that have taken children's reports over since they were last waited for, with a mark of the last time.
 _behind: dict[Sender, object] = {}
 _waited_in_vain_at = -math.inf
@@ -68,6 +70,7 @@ class ClientInProcess:
         self._started: AsyncClient | None = None
         self._has_reached = self._is_closed = False
         self._heir: ReporterInProcess | None = None  # answers for the reporters that children open with it
+        self._claims: dict[str, int] = {}  # by job: 2 if it submitted that, and 1 if it only has a handle
         self._number = _new_number()
         self._settings = json.dumps([*access[:2], access.ca and os.path.abspath(access.ca), float(timeout)])
         lineage.has_had_client = True
@@ -93,8 +96,31 @@ class ClientInProcess:
         mine, its = self._access, other._access
         return mine.token == its.token or not set(mine.urls).isdisjoint(its.urls)
 
+    def _claim(self, job: str, claim: int) -> None:
+        self._claims[job] = max(claim, self._claims.pop(job, 0))
+        if len(self._claims) > 2 * MAX_KNOWN_JOBS:
+            self._claims = dict(list(self._claims.items())[MAX_KNOWN_JOBS:])
+
+    async def _close_ward(self, ward: "ClientInProcess", timeout_s: float) -> None:
+        """Answer for a stand-in. It ends only with its cluster's last client, since all rely on it.
+
+        A refusal is left to an open client with a better claim to its job.
+        """
+        everyone = (one for one in list(clients.values()) if one not in _stand_ins.values())
+        if others := [one for one in everyone if one._started and not one._is_closed and one._is_of(ward)]:
+
+            def is_anothers(job: str) -> bool:
+                claims = (one._claims.get(job, 0) for one in others if not one._is_closed)
+                return max(claims, default=0) > self._claims.get(job, 0)
+
+            if ward._heir:
+                await ward._heir._sender.flush(timeout_s, is_anothers)
+        else:
+            ward._is_closed = True
+            await ward._start().close(timeout_s)
+
     def _wards(self) -> "list[ClientInProcess]":
-        """The stand-ins that close with it. Another client of their cluster may never close."""
+        """The stand-ins that its close answers for. Another client of their cluster may never close."""
         return [one for one in list(_stand_ins.values()) if one._is_of(self) and not one._is_closed]
 
 
@@ -291,18 +317,40 @@ def _counterpart(owner: Owner) -> ReporterInProcess | None:
     return None
 
 
-def _heir(owner: Owner) -> ReporterInProcess:
+def _access_of(owner: Owner) -> tuple[Access, float]:
+    urls, token, ca, timeout = json.loads(owner.settings)
+    return Access(tuple(sorted(urls)), token, ca), timeout
+
+
+def _client_for(owner: Owner) -> ClientInProcess | None:
     client = clients.get(owner.client)
     if client is None or client._is_closed:
-        client = _stand_ins.get(owner.settings)
-    if client is None or client._is_closed:
-        urls, token, ca, timeout = json.loads(owner.settings)
-        client = _stand_ins[owner.settings] = ClientInProcess(Access(tuple(urls), token, ca), timeout)
+        client = _stand_ins.get(_access_of(owner)[0])
+    return None if client is None or client._is_closed else client
+
+
+def _end_idle_stand_ins() -> None:
+    """Each task may have a token of its own."""
+    idle = [key for key, one in _stand_ins.items() if one._heir is None or one._heir._sender.is_done]
+    for one in map(_stand_ins.pop, idle[:-MAX_IDLE_STAND_INS]):
+        one._is_closed = True
+        one._start()._channel.close()
+        if one._heir:
+            one._heir._sender.outbox.closed = True
+            one._heir._forget_if_closed()
+
+
+def _heir(owner: Owner) -> ReporterInProcess:
+    access, timeout = _access_of(owner)
+    if (client := _client_for(owner)) is None:
+        _end_idle_stand_ins()
+        client = _stand_ins[access] = ClientInProcess(access, timeout)
     if client._heir is None:
         client._heir = ReporterInProcess(client, None, None, None, None, None)
         client._heir._likeness = ""
     heir, wait_s = client._heir._sender, _children.longest_wait_s if _children else 0
     heir.wait_for_job_s = heir.failures.wait_for_job_s = max(heir.wait_for_job_s, wait_s)
+    client._timeout = heir.timeout_s = max(client._timeout, timeout)
     return client._heir
 
 
@@ -316,24 +364,35 @@ def _take_over(owner: Owner, source: Source | None, job: str, records: bytes) ->
     if source is None:
         sender.failures.add(job, from_json(records[TAG_BYTES:], Failure), records[:TAG_BYTES])
     else:
-        sender.outbox.take_over(source, records)
-        sender.send_next()
+        sender.take_over(source, records)
 
 
-def _count_saved(owner: Owner, count: int) -> None:
-    if reporter := _counterpart(owner):
-        reporter._sender.saved += count
-
-
-def _note_told(owner: Owner, source: Source, records: bytes) -> None:
-    with suppress(Invalid):  # then they were not taken over
-        (_counterpart(owner) or _heir(owner))._sender.note_raised_elsewhere(source, records)
+def _settle(kind: Kind, owner: Owner, source: Source, were_open: bytes, taken_over: bytes) -> None:
+    """Take in what a child has learnt of its reports."""
+    reporter = _counterpart(owner)
+    if reporter and kind == "saved":
+        reporter._sender.saved += len(were_open) // record_bytes(source.metrics)
+    if kind == "unknown_job" and were_open:
+        with suppress(Invalid):  # the child has logged them
+            (reporter or _heir(owner))._sender.note_unknown_job(source, were_open)
+    if taken_over and not reporter and (client := _client_for(owner)):
+        reporter = client._heir
+    if taken_over and reporter:
+        sender = reporter._sender
+        if kind == "saved":
+            sender.note_saved_elsewhere(source, taken_over)
+            return
+        withdrawn = sender.withdraw(source, taken_over)
+        if kind == "unknown_job":
+            sender.note_unknown_job(source, withdrawn)
+        elif kind == "told":
+            sender.note_raised_elsewhere(source, taken_over)
 
 
 def listen(reading: socket.socket) -> None:
     """`lineage` calls this once the process has a child."""
     global _children
-    _children = Children(background().loop, reading, _take_over, _count_saved, _note_told)
+    _children = Children(background().loop, reading, _take_over, _settle)
     flush_at_exit()
 
 

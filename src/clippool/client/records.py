@@ -1,9 +1,12 @@
 """Packed reports as the client queues and sends them: `model.report.packed`, with their metrics' names."""
 
+from collections import Counter
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from clippool.model.report import PACKED, packed
+
+T = TypeVar("T")
 
 Metrics = tuple[str, ...]  # sorted, or empty for the one unnamed metric
 
@@ -29,6 +32,18 @@ def record_bytes(metrics: Metrics) -> int:
 def pick(records: bytes, metrics: Metrics, indexes: Iterable[int]) -> bytes:
     size = record_bytes(metrics)
     return b"".join([records[index * size : (index + 1) * size] for index in indexes])
+
+
+def each_record(records: bytes, metrics: Metrics) -> list[bytes]:
+    size = record_bytes(metrics)
+    return [records[at : at + size] for at in range(0, len(records), size)]
+
+
+def take_one(counts: Counter[T], item: T) -> bool:
+    """False if there is none."""
+    if (count := counts.pop(item, 0)) > 1:
+        counts[item] = count - 1
+    return count > 0
 
 
 def records_of_rows(rows: bytes) -> bytes:

@@ -1,7 +1,8 @@
 """Lets a process answer for what its children report, since a pool ends them without warning.
 
 A child sends its own reports. But first it tells its parent of each, and later that it is done with it. The
-parent sends any that is not done soon, or by its own `flush`. A repeat is harmless.
+parent sends any that is not done soon, or by its own `flush`. A repeat is harmless. Whatever the child learns
+later takes the report back.
 
 The parent may be ended too, so a child tells all of its ancestors, on the lines that `lineage` gave it.
 """
@@ -19,15 +20,16 @@ import msgspec
 from clippool import lineage
 from clippool.client.failures import MAX_WAITING, TAG_BYTES
 from clippool.client.names import job_key
-from clippool.client.records import Source, record_bytes
+from clippool.client.records import Source, each_record, record_bytes, take_one
 
 TAKE_OVER_S = 0.25  # a report that is not done is taken over after one or two of these
 MAX_RECORDS_BYTES = 16 * 2**10  # in one datagram
 MAX_STALL_S = 5  # the longest that a child waits for a parent that does not read
 MAX_READS = 10_000  # at a time, which is more than the socket holds
 
-# "told": the child's caller has heard that it is not saved. "dated": a failure's generation is known.
-Kind = Literal["taken", "saved", "told", "dated"]
+# "unknown_job": it was refused as that. "told": the child's caller has heard that it was refused. "dropped":
+# its caller has heard that it is unsent, from a close. "dated": a failure's generation is known.
+Kind = Literal["taken", "saved", "unknown_job", "told", "dropped", "dated"]
 
 log = logging.getLogger("clippool.reporter")
 
@@ -70,8 +72,12 @@ class ToParent:
         for at in range(0, len(records), step):
             part = records[at : at + step]
             news = msgspec.msgpack.encode(_News(kind, self.owner, source, job, part, self._wait_for_job_s))
-            # Losing other news costs only a repeat, so the sender never waits.
-            is_told &= sum(self._send(line, news, kind == "taken") for line in list(lineage.lines)) > 0
+            may_wait = kind in (
+                "taken",
+                "told",
+                "dropped",
+            )  # the others come from the sender, which never waits
+            is_told &= sum(self._send(line, news, may_wait) for line in list(lineage.lines)) > 0
         return is_told
 
     def _send(self, line: socket.socket, news: bytes, may_wait: bool) -> bool:
@@ -105,11 +111,11 @@ class Children:
         loop: asyncio.AbstractEventLoop,
         reading: socket.socket,
         take_over: Callable[[Owner, Source | None, str, bytes], None],
-        count_saved: Callable[[Owner, int], None],
-        note_told: Callable[[Owner, Source, bytes], None],
+        settle: Callable[[Kind, Owner, Source, bytes, bytes], None],
     ) -> None:
-        self._loop, self._take_over, self._count_saved = loop, take_over, count_saved
-        self._note_told = note_told
+        """`settle` gets the reports that a child is done with: those still open, and those taken over."""
+        self._loop, self._take_over, self._settle = loop, take_over, settle
+        self._done: dict[tuple[Kind, Owner, Source], tuple[list[bytes], list[bytes]]] = {}
         self._reading = reading
         # `socket.recv` gives up the GIL, and beside a busy thread gets it back only 200 times a second.
         self._receive = ctypes.PyDLL(None).recv
@@ -138,6 +144,9 @@ class Children:
             if (size := self._receive(self._reading.fileno(), self._buffer, len(self._buffer), 0)) < 0:
                 break
             self._note(_decode(memoryview(self._buffer)[:size]))
+        done, self._done = self._done, {}
+        for group, (were_open, taken_over) in done.items():
+            self._settle(*group, b"".join(were_open), b"".join(taken_over))
         if self._newer and not self._timer:
             self._timer = self._loop.call_later(TAKE_OVER_S, self._tick)
 
@@ -149,26 +158,19 @@ class Children:
             return
         group, items = (news.owner, news.source), [(news.job, news.records)]
         if news.source:
-            size = record_bytes(news.source.metrics)
-            items = [("", news.records[at : at + size]) for at in range(0, len(news.records), size)]
+            items = [("", record) for record in each_record(news.records, news.source.metrics)]
         if news.kind == "taken":
             self.longest_wait_s = max(self.longest_wait_s, news.wait_for_job_s)
             if news.job:
                 job_key(news.job)  # so that an error can name it
             self._newer.setdefault(group, Counter()).update(items)
             return
-        done, counters = 0, [age[group] for age in (self._older, self._newer) if group in age]
-        taken_over = []
+        counters = [age[group] for age in (self._older, self._newer) if group in age]
         for item in items:
-            if counter := next((one for one in counters if one[item]), None):
-                counter[item] -= 1
-                done += 1
-            else:
-                taken_over.append(item[1])
-        if taken_over and news.source and news.kind == "told":
-            self._note_told(news.owner, news.source, b"".join(taken_over))
-        if done and news.source and news.kind == "saved":
-            self._count_saved(news.owner, done)
+            was_open = any(take_one(counter, item) for counter in counters)
+            if news.source:
+                done = self._done.setdefault((news.kind, news.owner, news.source), ([], []))
+                done[not was_open].append(item[1])
 
     def _tick(self) -> None:
         self._read()

@@ -19,7 +19,8 @@ from clippool.client.errors import Undelivered, Unsaved, error_of, name_some
 from clippool.client.failures import Failures
 from clippool.client.outbox import Batch, Outbox
 from clippool.client.plain import SLOWEST_BYTES_PER_S
-from clippool.client.records import Metrics, Source, by_job, pick, record_bytes
+from clippool.client.receipts import OnRecords, Receipts
+from clippool.client.records import Source, by_job, each_record, pick, record_bytes, take_one
 from clippool.client.unsent import Unsent, unsaved_at
 from clippool.model.codec import to_json
 from clippool.model.errors import ClippoolError, Invalid, Unauthorized, Unavailable
@@ -36,8 +37,7 @@ MAX_BATCH_GAP_S = 0.25
 FIRST_RETRY_S = 0.01
 MAX_RETRY_S = 1
 LOG_GAP_S = 30
-
-OnRecords = Callable[[bytes, Metrics, list[Refusal]], object]
+WITHDRAW_S = 0.5  # what a child has saved is first left to get its own answer here
 
 log = logging.getLogger("clippool.reporter")
 
@@ -45,6 +45,10 @@ log = logging.getLogger("clippool.reporter")
 def _identity(report: Unsaved) -> str:
     """As text, since a NaN equals nothing."""
     return repr(report._replace(code="", detail=""))
+
+
+def _never(_: str) -> bool:
+    return False
 
 
 class Sender:
@@ -61,8 +65,8 @@ class Sender:
         self.late: list[Unsaved] = []
         self.on_close: Callable[[Sender], object] = lambda _: None
         self._channel = channel
-        self._on_records = on_records
-        self._timeout_s = timeout_s
+        self.receipts = on_records and Receipts(on_records)
+        self.timeout_s = timeout_s
         self.wait_for_job_s = wait_for_job_s
         self._requests: dict[Batch, Request] = {}
         self._newest: Batch | None = None  # the last fresh batch, while it is in flight
@@ -74,6 +78,7 @@ class Sender:
         self._logged_at = -math.inf
         self._refused: list[Unsaved] = []
         self._raised_elsewhere: Counter[str] = Counter()  # since the last flush, by `_identity`
+        self._saved_elsewhere: dict[Source, bytearray] = {}
         self._untold: list[tuple[Source, bytes]] = []  # refused reports that a parent process answers for
         self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_done)
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -150,16 +155,16 @@ class Sender:
         if self.outbox.parent:
             self._tell_parent(batch.source, records, refused)
         if self._error and not self._retry_timer and not self._requests:
-            self._error, self._retry_s = None, 0
-            self._unknown_since.clear()
+            self._forget_error()
         self.send_next()
-        if self._on_records and records:
-            try:
-                self._on_records(records, batch.source.metrics, refused)
-            except Exception:
-                log.exception("on_receipt raised")
+        if self.receipts:
+            self.receipts.give(batch.source, records, refused)
         if self._changed:
             self._wake()
+
+    def _forget_error(self) -> None:
+        self._error, self._retry_s = None, 0
+        self._unknown_since.clear()
 
     def _tell_parent(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
         assert self.outbox.parent
@@ -169,31 +174,89 @@ class Sender:
             )
             if raised := [one.index for one in refused if one.code != "closed"]:
                 self._untold.append((source, pick(records, source.metrics, raised)))
+            # A repeat of any other refused report is refused too. These could count in a later job.
+            if unknown := [one for one in refused if one.code == "unknown_job"]:
+                refused_records = pick(records, source.metrics, (one.index for one in unknown))
+                self.outbox.parent.tell("unknown_job", source, "", refused_records)
             records = pick(records, source.metrics, others)
         self.outbox.parent.tell("saved", source, "", records)
 
     def tell_parent_of_raised(self) -> None:
-        """The program has heard of the refusals so far, so its parent process need not raise them too."""
+        """The program has heard of the refusals so far, so its parent process need not raise them too.
+
+        Nor should that go on sending what the program has given up, by closing.
+        """
         while self._untold and self.outbox.parent:
             source, records = self._untold.pop()
             self.outbox.parent.tell("told", source, "", records)
+        if self._stopped and self.outbox.parent:
+            for batch in self.outbox.unsettled(math.inf):
+                self.outbox.parent.tell("dropped", batch.source, "", batch.records)
+
+    def take_over(self, source: Source, records: bytes) -> None:
+        """Send a child's reports."""
+        self.outbox.take_over(source, records)
+        if self.receipts:
+            self.receipts.note_taken_over(source, records)
+        self.send_next()
+
+    def withdraw(self, source: Source, records: bytes) -> bytes:
+        """Stop sending reports that were taken over. Returns those that had had no answer here."""
+        if self._stopped or not self.outbox.pending:
+            return b""
+        found, recalled = self.outbox.withdraw(source, records)
+        for batch in recalled:
+            self._channel.abandon(self._requests.pop(batch))
+            if batch is self._newest:
+                self._newest = None
+        for record in each_record(found, source.metrics):
+            self._unknown_since.pop(record, None)
+        if self.receipts:
+            self.receipts.note_withdrawn(source, found)
+        if not self.outbox.pending:
+            self._forget_error()
+        if not self._retry_timer:
+            self._retry()
+        self.send_next()
+        self._wake()
+        return found
+
+    def note_saved_elsewhere(self, source: Source, records: bytes) -> None:
+        """A child has saved these after they were taken over. This process may be unable to."""
+        if self.receipts:
+            self.receipts.note_given_in_child(source, records)
+        if not self._saved_elsewhere:
+            asyncio.get_running_loop().call_later(WITHDRAW_S, self._withdraw_saved)
+        self._saved_elsewhere.setdefault(source, bytearray()).extend(records)
+
+    def _withdraw_saved(self) -> None:
+        while self._saved_elsewhere:
+            source, records = self._saved_elsewhere.popitem()
+            self.saved += len(self.withdraw(source, bytes(records))) // record_bytes(source.metrics)
+
+    def note_unknown_job(self, source: Source, records: bytes) -> None:
+        """A child's reports were refused for that, and are not to be sent again."""
+        batch, detail = Batch(source, records, 0), "there was no such job when a child process sent it"
+        self._note_refusals(batch, [Refusal(at, "unknown_job", detail) for at in range(len(batch))])
 
     def note_raised_elsewhere(self, source: Source, records: bytes) -> None:
         """A child's caller has heard that these were refused, after they were taken over here."""
         batch = Batch(source, records, 0)
         self._raised_elsewhere.update(_identity(unsaved_at(batch, at, "", "")) for at in range(len(batch)))
 
-    def _take_refused(self) -> list[Unsaved]:
+    def _take_refused(self, is_anothers: Callable[[str], bool]) -> list[Unsaved]:
         refused, self._refused = self._refused, []
         raised, self._raised_elsewhere = self._raised_elsewhere, Counter()
-        if not raised:
-            return refused
-        news = []
+        news = list[Unsaved]()
         for one in refused:
-            raised[identity := _identity(one)] -= 1
-            if raised[identity] < 0:
-                news.append(one)
+            if not (raised and take_one(raised, _identity(one))):
+                (self._refused if is_anothers(one.job) else news).append(one)
         return news
+
+    @property
+    def is_done(self) -> bool:
+        """Whether it has nothing to send or to raise."""
+        return not (self.outbox.pending or self._refused) and self.failures.are_done_to(self.failures.added)
 
     def _failure_done(self, job: str, failure: Failure, tag: bytes) -> None:
         if self.outbox.parent:
@@ -275,8 +338,14 @@ class Sender:
             self._changed.set()
             self._changed = None
 
-    async def flush(self, timeout_s: float | None) -> None:
-        if error := self.undelivered(await self.wait_for_answers(timeout_s)):
+    async def flush(self, timeout_s: float | None, is_anothers: Callable[[str], bool] = _never) -> None:
+        """The refusals of a job that `is_anothers` stay for a later flush."""
+        try:
+            position = await self.wait_for_answers(timeout_s)
+        finally:
+            if self.receipts:
+                self.receipts.release()
+        if error := self.undelivered(position, is_anothers=is_anothers):
             raise error
 
     async def wait_for_answers(self, timeout_s: float | None) -> int:
@@ -285,7 +354,7 @@ class Sender:
         position, failures = self.outbox.position(), self.failures.added
         has_backlog = self.outbox.has_backlog
         with suppress(TimeoutError):
-            async with asyncio.timeout(self._timeout_s if timeout_s is None else timeout_s):
+            async with asyncio.timeout(self.timeout_s if timeout_s is None else timeout_s):
                 while not (self.outbox.is_settled_to(position) and self.failures.are_done_to(failures)):
                     if self._stopped or isinstance(self._error, Unauthorized | Invalid):
                         break  # waiting will not help
@@ -294,6 +363,8 @@ class Sender:
                     await self._changed.wait()
                     if has_backlog:
                         position, has_backlog = self.outbox.position(), self.outbox.has_backlog
+        if not self.outbox.is_settled_to(position):
+            self._withdraw_saved()
         return position
 
     async def close(self, timeout_s: float | None) -> None:
@@ -335,9 +406,11 @@ class Sender:
             self.outbox.tend_spool()
             self.outbox.spool.close()
 
-    def undelivered(self, position: float, held_up: str = "") -> Undelivered | None:
+    def undelivered(
+        self, position: float, held_up: str = "", is_anothers: Callable[[str], bool] = _never
+    ) -> Undelivered | None:
         """The error for what is unsent, or newly refused. `held_up` is why the event loop stands still."""
-        refused = self._take_refused()
+        refused = self._take_refused(is_anothers)
         lines = [f"{len(refused):,} report(s) were refused: {name_some(refused)}"] if refused else []
         unsent: Sequence[Unsaved] = ()
         if batches := self.outbox.unsettled(position):

@@ -18,7 +18,7 @@ from clippool.client.arguments import Moment, Shards
 from clippool.client.background import Stuck
 from clippool.client.blocks import ClosesOnExit
 from clippool.client.errors import Undelivered, raise_together
-from clippool.client.sender import OnRecords
+from clippool.client.receipts import OnRecords
 from clippool.client.sync_reporter import Reporter
 from clippool.client.tables import ReportList
 from clippool.client.wanted import Batch
@@ -63,7 +63,8 @@ class Client(process.ClientInProcess, ClosesOnExit):
         self, id: str, *, exist_ok: bool = False, timeout: float | None = None, **spec: Any
     ) -> "JobHandle":
         self._run(self._start().submit(id, exist_ok=exist_ok, timeout=timeout, **spec), timeout)
-        return self.job(id)
+        self._claim((job := self.job(id)).id, 2)
+        return job
 
     def job(self, id: str) -> "JobHandle":
         return JobHandle(self, id)
@@ -125,10 +126,9 @@ class Client(process.ClientInProcess, ClosesOnExit):
         self._start()
 
         async def close() -> None:
-            closing.extend(() if self._is_closed else self._wards())
-            for one in closing:
-                one._is_closed = True
-            closes = (one._start().close(self._timeout if timeout is None else timeout) for one in closing)
+            closing.extend(wards := [] if self._is_closed else self._wards())
+            self._is_closed, timeout_s = True, self._timeout if timeout is None else timeout
+            closes = self._start().close(timeout_s), *(self._close_ward(one, timeout_s) for one in wards)
             raise_together(await asyncio.gather(*closes, return_exceptions=True))
 
         def reporters() -> list[process.ReporterInProcess]:
@@ -155,6 +155,7 @@ class JobHandle:
     def __init__(self, client: Client, id: str) -> None:
         self._client = client
         self.id = client._start().job(id).id
+        client._claim(self.id, 1)
 
     def __repr__(self) -> str:
         return f"<job {self.id}>"
