@@ -179,7 +179,7 @@ async def test_each_report_is_on_disk_when_its_call_returns_and_threads_share_sy
         elif path := paths.get(inode):
             entries = list(read_entries(path.read_bytes(), tmp_path / "torn"))
             syncs.append(path)
-            while reporter._sender.outbox.spool._appended % 8:
+            while reporter._sender.outbox.spool.syncer._written % 8:
                 os.sched_yield()
             synced[path] = {packed(1).unpack(entry.records)[1] for entry in entries}
 

@@ -353,7 +353,7 @@ class AsyncReporter(Reporting, AsyncClosesOnExit):
         self._sender.outbox.add(job, records, source)
         self._wake()
         if spool := self._sender.outbox.spool:
-            spool.sync_appended()
+            spool.syncer.cover_call()
 
     def _wake(self) -> None:
         self._sender.send_next()

@@ -345,6 +345,8 @@ class Sender:
         finally:
             if self.receipts:
                 self.receipts.release()
+        if self.outbox.spool and not self.outbox.is_settled_to(position):
+            self.outbox.spool.syncer.catch_up()
         if error := self.undelivered(position, is_anothers=is_anothers):
             raise error
 

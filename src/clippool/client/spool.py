@@ -23,6 +23,7 @@ from clippool.client import refused
 from clippool.client.locks import count_held, lock, unlock
 from clippool.client.records import Source
 from clippool.client.segments import MAGIC, Entry, is_readable, pack_entry, read_entries, write_all
+from clippool.client.syncing import Syncer
 from clippool.model.errors import Invalid
 from clippool.model.files import sync_folder
 
@@ -69,9 +70,8 @@ class Spool:
         self.folder = Path(folder).absolute()
         self.left: list[str] = []  # why files, or parts of them, could not be sent
         self._writing = threading.RLock()  # a signal's handler may report
-        self._syncing = threading.RLock()
-        self._appended = self._synced = 0  # counts of entries
-        self._unsynced: dict[Segment, None] = {}  # that may have entries past `_synced`
+        self.syncer = Syncer(self._sync_appended)
+        self._unsynced: dict[Segment, None] = {}  # that may have entries that no sync has covered
         self._open: Segment | None = None
         self._handed: deque[Segment] = deque()
         self._full: list[Segment] = []
@@ -131,7 +131,7 @@ class Spool:
                     if file := segment.file:
                         write_all(file, entry)
                 self._unsynced[segment] = None
-                self._appended += 1
+                self.syncer.note_written()
                 self.is_failing = False
             except OSError as error:
                 self._note_failing(error)
@@ -147,26 +147,21 @@ class Spool:
             log.error("cannot spool to %s, so new reports are only in memory: %s", self.folder, error)
         self.is_failing = True
 
-    def sync_appended(self) -> None:
-        """Let what has been appended outlast a power cut. Threads that wait share the next sync."""
-        wanted = self._appended
-        with self._syncing:
-            if self._synced >= wanted:
-                return
-            covered = self._appended
-            try:
-                for segment in list(self._unsynced):
-                    is_full = segment is not self._open
-                    _sync_file(segment.path)
-                    if not segment.is_listed:
-                        self._sync_names()
-                        segment.is_listed = True
-                    if is_full:
-                        self._unsynced.pop(segment, None)
-            except OSError as error:
-                self._note_failing(error)
-            else:
-                self._synced = max(self._synced, covered)
+    def _sync_appended(self) -> bool:
+        """Let what has been appended outlast a power cut."""
+        try:
+            for segment in list(self._unsynced):
+                is_full = segment is not self._open
+                _sync_file(segment.path)
+                if not segment.is_listed:
+                    self._sync_names()
+                    segment.is_listed = True
+                if is_full:
+                    self._unsynced.pop(segment, None)
+        except OSError as error:
+            self._note_failing(error)
+            return False
+        return True
 
     def take(self, path: Path) -> tuple[Segment, list[Entry]] | None:
         """A file that no other reporter is sending, with its entries. `hand_over` or `unlock` must follow."""

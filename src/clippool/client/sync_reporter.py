@@ -41,7 +41,7 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
             self._wake()
             raise
         if spool := sender.outbox.spool:
-            spool.sync_appended()
+            spool.syncer.cover_call()
         if records:
             self._see_through(is_told)
 
