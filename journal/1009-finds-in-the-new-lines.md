@@ -11,8 +11,4 @@
 
 Their tests are in `tests/client/test_lineage.py`.
 
-**Open**, with tests in `tests/known_issues/test_clients.py`. No fix has been tried.
-
-- `spawned-pool-then-exec`, caused by 1001: a parent that execs or calls `os._exit` within 0.5 s of its pool's end takes the last reports with it.
-- `fork-without-client-drops`: a fork that `multiprocessing` did not make gets no line from a parent that has had no client.
-- `executor-without-ancestor`: a worker that is not daemonic does not wait for answers, though its executor may kill it.
+Its other finds are in [1010](1010-abrupt-ends.md) and [1011](1011-a-parent-held-too-much.md).

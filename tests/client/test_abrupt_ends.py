@@ -87,4 +87,5 @@ if not os.fork():
     os._exit(0)
 os.wait()
 """
-    assert subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=120).stderr == b""
+    command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", program]  # for a fork beside threads
+    assert subprocess.run(command, capture_output=True, timeout=120).stderr == b""

@@ -1,6 +1,5 @@
 """Open bugs of the SDK. The README's known issues describe them."""
 
-
 import pytest
 
 from clippool import lineage

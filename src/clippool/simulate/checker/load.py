@@ -112,7 +112,10 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
         lacking = {word for _, word in MIX.values() if f'{word}"' not in schema}
         is_older = json.loads(schema)["info"]["version"] != __version__
         rec.note("start", time.monotonic(), lacking=sorted(lacking), is_older=is_older)
-        helpers = _start_scenarios(team, plan, index, lacking) if index else _start_steady(team, plan)
+        spooling: list[asyncio.Task[None]] = []
+        helpers = (
+            _start_scenarios(team, plan, index, lacking, spooling) if index else _start_steady(team, plan)
+        )
         helpers += [_read_at(team, url, by_sdk) for url in urls for by_sdk in (False, not index)]
         tasks = [asyncio.create_task(team.guarded(helper)) for helper in helpers]
         parent.send("ready")
@@ -124,6 +127,7 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
         for task in (tasks := [*tasks, *team.tasks]):
             task.cancel()
         await asyncio.wait(tasks, timeout=10)
+        await asyncio.gather(*spooling)  # its time depends on the disk, and its thread cannot be cancelled
         await sweep(rec, team.tried)
     rec.close()
 
@@ -143,11 +147,15 @@ def _start_steady(team: Team, plan: Plan) -> list[Coroutine[Any, Any, None]]:
 
 
 def _start_scenarios(
-    team: Team, plan: Plan, index: int, lacking: set[str]
+    team: Team, plan: Plan, index: int, lacking: set[str], spooling: list[asyncio.Task[None]]
 ) -> list[Coroutine[Any, Any, None]]:
-    async def spooled(team: Team) -> None:
+    async def spool() -> None:
         start, job = time.monotonic(), f"{team.prefix}-spooled-{os.urandom(4).hex()}"
         team.rec.note("spool", start, job, **await asyncio.to_thread(spools.run, job, plan.folder / job))
+
+    async def spooled(team: Team) -> None:
+        spooling.append(asyncio.create_task(team.guarded(spool())))
+        await asyncio.shield(spooling[-1])
 
     mix = {scenario: weight for scenario, (weight, word) in MIX.items() if word not in lacking}
     for scenario in mix:  # so that even a short run has each
