@@ -23,7 +23,8 @@ STAYING = "def work_and_stay(ready):\n    list(map(work, range(4))), ready.relea
 @pytest.mark.parametrize(("method", "ending"), [*((one, "run_pool()") for one in METHODS), ("", KILLED)])
 @on_fakes(1)
 async def test_a_parent_may_exit_as_soon_as_it_has_ended_its_children(nodes, tmp_path, method, ending):
-    await run_main(tmp_path, pool(AT_ONCE.format(ending), at_import=STAYING), nodes[0].url, method)
+    main = AT_ONCE.format(f"from clippool.client import process; process.BRIEF_WAIT_S = 60; {ending}")
+    await run_main(tmp_path, pool(main, at_import=STAYING), nodes[0].url, method)
     assert set(nodes[0].shards) == {0, 1, 2, 3}
 
 

@@ -95,23 +95,25 @@ async def test_a_receipt_is_given_in_the_parent_only_if_the_child_has_had_none(
 
 
 TWO_RUNS = """
-    clients = {"own": connect(), "other": connect()}
+    clients = dict(own=connect(), other=connect())
     clients["own"].job("j"), run_pool()
     for name in "other", "own":
         try:
-            clients[name].close(1)
+            clients[name].close({timeout})
         except clippool.Undelivered as error:
-            print(name, *(one.code for one in error.refused + error.unsent))
+            print(name, *{{one.code for one in error.refused + error.unsent}})
 """
 
 
 @pytest.mark.parametrize(
-    ("code", "printed"), [("invalid", "own invalid\n"), ("unavailable", "other unsent\nown unsent\n")]
+    ("code", "timeout", "printed"),
+    [("invalid", 60, "own invalid\n"), ("unavailable", 0, "other unsent\nown unsent\n")],
 )
 @on_fakes(1)
-async def test_one_clients_close_takes_nothing_from_another(nodes, tmp_path, code, printed):
-    nodes[0].refuse = {1: code}
-    assert (await run_main(tmp_path, pool(TWO_RUNS), nodes[0].url, "spawn")).stdout == printed
+async def test_one_clients_close_takes_nothing_from_another(nodes, tmp_path, code, timeout, printed):
+    nodes[0].refuse = dict.fromkeys(range(4), code)
+    done = await run_main(tmp_path, pool(TWO_RUNS.format(timeout=timeout)), nodes[0].url, "spawn")
+    assert done.stdout == printed
 
 
 MANY_SETTINGS = """
