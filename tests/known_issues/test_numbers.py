@@ -107,3 +107,10 @@ def test_thirty_costs_whose_mean_rests_on_rare_tasks():
 def test_rare_tasks_that_always_pass_beside_a_rollout_that_passed_by_luck():
     x = np.where(IDS[:100] == 0, 0.05, 0.0)  # a fifth of samples meet none of the 1.5% of tasks that pass
     assert holds(pool(x, np.where(x, 400, np.inf), 20, value_range=(0, 1)).interval, 0.015)
+
+
+@known("a vast n with no score looks like a large shard whose judge timed out")
+def test_one_report_with_a_false_n_and_no_score_costs_no_width(rng):
+    x = rng.normal(0.6, 0.1, 2000)
+    n = {"pass": np.where(IDS == 0, 30000, 20), "safe": np.where(IDS == 0, 0, 20)}
+    assert np.ptp(pool({"pass": x, "safe": x}, 100.0, n).metrics["safe"].interval) < 0.2

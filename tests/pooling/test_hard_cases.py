@@ -375,6 +375,12 @@ def a_small_job_of_heavy_tailed_costs(rng):
 
 
 @case
+def a_small_job_of_costs_in_groups_of_three(rng):
+    result = pool(rng.lognormal(0, 1, 30), None, 1, groups=np.arange(30) // 3, own_scores=True)
+    return result.interval, np.exp(0.5)
+
+
+@case
 def one_shard_workers_that_pile_up_at_an_end(rng):
     shards, mean = rng.choice([500, 2000]), rng.uniform(0.35, 0.65)
     sharpness = rng.choice([6, 20, 1000])
@@ -387,6 +393,7 @@ def one_shard_workers_that_pile_up_at_an_end(rng):
 
 # These missed in only a tenth of their jobs or so, which few trials would not show.
 SUBTLE = {
+    a_small_job_of_costs_in_groups_of_three,
     an_unpaired_comparison_whose_missing_shards_scored_the_least,
     rare_tasks_whose_rollouts_all_flip,
     a_small_group_of_skewed_scores,

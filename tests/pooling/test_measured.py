@@ -75,15 +75,41 @@ def test_the_bound_holds_where_one_report_decides_whether_claims_are_borne_out(s
     run = with_time_outs(rng, 0)
     if seed % 2:  # about half of a group is sharp, with two or three precisions
         sharp, settings = rng.integers(9, 13), {"groups": {"a": range(20), "b": range(20, 100)}}
-        run = run.sending(sharp > IDS, x=rng.uniform(34, 38, 600), precision=1e9 + IDS % rng.integers(2, 4))
+        run = run.sending(
+            sharp > IDS, x=rng.uniform(34, 38, 600), precision=1.2345678e9 + IDS % rng.integers(2, 4)
+        )
     else:  # two or three agree, beside others that do not
         x = np.where(rng.integers(2, 4) > IDS, 38 + 1e-5 * IDS, rng.uniform(20, 40, 600))
-        run = replace(run.sending(rng.integers(3, 12) > IDS, x=x, precision=1e9), worker=IDS)
+        run = replace(run.sending(rng.integers(3, 12) > IDS, x=x, precision=1.2345678e9 + IDS), worker=IDS)
     columns = (one[:100].tolist() for one in (run.x, run.precision, run.n, run.worker.astype(str)))
     case = Case(list(zip(*columns, strict=True)), settings)
     result = case.pool()
-    for x, precision, worker in (38.00003, 1e9 + 7, "new"), (30.0, 0.15, "0"):
+    for x, precision, worker in (38.00003, 1.3456789e9, "new"), (30.0, 0.15, "0"):
         for at in 0, 1, 15:
             moved = case.with_report(at, (x, precision, 20, worker)).pool().estimate
             assert abs(moved - result.estimate) <= result.clip_bound
     assert largest_move(case, rng, 40)[0] <= result.clip_bound
+
+
+@pytest.mark.parametrize("precision", [1e9, 1234567891.0])
+def test_liars_with_one_precision_do_not_bear_each_other_out(precision):
+    run = with_time_outs(np.random.default_rng(0), 0)
+    result = run.sending(IDS < 60, x=45 + 1e-7 * IDS, precision=precision).pool(value_range=None)
+    assert len(result.suspect_workers) == 60 and holds(result.interval, run.mean)
+
+
+def test_one_worker_cannot_make_a_group_quiet_that_others_share():
+    run = with_time_outs(np.random.default_rng(0), 0)
+    run = run.sending(IDS < 3, x=45 + IDS, precision=1234567891.0 * (IDS + 1), worker=0)
+    assert run.pool(group=IDS < 5, value_range=None).suspect_workers == ["w0"]
+
+
+@pytest.mark.parametrize("precision", [2.0**30, 1.234e9])
+def test_a_lone_typed_precision_costs_no_width(precision):
+    run = with_time_outs(np.random.default_rng(0), 0).sending(IDS == 0, x=5000, precision=precision)
+    assert run.pool(value_range=None).interval[1] < 31
+
+
+def test_honest_ratings_that_pile_up_at_an_end_are_no_doubt():
+    x = np.random.default_rng(0).choice([1, 2, 3, 4, 5], 2000, p=[0.12, 0.03, 0.1, 0.35, 0.4])
+    assert not pool(x, None, 1, workers=np.arange(2000), value_range=(1, 5)).doubts

@@ -245,7 +245,8 @@ def _if_a_pile_lies(interval: Interval) -> None:
     fit, survey, reports = interval.fit, interval.fit.judge.survey, interval.fit.judge.reports
     if survey.settings.is_look or survey.settings.version < 6:  # a look makes its own room for lies
         return
-    is_lone = reports.workers.named & (reports.sent == 1)
+    # Single rollouts often pile up at an end, as ratings do.
+    is_lone = reports.each(reports.workers.named & (reports.sent == 1)) & (reports.n > 1)
     if 2 * count(is_lone) <= reports.count:
         return
     for way in (-1, 1):
@@ -262,7 +263,7 @@ def _if_a_pile_lies(interval: Interval) -> None:
         if stands_out and edge < 0.75 * depth and beyond > THINNING * len(near):
             if reports.groups.several:  # a group that lies there accounts for its own
                 pile &= reports.groups.each(2 * reports.groups.sum(1.0 * pile) < reports.groups.counts)
-            interval.consider("far_counted", pile & reports.each(is_lone) & (fit.kept > 0), 0.0)
+            interval.consider("far_counted", pile & is_lone & (fit.kept > 0), 0.0)
 
 
 def _if_untested_workers_are_broken(interval: Interval) -> None:

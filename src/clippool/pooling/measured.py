@@ -15,16 +15,20 @@ _POWERS_OF_TEN = np.array([float(f"1e{power}") for power in range(-101, 309)])
 def borne_out(survey: Survey, vast: Mask, limits: list[float], side: int) -> Mask:
     """Those of the `vast` claims whose reports count. A changed report moves each count by one at most."""
     reports, at = survey.reports, vast.nonzero()[0]
-    sharp, at_most = (survey.claim > limits[way] / NEARLY for way in (-side, side))
+    is_measured = survey.claim > min(limits) / NEARLY
+    is_measured[is_measured.nonzero()] = ~_are_typed(reports, is_measured, 2)
+    sharp, at_most = (is_measured & (survey.claim > limits[way] / NEARLY) for way in (-side, side))
     enough = max(WITNESSES - 1, AGREEING_SHARE * (count(at_most) - side))
     found = np.zeros(reports.count, bool)
-    found[at] = _agreeing(reports, at, sharp.nonzero()[0]) + side >= enough
+    if len(np.unique(reports.precision[sharp])) + side >= WITNESSES:
+        found[at] = _agreeing(reports, at, sharp.nonzero()[0]) + side >= enough
+    if reports.groups.several:
+        found |= reports.groups.each(_quiet_groups(reports, sharp, side))
+    found &= is_measured
     # Whole numbers that are not all equal can claim n squared, and no more.
     totals, n = reports.x[at] * reports.n[at], reports.n[at]
     is_whole = np.abs(totals - np.rint(totals)) < 1e-6
     found[at] |= is_whole & (reports.precision[at] <= 1.01 * n * n) & (n <= survey.cap)
-    if reports.groups.several:
-        found |= reports.groups.each(_quiet_groups(reports, sharp, side))
     return found
 
 
@@ -41,11 +45,16 @@ def _agreeing(reports: Reports, at: Floats, witnesses: Floats) -> Floats:
 
 
 def _quiet_groups(reports: Reports, sharp: Mask, side: int) -> Floats:
-    """Those in which most claims are sharp, and differ as measured ones do."""
+    """Those in which most claims are sharp and differ. With under three such workers, nearly all."""
     groups, number = reports.groups, len(reports.groups.present)
-    kind = np.unique(reports.precision[sharp], return_inverse=True)[1]
-    cells = np.unique(kind * number + groups.each(np.arange(number))[sharp])
-    are_varied = np.bincount(cells % number, minlength=number) + side >= WITNESSES
+
+    def vary(values: Floats) -> Floats:
+        kind = np.unique(values[sharp], return_inverse=True)[1]
+        cells = np.unique(kind * number + groups.each(np.arange(number))[sharp])
+        return np.bincount(cells % number, minlength=number) + side >= WITNESSES
+
+    is_whole = 10 * (groups.sum(1.0 * ~sharp) - side) <= groups.counts + side
+    are_varied = vary(reports.precision) & (vary(reports.worker) | is_whole)
     has_others = reports.count - groups.counts + side > 0  # or else it is the job
     return are_varied & has_others & (2 * (groups.sum(1.0 * sharp) + side) > groups.counts)
 
@@ -57,9 +66,9 @@ def look_measured(survey: Survey, claims: Mask) -> Mask:
     is at fault, unless it may have had a suite.
     """
     reports, precision = survey.reports, survey.reports.precision[claims]
-    digits = 10 * (precision / _POWERS_OF_TEN[_POWERS_OF_TEN.searchsorted(precision, "right") - 1])
     _, kind, copies = np.unique(precision, return_inverse=True, return_counts=True)
-    is_made_up = (np.abs(digits - np.rint(digits)) < 1e-9) | (copies[kind] > max(len(precision) / 2, 1))
+    is_made_up = _are_typed(reports, claims, 2 if len(precision) > 1 else 4)
+    is_made_up |= copies[kind] > max(len(precision) / 2, 1)
     measured = claims.copy()
     measured[claims] = ~is_made_up | _of_rounded_scores(reports.x[claims], precision, reports.n[claims])
     made = reports.worker_sum(claims)
@@ -68,6 +77,15 @@ def look_measured(survey: Survey, claims: Mask) -> Mask:
         may_be_honest |= len(copies) > min(count(made), len(precision) / 2)
     found: Mask = measured & may_be_honest
     return found
+
+
+def _are_typed(reports: Reports, among: Mask, digits: int) -> Floats:
+    """Whether each of these precisions has so few digits, or is a power of two, for no good cause."""
+    precision = reports.precision[among]
+    power = _POWERS_OF_TEN[_POWERS_OF_TEN.searchsorted(precision, "right") - 1]
+    leading = precision / power * 10 ** (digits - 1)
+    is_round = (np.abs(leading - np.rint(leading)) < 1e-9) | (np.frexp(precision)[0] == 0.5)
+    return is_round & ~_of_rounded_scores(reports.x[among], precision, reports.n[among])
 
 
 def _of_rounded_scores(x: Floats, precision: Floats, n: Floats) -> Floats:

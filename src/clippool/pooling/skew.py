@@ -16,7 +16,7 @@ GROWTH, MAX_GROWTH = 12.0, 1.25  # of the margin: for each unit of the mean's sq
 BY_CHANCE = 6.0  # over the squared number of shards: that squared skewness, on normal scores
 MILD = 0.008  # so much of it costs Student's t no coverage
 SKEWED, MIN_VARIATION = 0.7, 0.3  # a job's skewness, and its groups' squared coefficient of variation
-SMALL_GROUP = 30.0
+SMALL_GROUP, FEW_SHARDS = 30.0, 10.0
 MIN_ROOT = 0.2  # the approximation of a gamma quantile fails below it
 
 
@@ -33,6 +33,10 @@ def skewed_ends(fit: Fit, chance: Reading) -> tuple[Floats, Floats]:
         of_job = chance.planned * error
         of_job = of_job / (math.sqrt(total(of_job * of_job)) + TINY)
         skew = np.append(skew, total(skew * of_job * of_job * of_job))
+        if total(shards) < FEW_SHARDS * len(shards):  # such groups take the skew into their means
+            terms = groups.each(chance.planned) * chance.parts * (fit.judge.reports.x - chance.mean[-1])
+            terms = terms / (math.sqrt(total(terms * terms)) + TINY)
+            skew[-1] = max(skew[-1], total(terms * terms * terms), key=abs)
         freedom = np.append(freedom, total(np.maximum(freedom, 0)))
         shards = np.append(shards, 1 / (total(np.square(of_job * of_job) / shards) + TINY))
     growth = ops.minimum(
