@@ -26,6 +26,7 @@ _KIND = re.compile(r"type|kind|mode|method|config|variant|setting|arm|condition|
 _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _MAX_ARMS = 100
 _MIN_CROSSED_SHARDS = 3
+_PROBED_SHARDS = 50  # which rule out most columns
 _UNEVEN_SHARE = 0.1  # of tasks, which may have lost or gained a row
 _CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
 
@@ -204,8 +205,13 @@ def check_no_arms(check: Checker, order: Ints, starts: Ints) -> None:
         return
     rows, spans = order.tolist(), list(pairwise([*starts.tolist(), len(order)]))
     rollout = check.labels("rollout")[0][order].tolist()
+    probed = spans[:: len(spans) // _PROBED_SHARDS + 1]
     for heading, cells in _unread(check.table).items():
         if _describes_rollouts(heading, "rollout" in check.table.columns):
+            continue
+        some = (frozenset(_text(cells[row]) for row in rows[start:end]) for start, end in probed)
+        [(values, count)] = Counter(some).most_common(1)
+        if len(values) < 2 or 2 * count < len(probed):
             continue
         texts = [_text(cells[row]) for row in rows]
         if not 1 < len(names := set(texts)) <= _MAX_ARMS:
