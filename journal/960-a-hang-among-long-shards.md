@@ -8,7 +8,7 @@ happened with one worker, which cannot back itself up.
 **Cause.** The limit of 20 typical shard times lay past the deadline.
 
 **Fix** (`scheduler/hangs.py`). An attempt is also restarted at the last moment at which the job's remaining waves still fit. It must have been
-without a score for 3 typical shard times, and for 1.5 times the longest pause of any finished shard. A plain cap of a few
+without a score for 3 times as long as any finished shard took. A plain cap of a few
 typical times was not built: it would stop the long tail of every sound job. The first form of this rule [stopped sound shards](971-restarts-ended-sound-jobs.md).
 
 **The same mistake elsewhere.** With reports but no timings, the limit was a quarter of the deadline. So a new scheduler, and a `from_job`, stopped

@@ -12,7 +12,7 @@ one left a job unfinished, in which two shards really failed three times.
 | Jobs | Finished by both releases | Only by 0.7.0 | Only by 0.6.0 | By neither |
 |---|---|---|---|---|
 | 622 sound | 599 | 1 | 1 | 21 |
-| 578 with one or two hangs | 289 | 129 | 2 | 158 |
+| 578 with one or two hangs | 290 | 112 | 1 | 175 |
 
 **Convictions under `hedge`**, with one wave each of 200 jobs on 600 workers, 60 of them broken. A share covered is uncertain by 2 points.
 

@@ -147,3 +147,20 @@ def test_a_short_shard_that_starts_late_does_not_get_the_long_ones_restarted():
     fleet = Fleet([Machine(2), Machine(2), Machine(2), Machine(joins_at=50)], plan)
     job = fleet.submit(shards=7, deadline_s=200)
     assert fleet.run(until=90) and job.closed_at
+
+
+@pytest.mark.parametrize(
+    ("policy", "workers", "lengths_s"),
+    [
+        ("hedge", 2, [3400, *[250] * 41]),  # a backup would mend a hang
+        ("none", 1, [3500, 250, 1300, *[250] * 5]),  # its shards are known to be uneven
+    ],
+)
+def test_a_long_shard_runs_on_unless_only_a_restart_could_mend_an_evident_hang(policy, workers, lengths_s):
+    def plan(_worker, _job, shard):
+        dealt = list(dict.fromkeys(each for _, each, _ in fleet.given))
+        return Plan(lengths_s[dealt.index(shard)], ends=None if shard != dealt[0] else [1])
+
+    fleet = Fleet([Machine(2) for _ in range(workers)], plan)
+    job = fleet.submit(shards=len(lengths_s), redundancy=policy)
+    assert fleet.run(until=3600) and job.closed_at

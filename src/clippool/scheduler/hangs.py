@@ -16,7 +16,7 @@ from clippool.wire.work import MAX_BEAT_S
 
 MIN_HANG_S = 10.0
 HANG_SHARDS = 20
-FEW_SHARDS, PAST_LONGEST = 3, 1.5  # near the deadline: times the typical shard, and the longest pause
+FEW_SHARDS = 3
 RERUN_SLACK = 0.5  # of a typical shard
 FIRST_RESTART_S = 60.0
 RESTART_BUDGET = 0.05  # of the deadline: what trial restarts may lose together
@@ -31,7 +31,6 @@ class Hangs:
         self._earlier: tuple[int, float] | None = (
             None  # shards run under earlier schedulers, and in what time
         )
-        self._longest_pause_s = 0.0  # without a score, in an attempt that finished
         self._wait_s = max(min(FIRST_RESTART_S, self._budget_s), MIN_HANG_S)
         self._restarted: list[str] = []  # by worker
         self._look_at = self._restarted_at = -math.inf
@@ -45,7 +44,6 @@ class Hangs:
 
     def note_finished(self, attempt: Attempt) -> None:
         """Only a restarted shard's own rerun shows that it had hung. Another shard may just be shorter."""
-        self._longest_pause_s = max(self._longest_pause_s, attempt.longest_pause_s)
         is_rerun = self._shards.attempts[attempt].index == self._tried_shard
         if is_rerun and attempt.started_at >= self._restarted_at and 2 * attempt.elapsed_s < self._lost_s:
             self._hung_before = self._restarted_at
@@ -104,11 +102,13 @@ class Hangs:
     def is_last_call(self, shard: OpenShard, attempt: Attempt, fleet: Census, now: float) -> bool:
         """Any later, a rerun would not fit. A sound shard loses only if it needs the job's last wave."""
         shards, paces = self._shards, self._paces
+        if self._spec.policy.kind != "none" and fleet.workers > 1:  # a backup stops nothing
+            return False
         if paces.finishes < len(shards.open):
             return False
         shard_s = self._known_s(attempt) or paces.slowest_shard_s
-        length_s = max(shard_s, attempt.stepped_at - attempt.started_at)
-        if attempt.stalled_s <= max(FEW_SHARDS * length_s, PAST_LONGEST * self._longest_pause_s):
+        length_s = max(shard_s, paces.longest_s, attempt.stepped_at - attempt.started_at)
+        if attempt.stalled_s <= FEW_SHARDS * length_s:
             return False
         if attempt.number + 1 < shard.next_attempt:  # it has had a backup
             return False
