@@ -12,6 +12,7 @@ Found by an independent test of the changes to the estimator, run by a model. On
 | `numbers3-small-groups-hide-skew` | Groups of three take the skew into their means | The job's skew is then also read across groups |
 
 **Open: `numbers3-one-blank-report-widens-interval`.** One report with an *n* of 30,000 among 20s, and no score for a metric, widens that metric's interval.
+It no longer makes every missing shard as large (`tests/pooling/test_figures.py`), but its own rollouts keep their room.
 The same report comes from an honest large shard whose judge timed out, and ignoring it gave [false verdicts](1060-unscored-large-shards.md). With a score, it widens
 the interval as much. `rollouts_per_shard` settles it. It has a test in `tests/known_issues/test_numbers.py`.
 

@@ -175,3 +175,10 @@ def test_who_ran_a_teams_own_scores_does_not_bear_on_a_comparison():
     shuffled = [replace(one, worker=rng.permutation(worker)) for one in (a, b)]
     for find in compare, stop:
         assert find(a, b, own_scores=True).interval == find(*shuffled, own_scores=True).interval
+
+
+def test_one_large_report_with_no_score_does_not_make_every_missing_shard_as_large():
+    x, is_odd = np.random.default_rng(0).normal(0.6, 0.1, 1980), np.arange(1980) == 0
+    n = {"pass": np.where(is_odd, 2000, 20), "safe": np.where(is_odd, 0, 20)}
+    result = pool({"pass": x, "safe": x}, 100.0, n, total_shards=2000)
+    assert np.ptp(result.metrics["safe"].interval) < 0.1

@@ -12,7 +12,7 @@ from clippool.model.result import Doubt, DoubtCause, RangeBasis
 from clippool.pooling.chance import Chance, Reading
 from clippool.pooling.estimator import Fit
 from clippool.pooling.mean import mean_size
-from clippool.pooling.reports import Floats, Ints, Mask, Range, count, most
+from clippool.pooling.reports import WITNESSES, Floats, Ints, Mask, Range, count, most
 from clippool.pooling.skew import skewed_ends
 
 
@@ -156,7 +156,7 @@ class Interval:
     def _past_size(self, size: Floats, absent_shards: int) -> tuple[Floats, float]:
         """The rollouts that shards with no score may have beyond `size`: by group, and in the absent groups.
 
-        A blank report has its own, and a shard with no report may be as large as a blank one.
+        A blank report has its own, and a shard with no report may be as large as three blank ones are.
         """
         if (blanks := self.blanks) is None:
             return 0.0, 0.0
@@ -164,6 +164,9 @@ class Interval:
         past, largest = np.maximum(blanks.size - size[blanks.place], 0.0), np.zeros(len(size))
         np.maximum.at(largest, blanks.place, past)
         largest[-1] = max(most(blanks.size) - size[-1], 0.0)
+        if not self.fit.judge.survey.settings.own_scores:
+            shown = np.sort(blanks.size)[-WITNESSES] if len(blanks.size) >= WITNESSES else 0.0
+            largest = np.minimum(largest, np.maximum(shown - size, 0.0))
         silent = np.append(groups.planned - groups.counts, absent_shards)
         silent = silent - np.bincount(blanks.place, minlength=len(size))
         more = np.bincount(blanks.place, past, len(size)) + silent * largest
