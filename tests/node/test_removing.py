@@ -23,7 +23,9 @@ def members(cluster, asked):
 
 
 def removing(cluster, name):
-    return subprocess.Popen(command("cluster", "remove", cluster.dir, name, "--timeout", PATIENCE_S))
+    """`env` lets it hear SIGINT, which the children of a shell's background job ignore."""
+    remove = command("cluster", "remove", cluster.dir, name, "--timeout", PATIENCE_S)
+    return subprocess.Popen(["env", "--default-signal=INT", *remove])
 
 
 def test_two_at_once(tmp_path):
@@ -36,13 +38,14 @@ def test_two_at_once(tmp_path):
         assert "no node 'n11'" in cli("cluster", "remove", own.dir, "n11", code=1).stderr
 
 
-def test_one_that_is_interrupted_and_run_again(tmp_path):
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_one_that_is_interrupted_and_run_again(tmp_path, number):
     with LocalCluster(tmp_path, nodes=6, reducers=1, ledger_members=5) as own:
         own.kill("n5")
         with removing(own, "n5") as first:
             eventually(lambda: not any(node.name == "n5" and node.ledger for node in own.config.nodes))
-            first.kill()  # SIGINT is ignored by the children of a shell's background job
-        assert first.returncode == -signal.SIGKILL
+            first.send_signal(number)
+        assert first.returncode in (-number, 128 + number)
         cli("cluster", "remove", own.dir, "n5", "--timeout", PATIENCE_S)
         assert members(own, "n1") == ["n1", "n2", "n3", "n4", "n6"]
 

@@ -167,7 +167,7 @@ def test_a_peek_and_progress_see_every_saved_report_and_move_a_slice_at_a_time(c
             progress = (await world.call(lambda reducer: reducer.reading.read("job"), name)).progress
             assert peek.coverage == 0.9 and peek.provisional_estimate == pytest.approx(0.4495, abs=0.01)
             assert progress.short == progress.counted == [[0, 899]]
-            assert max(copied) <= 2 * SLICE_SHARDS  # the reader merges a slice from each of two replicas
+            assert max(copied) <= SLICE_SHARDS
 
     run(scenario, nodes=4)
 

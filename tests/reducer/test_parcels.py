@@ -10,11 +10,14 @@ import pytest
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol import proposer, values
-from clippool.protocol.messages import Piece, decode_record
+from clippool.protocol.messages import GetPiece, Piece, decode_record
 from clippool.protocol.proposer import Proposer
+from clippool.protocol.replica import Replica
 from clippool.protocol.tables import Table
-from clippool.reducer import archiver
+from clippool.protocol.timing import TAKEOVER_S
+from clippool.reducer import archiver, jobs
 from clippool.reducer.courier import KEEP_S
+from clippool.reducer.peers import Peers
 from tests.reducer.staging import finish, restart, run, submit, until
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS
 from tests.reducer.test_large_take_over import TAKING_OVER, has_the_same_reports
@@ -118,6 +121,27 @@ def test_the_reports_of_an_accepted_result_reach_the_next_proposer_a_slice_at_a_
         counted = await world.call(lambda reducer: reducer.jobs.counted(closed), others[1])
         assert (counted.digest(), len(counted.array)) == (closed.digest, 900)
 
+    run(scenario)
+
+
+def test_a_from_job_is_neither_sent_again_nor_outbid_while_its_pieces_travel_slowly(monkeypatch):
+    async def call_slowly(peers, name, request, *rest):
+        await asyncio.sleep(4 * TAKEOVER_S / SLICES * isinstance(request, GetPiece))
+        return await call(peers, name, request, *rest)
+
+    async def scenario(world):
+        old, first = await old_job(world), world.map.placement_of(key_of("new")).reducers[0]
+        frames = spy_on(monkeypatch, fakes.Network, "send")
+        prepares = spy_on(monkeypatch, Replica, "_promise")
+        assert (await take_over(world, first))[0]
+        await asyncio.sleep(KEEP_S + 2)
+        assert list(map(fakes.kind_of, frames)).count("Piece") == 2 * SLICES
+        assert not prepares
+        assert await has_the_same_reports(world, old)
+
+    call = Peers.call_patiently
+    monkeypatch.setattr(jobs, "TRANSFER_S_PER_BYTE", 40 / (900 * ROW_BYTES))  # as for the largest
+    monkeypatch.setattr(Peers, "call_patiently", call_slowly)
     run(scenario)
 
 

@@ -73,7 +73,7 @@ def test_uneven_rollouts_cost_few_backups(sigma):
         fleet = OneJob(60, lambda _, shard, step, lengths=lengths: lengths[shard][step], shards=200).run()
         assert fleet.standing("slow") == []
         extras.append(fleet.extra_rollouts)
-    assert sum(extras) / len(extras) < 0.04
+    assert sum(extras) / len(extras) < 0.04 and max(extras) < 0.05
 
 
 def test_a_shard_function_that_shows_no_progress_is_hedged_too():

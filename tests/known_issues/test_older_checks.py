@@ -1,0 +1,46 @@
+"""Checks that earlier releases passed, and that were loosened. See journal/1190."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from clippool import pool
+from clippool.protocol.late import LateRows
+from tests.pooling.test_readings import SHARDS, passes
+from tests.seeded.archive import MemoryArchive
+from tests.storage.jobs import key_of, reports_of
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("a group far from the rest has no yardstick but its own two workers")
+@pytest.mark.parametrize("lie", [3, -50])
+def test_the_liar_of_two_workers_is_cut_in_a_group_far_from_the_rest(lie):
+    workers, groups = SHARDS // 200, SHARDS // 400
+    honest = np.random.default_rng(0).standard_normal(2000) + np.sign(lie) * 20 * (groups == 2)
+    result = pool(honest + 21 * lie * (workers == 4), 1, 20, workers=workers, groups=groups)
+    assert result.suspect_workers == ["4"]
+    assert abs(result.estimate - honest.mean()) < 2 * result.stderr < 0.06
+
+
+@known("the estimate is off their mean by 2 parts in 10,000")
+def test_the_honest_workers_mean_is_met_exactly_beside_a_degraded_worker_that_outvotes_them():
+    taken = np.random.default_rng(1).random(2000) < 0.6
+    (x, p), workers = passes(np.where(taken, 0.3, 0.6)), np.where(taken, 0, 1 + SHARDS % 300)
+    assert pool(x, p, 20, workers=workers, assignment="random").estimate == pytest.approx(x[~taken].mean())
+
+
+@known("late reports are appended without a read of those that are there")
+def test_a_repeat_of_a_late_report_takes_no_space():
+    async def sizes():
+        archive, found = MemoryArchive(), []
+        for _ in range(2):
+            await archive.put_late([LateRows.of(key_of(0), 2000, reports_of(5, [5]))])
+            found.append(sum(archive.disk.folders["late"].sizes().values()))
+        return found
+
+    first, second = asyncio.run(sizes())
+    assert first == second
