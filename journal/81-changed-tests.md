@@ -329,6 +329,8 @@ Each was read beside its form at `2ec590d` by a model that wrote none of them. N
 
 ### Looser, and left so
 
+[1190](1190-changed-tests-of-0-7.md) has what became of each.
+
 | Change | What is no longer held |
 |---|---|
 | `test_uneven_rollouts_cost_few_backups` | It changed after seed 1 gave 5.3% against a limit of 5%. The mean of 8 seeds under 4% is the better test of cost (3.35% over 12 seeds, against 3.43% before), but no single job is held to 5%. |
@@ -363,6 +365,8 @@ A model that wrote none of them read each changed or deleted test, checker rule 
 | `test_every_step_of_the_proof...` | A case whose bound recorded no limits passed without a check. That is 11 of 320, all with no bound or with `own_scores`. | It asserts that. |
 
 ### Looser, and left so
+
+[1190](1190-changed-tests-of-0-7.md) has what became of each.
 
 | Change | What is no longer held |
 |---|---|

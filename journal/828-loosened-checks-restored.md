@@ -9,4 +9,4 @@
 | Any move switches off the seeded check that one lost disk needs no operator (`69d5d92`) | Restored, with the fix in [934](934-a-slot-that-changed-hands-twice.md) |
 | Checkpoints cost no time in the seeded simulation (`0c837d9`) | It stands: an independent check in [81](81-changed-tests.md) found the old harness wrong |
 | The rollback trial was deleted (`2537ece`) | No release allows what it did. `test_release_0_5.py` and `test_rolling.py` roll a node back under load |
-| The tables "Looser, and left so" in [81](81-changed-tests.md) | Not restored |
+| The tables "Looser, and left so" in [81](81-changed-tests.md) | Restored where they apply. Four rows fail, and are known issues: see [1190](1190-changed-tests-of-0-7.md) |

@@ -1,15 +1,18 @@
 """Checks that earlier releases passed, and that were loosened. See journal/1190."""
 
 import asyncio
+import contextlib
 
 import numpy as np
 import pytest
 
 from clippool import pool
 from clippool.protocol.late import LateRows
+from clippool.simulate.chaos import damage
+from clippool.storage.archive import DiskArchive
 from tests.pooling.test_readings import SHARDS, passes
 from tests.seeded.archive import MemoryArchive
-from tests.storage.jobs import key_of, reports_of
+from tests.storage.jobs import fill, key_of, reports_of
 
 
 def known(reason):
@@ -44,3 +47,15 @@ def test_a_repeat_of_a_late_report_takes_no_space():
 
     first, second = asyncio.run(sizes())
     assert first == second
+
+
+@known("small jobs' reports are packed so closely that a page of 16 kB has more")
+def test_a_page_that_is_lost_takes_the_reports_of_at_most_30_jobs(tmp_path):
+    async def lost():
+        await fill(archive := DiskArchive(tmp_path, lambda: None), range(300))
+        archive.close()
+        damage.zero_page(max(damage.files(tmp_path / "counted"), key=lambda path: path.stat().st_size), 0.5)
+        with contextlib.closing(DiskArchive(tmp_path, lambda: None)) as archive:
+            return [await archive.counted(key_of(number)) for number in range(300)].count(None)
+
+    assert asyncio.run(lost()) <= 30

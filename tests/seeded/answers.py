@@ -153,9 +153,10 @@ def _check_choice(story, counted):
     redone_in = {worker: at for at, asked in enumerate(requests, 1) for worker in (asked[1] if asked else ())}
     for report in story.standing(story.closed_at):
         values[report.shard].add(report.values)
-        comes_last = report.generation < redone_in.get(report.worker, 0)
-        is_beaten = counted[report.shard][1] <= report.attempt
-        require(is_beaten or comes_last, "wrong report", story, f"beats {report}")
+        _, attempt, generation, *_, worker = counted[report.shard]
+        is_its_like = (worker, generation) == (report.worker, report.generation)
+        comes_last = report.generation < redone_in.get(report.worker, 0) and not is_its_like
+        require(attempt <= report.attempt or comes_last, "wrong report", story, f"beats {report}")
     for shard, seen in values.items():
         is_flagged = (
             shard in story.closed.job.result.flags["conflicting"] or shard in story.closed.job.result.unused

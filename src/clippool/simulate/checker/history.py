@@ -136,8 +136,10 @@ class JobHistory:
         in_order = sorted(self.redone, key=lambda redo: redo["generation"])
         return {shard: redo["generation"] for redo in in_order for shard in shards_of(redo["shards"])}
 
-    def comes_last(self, sent: Sent) -> bool:
-        """Whether it may be a redone worker's report of an earlier generation, which any rival beats."""
+    def comes_last(self, sent: Sent, rival: Json) -> bool:
+        """Whether it may be a redone worker's report of an earlier generation, which any other's beats."""
+        if rival["worker"] == sent.worker:
+            return False
         named = (call for call in self.of("redo") if sent.worker in call.sent.get("workers", []))
         begun = (call.json["generation"] if call.status == 200 else len(self.redone) for call in named)
         return generation_of(sent.report) < max(begun, default=0)

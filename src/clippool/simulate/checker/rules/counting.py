@@ -138,11 +138,11 @@ def progress_holds_saved(job: JobHistory, _: History) -> Findings:
 
 @for_closed_jobs
 def lowest_attempt_counts(job: JobHistory, _: History) -> Findings:
-    counted = {(one["shard"], generation_of(one)): one["attempt"] for one in job.counted_reports}
+    counted = {(one["shard"], generation_of(one)): one for one in job.counted_reports}
     for sent in saved_while_open(job):
-        attempt = counted.get((sent.shard, generation_of(sent.report)), 0)
-        if attempt > sent.report["attempt"] and not job.comes_last(sent):
-            yield f"attempt {attempt} counts, but {sent.report} was saved ({sent.call})"
+        winner = counted.get((sent.shard, generation_of(sent.report)))
+        if winner and winner["attempt"] > sent.report["attempt"] and not job.comes_last(sent, winner):
+            yield f"attempt {winner['attempt']} counts, but {sent.report} was saved ({sent.call})"
 
 
 def differing(reports: Iterable[Json]) -> set[int]:

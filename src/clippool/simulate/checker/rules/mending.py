@@ -106,7 +106,7 @@ def earliest_report_counts(job: JobHistory, history: History) -> Findings:
     counted = {(one["shard"], generation_of(one), one["attempt"]): one for one in job.counted_reports}
     for sent in [] if job.spec["from_job"] else saved_while_open(job):
         winner = counted.get((sent.shard, generation_of(sent.report), sent.report["attempt"]))
-        if not winner or values(winner) == values(sent.report) or job.comes_last(sent):
+        if not winner or values(winner) == values(sent.report) or job.comes_last(sent, winner):
             continue
         calls = [
             one.call for one in job.sent if one.shard == sent.shard and values(one.report) == values(winner)
