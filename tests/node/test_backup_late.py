@@ -7,18 +7,20 @@ import msgspec
 import pytest
 
 from clippool.model.cluster import Tuning
+from clippool.model.errors import Expired
 from clippool.model.spec import key_of
 from clippool.node import backup, backup_file
 from clippool.protocol.layout import reducers_of
 from clippool.server import supervised
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_reports
-from tests.reducer.staging import finish, run
-from tests.reducer.test_late_reports import NODES, spoil, with_a_chain
+from tests.reducer.staging import finish, run, submit
+from tests.reducer.test_late_gaps import set_clocks
+from tests.reducer.test_late_reports import NODES, close_with_shard_0, send, spoil, taken_over, with_a_chain
 from tests.seeded.archive import MemoryFolder
 from tests.storage.jobs import reports_of
 
 
-def back_up(world, path, monkeypatch):
+def operator_of(world, monkeypatch, keep_s=1e10):
     async def call(node, request, kind, _timeout_s=None):
         answer = await world.call(lambda reducer: supervised._answer(reducer, request), f"{node.name}/0")
         return msgspec.msgpack.decode(msgspec.msgpack.encode(answer), type=kind)
@@ -29,15 +31,19 @@ def back_up(world, path, monkeypatch):
     async def at_once(work, *arguments):
         return work(*arguments)
 
-    async def main():
-        with backup_file.writing(path) as writer:
-            return await backup._Backup(operator, writer).run()
+    async def nothing(*_):
+        pass
 
-    config = types.SimpleNamespace(settings=types.SimpleNamespace(tuning=Tuning(keep_reports_s=1e10)))
-    operator = types.SimpleNamespace(link=types.SimpleNamespace(call=call), config=config)
+    config = types.SimpleNamespace(settings=types.SimpleNamespace(tuning=Tuning(keep_reports_s=keep_s)))
+    monkeypatch.setattr(backup.backup_ledger, "restore", nothing)
     monkeypatch.setattr(backup, "_cluster", cluster)
     monkeypatch.setattr(asyncio, "to_thread", at_once)
-    return main()
+    return types.SimpleNamespace(link=types.SimpleNamespace(call=call), config=config, ledger=None)
+
+
+async def back_up(world, path, monkeypatch, keep_s=1e10):
+    with backup_file.writing(path) as writer:
+        return await backup._Backup(operator_of(world, monkeypatch, keep_s), writer).run()
 
 
 @pytest.mark.parametrize("lacking", NODES)
@@ -81,4 +87,61 @@ def test_the_jobs_of_a_restore_share_their_syncs(monkeypatch):
         assert outcomes == ["mended"] * 40 and 0 < sum(syncs) < 10
 
     write, syncs = MemoryFolder.write, []
+    run(scenario)
+
+
+@pytest.mark.parametrize("why", ["lost", "expired"])
+def test_a_restore_keeps_the_refusal_for_late_reports_that_the_backup_lacks(tmp_path, monkeypatch, why):
+    async def lose(world):
+        await with_a_chain(world)
+        for node in NODES:
+            spoil(world, node, "first record")
+        await back_up(world, path, monkeypatch)
+
+    async def expire(world):
+        await submit(world, "old", shards=5)
+        await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
+        assert await send(world, "slow", 1) == ["closed"]
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        monkeypatch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+        assert not (await back_up(world, path, monkeypatch, keep_s=60)).without_late
+
+    async def restore(world):
+        for _ in range(2):
+            assert (await backup.restore(operator_of(world, monkeypatch), path)).without_late == ["old"]
+            await asyncio.sleep(10)
+            with pytest.raises(Expired, match="late reports of job old"):
+                await taken_over(world)
+
+    path = tmp_path / "backup.db"
+    run(lose if why == "lost" else expire)
+    run(restore)
+
+
+def test_a_backup_that_lacks_late_reports_takes_nothing_from_a_cluster_that_has_them(tmp_path, monkeypatch):
+    async def scenario(world):
+        await with_a_chain(world)
+        with backup_file.writing(tmp_path / "backup.db") as writer:
+            await backup._Backup(operator := operator_of(world, monkeypatch), writer).run()
+            writer.header.lacking_late = [1]
+        await backup.restore(operator, tmp_path / "backup.db")
+        assert len(await taken_over(world)) == 5
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("has_late", [False, True])
+def test_a_restore_brings_back_what_expired_before_the_setting_was_raised(tmp_path, monkeypatch, has_late):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        if has_late:
+            assert await send(world, "slow", 1) == ["closed"]
+        await back_up(world, tmp_path / "backup.db", monkeypatch)
+        assert await send(world, "slow", 1) == ["closed"]
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        await set_clocks(world, NODES, 0)
+        assert (await back_up(world, tmp_path / "bare.db", monkeypatch)).without_late == ["old"]
+        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        assert len(await taken_over(world)) == 1 + has_late
+
     run(scenario)

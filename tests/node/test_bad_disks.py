@@ -79,7 +79,10 @@ def test_a_restore_puts_what_skips_the_register_on_a_quorum(returns, monkeypatch
     monkeypatch.setattr(backup, "RESTART_TIMEOUT_S", 30 if returns else 0)
     monkeypatch.setattr(backup, "RESTART_POLL_S", 0)
     tries, operator = [], types.SimpleNamespace(link=types.SimpleNamespace(call=call))
-    homes, jobs = {node.name: (node, 0) for node in NODES}, [types.SimpleNamespace(packed=None)]
+    homes, jobs = (
+        {node.name: (node, 0) for node in NODES},
+        [types.SimpleNamespace(packed=None, lacks_late=False)],
+    )
     restoring = backup._restore_to(operator, homes, 2, jobs, {"n1", "n2"})
     if returns:
         assert asyncio.run(restoring) == ["mended"] and tries[-1] != "n0"

@@ -278,9 +278,7 @@ def _print_summary(verb: str, summary: "Summary", as_json: bool) -> None:
             f"these jobs were left out, since they need every node to be upgraded: {some(summary.too_new)}"
         )
     if summary.without_late:
-        raise ClippoolError(
-            f"too few replicas could give the late reports of these jobs: {some(summary.without_late)}"
-        )
+        raise ClippoolError(f"the backup may lack late reports of these jobs: {some(summary.without_late)}")
     if summary.without_reports:
         raise ClippoolError(
             f"these jobs have a result but no counted reports: {some(summary.without_reports)}"

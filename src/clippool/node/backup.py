@@ -44,7 +44,7 @@ class Summary(msgspec.Struct):
     open: list[str] = []  # in a backup: left out, as they had not closed
     without_reports: list[str] = []  # their reports had not expired, yet no good copy was found
     conflicting: list[str] = []  # in a restore: left alone, as the cluster has another job by that id
-    without_late: list[str] = []  # in a backup: too few replicas could give their late reports
+    without_late: list[str] = []  # too few replicas could give the backup their late reports
     too_new: list[str] = []  # in a restore: left out, as some node runs a release that cannot read them
     damaged: int = 0  # jobs of which no good copy was found
 
@@ -56,12 +56,16 @@ async def _cluster(operator: Operator) -> tuple[dict[str, Home], PartitionMap]:
     return homes, partition_map
 
 
+def _expired_before_ms(operator: Operator) -> float:
+    return (time.time() - operator.config.settings.tuning.keep_reports_s) * 1000
+
+
 def _has_expired(operator: Operator, closed: Closed) -> bool:
-    return closed.closed_ms / 1000 < time.time() - operator.config.settings.tuning.keep_reports_s
+    return closed.closed_ms < _expired_before_ms(operator)
 
 
-def _lacks_reports(operator: Operator, closed: Closed, packed: PackedJob) -> bool:
-    return not packed.counted and closed.digest != NO_REPORTS and not _has_expired(operator, closed)
+def _lacks_reports(operator: Operator, job: CheckedJob) -> bool:
+    return not (job.packed.counted or job.closed.digest == NO_REPORTS or _has_expired(operator, job.closed))
 
 
 def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
@@ -83,6 +87,9 @@ class _Backup:
         self._incomplete: set[int] = set()  # the copies so far were bad, or had no reports
         self._open: dict[int, str] = {}
         self._written = array("Q")  # the key of each row of the file
+        self._closed_ms = array("Q")  # when each closed
+        # Whether its counted reports are whole. If not, a `from_job` is refused whatever the late ones are.
+        self._is_usable = array("B")
         self._late = LateCopies()
 
     async def run(self) -> Summary:
@@ -112,9 +119,12 @@ class _Backup:
         summary.without_late = await self._copy_late(homes, partition_map)
         return summary
 
-    def _add(self, jobs: dict[int, PackedJob]) -> None:
-        self._writer.add(list(jobs.values()))
+    def _add(self, jobs: dict[int, CheckedJob]) -> None:
+        self._writer.add([job.packed for job in jobs.values()])
         self._written.extend(jobs)
+        for closed, packed, _ in jobs.values():
+            self._closed_ms.append(closed.closed_ms)
+            self._is_usable.append(bool(packed.counted) or closed.digest == NO_REPORTS)
 
     async def _copy_late(self, homes: dict[str, Home], partition_map: PartitionMap) -> list[str]:
         """Merge in what each replica has beyond the first. Returns the jobs for which too few could."""
@@ -132,9 +142,13 @@ class _Backup:
                             self._writer.add_late(number, job.late)
                     self._note_late(name, _checked(page))
                     keys = keys[len(page) :]
-        numbers = order.take(self._late.are_short(ascending, partition_map).nonzero()[0]) + 1
-        results = map(self._writer.closed, numbers.tolist())
-        return [closed.summary.id for closed in results if not _has_expired(self._operator, closed)]
+        closed_ms = np.frombuffer(self._closed_ms, np.uint64).take(order)
+        has_expired = closed_ms < _expired_before_ms(self._operator)
+        is_short = self._late.are_short(ascending, closed_ms, partition_map) & ~has_expired
+        is_usable = np.frombuffer(self._is_usable, np.bool_).take(order)
+        # The cluster that restores an expired job may keep reports for longer.
+        self._writer.header.lacking_late = (order[is_short | (has_expired & is_usable)] + 1).tolist()
+        return [self._writer.closed(number).summary.id for number in (order[is_short] + 1).tolist()]
 
     def _note_late(self, name: str, jobs: dict[int, CheckedJob | None]) -> None:
         for key, job in jobs.items():
@@ -164,7 +178,7 @@ class _Backup:
                 after = keys[done + len(jobs) : done + len(jobs) + PAGE_JOBS]
                 fetching = asyncio.create_task(self._fetch(home, after.tolist()))
                 page = await asyncio.to_thread(_checked, jobs)
-                whole = {k: s.packed for k, s in page.items() if s and not _lacks_reports(self._operator, *s)}
+                whole = {k: s for k, s in page.items() if s and not _lacks_reports(self._operator, s)}
                 self._add(whole)
                 self._note_late(name, {key: page[key] for key in whole})
                 self._incomplete |= page.keys() - whole.keys()
@@ -187,10 +201,10 @@ class _Backup:
         for at in range(0, len(incomplete), PAGE_JOBS):
             best = await self._best_copies(homes, incomplete[at : at + PAGE_JOBS])
             found = [saved for saved in best.values() if saved]
-            self._add({key: saved.packed for key, saved in best.items() if saved})
+            self._add({key: saved for key, saved in best.items() if saved})
             summary.damaged += len(best) - len(found)
             summary.without_reports += [
-                s.closed.summary.id for s in found if _lacks_reports(self._operator, *s)
+                s.closed.summary.id for s in found if _lacks_reports(self._operator, s)
             ]
         keys = np.fromiter(self._open, np.uint64, len(self._open))
         summary.open = sorted(self._open[key] for key in keys[~np.isin(keys, self._seen)].tolist())
@@ -245,7 +259,9 @@ async def restore(operator: Operator, path: Path) -> Summary:
                     summary.conflicting.append(saved.closed.summary.id)
                     continue
                 summary.jobs += 1
-                if _lacks_reports(operator, *saved):
+                if saved.lacks_late and not _has_expired(operator, saved.closed):
+                    summary.without_late.append(saved.closed.summary.id)
+                if _lacks_reports(operator, saved):
                     summary.without_reports.append(saved.closed.summary.id)
     return summary
 
@@ -268,6 +284,24 @@ def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list
 async def _restore_to(
     operator: Operator, homes: dict[str, Home], quorum: int, jobs: list[CheckedJob], silent: set[str]
 ) -> list[Outcome]:
+    """A loss of late reports is noted before its job exists, so that the job is never seen without it.
+
+    Some of a job's late reports would pass for all, so they are left out.
+    """
+    if lost := {key_of(one.closed.summary.id): one.closed.closed_ms for one in jobs if one.lacks_late}:
+        await _send(operator, homes, quorum, [], lost, silent)
+    packed = [one.packed._replace(late=None) if one.lacks_late else one.packed for one in jobs]
+    return await _send(operator, homes, quorum, packed, lost, silent)
+
+
+async def _send(
+    operator: Operator,
+    homes: dict[str, Home],
+    quorum: int,
+    jobs: list[PackedJob],
+    lost_late: dict[int, int],
+    silent: set[str],
+) -> list[Outcome]:
     """Restore through any one replica, and repeat on the others what went straight into its archive.
 
     That must reach a quorum. Replicas that were `silent` before are asked last, and only if they are needed.
@@ -281,9 +315,7 @@ async def _restore_to(
                 break
             node, index = homes[name]
             try:
-                some = await operator.link.call(
-                    node, Restore(index, [one.packed for one in jobs]), list[Outcome]
-                )
+                some = await operator.link.call(node, Restore(index, jobs, lost_late), list[Outcome])
             except Unavailable as error:
                 failure = error
                 silent.add(name)
@@ -292,7 +324,7 @@ async def _restore_to(
             unasked.remove(name)
             if not outcomes:
                 outcomes, jobs = some, [one for one, how in zip(jobs, some, strict=True) if how == "mended"]
-            if not jobs:
+            if not jobs and not lost_late:
                 return outcomes
         if len(homes) - len(unasked) >= quorum:
             return outcomes

@@ -46,6 +46,7 @@ CREATE TABLE jobs (number INTEGER PRIMARY KEY, closed BLOB NOT NULL, counted BLO
 class Header(msgspec.Struct):
     jobs: int = 0
     ledger: dict[bytes, bytes] = {}  # the keys that are worth keeping
+    lacking_late: list[int] = []  # the rows of jobs that may have had late reports which are not here
 
 
 def _row(number: int, job: PackedJob) -> list[bytes]:
@@ -135,13 +136,15 @@ def read(path: Path) -> Iterator[CheckedJob | None]:
         # Corruption can change a type.
         values = ", ".join(f"CAST({column} AS BLOB)" for column in PackedJob._fields)
         query = f"SELECT {values} FROM jobs WHERE number = ?"
+        lacking_late = set(header.lacking_late)
         for number in range(1, header.jobs + 1):
             try:
                 row = db.execute(query, [number]).fetchone() or [None] * 3
             except sqlite3.DatabaseError:
                 row = [None] * 3
             closed, counted, late = _values(number, row)
-            yield checked(PackedJob(closed, counted or None, late or None)) if closed else None
+            job = checked(PackedJob(closed, counted or None, late or None)) if closed else None
+            yield job and job._replace(lacks_late=late is None or number in lacking_late)
             if closed and None in (counted, late):
                 yield None
 

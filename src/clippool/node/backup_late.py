@@ -20,6 +20,7 @@ class _Listed(NamedTuple):
     marks: Keys  # each stands for a job and for those reports
     vouches: set[int]  # the partitions in which it has lost none
     is_exact: bool  # if not, it runs a release that lists no digests
+    from_ms: int  # those of jobs that closed before then may have expired
 
 
 class LateCopies:
@@ -37,7 +38,8 @@ class LateCopies:
             digests = np.full(len(keys), hash(reducer) % 2**63 | 1, np.uint64)
         keys, digests = keys[digests != 0], digests[digests != 0]
         vouches = set() if any(page.doubts_late for page in pages) else voting
-        self._listed[reducer] = _Listed(keys, mixed(keys) ^ digests, vouches, is_exact)
+        from_ms = max(page.late_from_ms for page in pages)
+        self._listed[reducer] = _Listed(keys, mixed(keys) ^ digests, vouches, is_exact, from_ms)
 
     def may_have_none(self, reducer: str) -> bool:
         """Whether a job of its listing may come without late reports, though none were damaged."""
@@ -54,12 +56,12 @@ class LateCopies:
         keys = listed.keys[~np.isin(listed.marks, np.array(self._copied, np.uint64))]
         return keys[np.isin(keys, jobs)]
 
-    def are_short(self, jobs: Keys, partition_map: PartitionMap) -> NDArray[np.bool_]:
+    def are_short(self, jobs: Keys, closed_ms: Keys, partition_map: PartitionMap) -> NDArray[np.bool_]:
         """For each job, whether the late reports of fewer than a quorum were copied."""
         partitions, votes = partitions_of(jobs), np.zeros(len(jobs), np.uint8)
         for reducer, listed in self._listed.items():
             vouches = np.isin(np.arange(PARTITIONS), list(listed.vouches)).take(partitions)
-            votes += vouches & ~np.isin(jobs, self.wanted_from(reducer, jobs))
+            votes += vouches & (closed_ms >= listed.from_ms) & ~np.isin(jobs, self.wanted_from(reducer, jobs))
         quorums = np.array([partition_map.placement(partition).quorum for partition in range(PARTITIONS)])
         short: NDArray[np.bool_] = votes < quorums.take(partitions)
         return short

@@ -33,6 +33,14 @@ class LateRows(msgspec.Struct, array_like=True, gc=False, frozen=True, tag=60):
         return cls(jobs, times, reports.rows, reports.names, reports.metrics, reports.stamps)
 
 
+class LateGaps(msgspec.Struct, array_like=True, gc=False):
+    """Which late reports a replica cannot vouch for. One that is rebuilt from it cannot either."""
+
+    partitions: list[int] = []  # any of their jobs is in doubt
+    tags: dict[int, int] = {}  # by key, for a job in doubt: the tag of a copy that would end the doubt
+    from_ms: int = 0  # those of jobs that closed before then may have expired
+
+
 class Grouped:
     """Late rows of one number of metrics, by job. A job's rows stay in the order in which they came."""
 

@@ -10,7 +10,7 @@ import msgspec
 
 from clippool.model.fleet import Ruling
 from clippool.model.note import Note
-from clippool.protocol.late import LateRows
+from clippool.protocol.late import LateGaps, LateRows
 from clippool.protocol.partitions import PartitionMap
 from clippool.protocol.recovery import Disk, DiskHistory
 from clippool.protocol.register import Ballot, Proposal, Register
@@ -289,6 +289,7 @@ class Fetched(Message, tag=17):
     total_bytes: int = 0  # of the counted reports, or of the parcel
     is_lost: bool = False  # it had late reports of the job, and no replica could mend them
     parcel: int = 0  # it has the late reports, packed, in place of `reports`
+    has_expired: bool = False  # with `is_lost`: no repair will change that
 
 
 class Find(Message, tag=18):
@@ -366,6 +367,7 @@ class Donation(Message, tag=25):
     voted_since: list[int] = []  # by partition. With the next, it makes a `Memory`
     remembers_from: int | None = None
     rulings: list[Ruling] = []  # with the first page. A ban may rest on the donor's slot knowing it
+    late_gaps: LateGaps | None = None  # with `voted_since`. None from a release before 0.7
 
 
 # The cluster

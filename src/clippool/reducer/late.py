@@ -41,10 +41,14 @@ class LateReads:
             reports = await self._archive.late(key) or Reports()
         except Unreadable:
             reports = None
+        closed = self._state.closed(key)
+        has_expired = closed and await self._archive.has_late_expired(key, closed)
         if self._archive.doubts_late_of(key):
             return None
         # The asker's clock may be behind this one.
-        if reports is None or ((closed := self._state.closed(key)) and self._archive.has_expired(closed)):
+        if has_expired:
+            return Fetched(None, is_lost=True, has_expired=True)
+        if reports is None:
             return Fetched(None, is_lost=True)
         if len(reports.rows) + sum(len(one.rows) for one in recent) <= values.SLICE_BYTES:
             return Fetched(ranked([reports, *recent]))
@@ -76,8 +80,10 @@ class LateReads:
         if len(whole) >= placement.quorum:
             distinct_sets = [one for at, one in enumerate(whole) if one not in whole[:at]]
             return await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
+        job_id = closed.summary.id
+        if len(placement.reducers) - sum(answer.has_expired for answer in answers) < placement.quorum:
+            raise Expired(f"any late reports of job {job_id} have passed the cluster's keep_reports_s")
         if len(answers) == len(placement.reducers) and not any(one.rows for one in whole):
-            job_id = closed.summary.id
             raise Expired(f"no replica has the late reports of job {job_id} any more; a backup may")
         raise self._quorum.unavailable(key)
 

@@ -9,6 +9,7 @@ from functools import cache, partial
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.donating import Receiver, donate
+from clippool.protocol.late import LateGaps
 from clippool.protocol.messages import Decide, Donation, Recover
 from clippool.protocol.partitions import Placement, node_of
 from clippool.protocol.recovery import Disk, DiskHistory, Memory, Readiness, donors, judge, missing_donors
@@ -57,6 +58,7 @@ class Rejoin:
         self._reasons: dict[Placement, str] = {}
         self._failed_at: dict[str, float] = {}  # the donors whose last copy failed
         self._on_recovered = on_recovered
+        self._repair.is_being_rebuilt = self._is_being_rebuilt
         peers.answer(Recover, self._on_recover)
 
     async def claim(self) -> None:
@@ -104,6 +106,7 @@ class Rejoin:
         if recover.after is None:
             donation.voted_since = list(map(self._history.voted_since, recover.partitions))
             donation.remembers_from = self._history.remembers_from
+            donation.late_gaps = self._ports.archive.late_gaps(recover.partitions)
         else:
             donate(state, recover, recover.after, donation, now)
         for copy in donation.copies:
@@ -166,10 +169,8 @@ class Rejoin:
             return
         self._reasons.pop(placement, None)
         # Open jobs go last, since this replica misses their reports from then until it votes.
-        for copy in (
-            partial(self._copy_late, self._standing_in(placement, partitions, probed)),
-            self._copy_jobs,
-        ):
+        standing_in = self._standing_in(placement, partitions, probed)
+        for copy in partial(self._copy_late, standing_in), self._copy_jobs:
             probed = await self._copy_from_enough(placement, partitions, probed, copy)
         # Probe again: a donor that restarted meanwhile may have sent data from another disk.
         again = await self._probe(probed, partitions)
@@ -184,7 +185,27 @@ class Rejoin:
         verdicts = self._verdicts(placement, partitions, probed)
         ready = [p for p, verdict in zip(partitions, verdicts, strict=True) if verdict == Readiness.VOTE]
         if ready:
+            await self._inherit_gaps(partitions, [*probed.items(), *again.items()], bool(standing_in))
             await self._finish(placement, ready, epoch, tenure)
+
+    async def _inherit_gaps(
+        self, partitions: list[int], probes: list[tuple[str, Donation]], is_rebuilt: bool
+    ) -> None:
+        """The probes are from before and after the copy, since a doubt may begin or end during it."""
+        gaps = [
+            donation.late_gaps or LateGaps(partitions if self._peers.heartbeats[name].doubts_late else [])
+            for name, donation in probes
+        ]
+        try:
+            await self._ports.archive.inherit_late_gaps(gaps, is_rebuilt=is_rebuilt)
+        except OSError as error:
+            raise Unavailable(f"the archive cannot be written: {error}") from None
+
+    def _is_being_rebuilt(self, partition: int) -> bool:
+        replica = self._replica
+        if replica.map.version and replica.name not in replica.map.placement(partition).reducers:
+            return False  # a leaver has all that it had
+        return partition not in self._history.whole
 
     def _standing_in(
         self, placement: Placement, partitions: list[int], probed: Mapping[str, Donation]

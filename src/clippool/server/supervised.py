@@ -10,7 +10,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Container
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -27,9 +27,11 @@ from clippool.storage.encoding import (
     checked,
     is_one_slice,
     pack_closed,
+    pack_reports,
     unpack_closed,
     unpack_reports,
 )
+from clippool.storage.late import UNKNOWN_TAG
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
@@ -56,6 +58,7 @@ class Listing(msgspec.Struct):
     # uint64: for each key, a digest of the job's late reports, or 0. None from a release before 0.6
     late: bytes | None = None
     doubts_late: bool = False  # it may lack some, after damage
+    late_from_ms: int = 0  # those of jobs that closed before then may have expired
 
 
 class Export(msgspec.Struct, tag="export"):
@@ -70,6 +73,8 @@ class Restore(msgspec.Struct, tag="restore"):
 
     reducer: int
     jobs: list[PackedJob]
+    # By key, when each closed: the jobs whose late reports the backup lacks. They may come in a later call.
+    lost_late: dict[int, int] = {}
 
 
 Request = ListJobs | Export | Restore
@@ -104,7 +109,8 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             return await _listing(reducer, request.start)
         if isinstance(request, Export):
             return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
-        return await _restore_all(reducer, request.jobs)
+        await _note_lost_late(reducer, request.lost_late)
+        return await _restore_all(reducer, request.jobs, request.lost_late)
     except (ClippoolError, OSError) as error:
         return str(error)
 
@@ -133,7 +139,16 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
     archive = reducer.ports.archive
     keys, places = archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
     late = await asyncio.to_thread(archive.index("late").get_many, keys)
-    return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), archive.doubts_late)
+    gaps = archive.doubts_late, archive.late_from_ms
+    return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps)
+
+
+async def _note_lost_late(reducer: Reducer, jobs: dict[int, int]) -> None:
+    """Of a job that the cluster has, it knows more than the backup does."""
+    state, archive = reducer.state, reducer.ports.archive
+    new = [key for key in jobs if not (key in archive or key in state.unarchived or key in state.jobs)]
+    if new:
+        await archive.note_lost_late([(key, jobs[key], UNKNOWN_TAG) for key in new])
 
 
 class _Direct(NamedTuple):
@@ -144,20 +159,24 @@ class _Direct(NamedTuple):
     late: list[Item]
 
 
-async def _restore_all(reducer: Reducer, jobs: list[PackedJob]) -> list[Outcome]:
+async def _restore_all(
+    reducer: Reducer, jobs: list[PackedJob], lost_late: Container[int] = ()
+) -> list[Outcome]:
     outcomes: list[Outcome] = []
     archive, direct = reducer.ports.archive, _Direct([], [], [])
     for at in range(0, len(jobs), RESTORED_AT_ONCE):
-        some = asyncio.gather(*(_restore(reducer, job, direct) for job in jobs[at : at + RESTORED_AT_ONCE]))
+        some = asyncio.gather(
+            *(_restore(reducer, job, direct, lost_late) for job in jobs[at : at + RESTORED_AT_ONCE])
+        )
         outcomes += await _paced(reducer, some)
     await archive.absorb("counted", direct.counted)
     await archive.put(direct.jobs)
-    await archive.absorb("late", direct.late)
+    await archive.restore_late(direct.late)
     await reducer.archiver.archive()  # so that a restore goes no faster than the disk, and hears if it fails
     return outcomes
 
 
-async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct) -> Outcome:
+async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct, lost_late: Container[int]) -> Outcome:
     """Restore one job. Large reports skip the register, and go straight to each replica's archive."""
     archive, closed = reducer.ports.archive, unpack_closed(job.closed)
     key, is_large = key_of(closed.summary.id), bool(job.counted and not is_one_slice(job.counted))
@@ -178,9 +197,12 @@ async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct) -> Outcome
         outcome = "mended"
     if counted and is_large:  # also on a repeat, which may be for the sake of the other replicas
         outcome = "mended"
-    if job.late or outcome == "mended":
+    late = job.late
+    if job.counted and not late and key not in lost_late and closed.closed_ms < archive.late_from_ms:
+        late = pack_reports(Reports())  # it had none, which this cluster no longer knows
+    if late or outcome == "mended":
         direct.jobs.append((key, standing, reports if counted else None))
-    if job.late:
-        direct.late.append((key, closed.closed_ms, job.late))
+    if late:
+        direct.late.append((key, closed.closed_ms, late))
         outcome = "mended"
     return outcome

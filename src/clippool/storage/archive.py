@@ -6,7 +6,7 @@ to fetch again. If the archive may have lost track of a job, it calls `on_damage
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -15,7 +15,7 @@ from typing import Literal, Protocol, TypeVar
 
 from clippool.model.files import is_for_lack_of_room
 from clippool.protocol import values
-from clippool.protocol.late import LateRows
+from clippool.protocol.late import LateGaps, LateOfJob, LateRows
 from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unreadable
 from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
@@ -47,6 +47,10 @@ logger = logging.getLogger(__name__)
 
 class Runner(Protocol):
     def __call__(self, work: Callable[[], T], /) -> Awaitable[T]: ...
+
+
+def _unpacked(items: Sequence[Item]) -> list[LateOfJob]:
+    return [(key, closed_ms, unpack_reports(packed)) for key, closed_ms, packed in items]
 
 
 class Archive:
@@ -81,7 +85,7 @@ class Archive:
             must_exist=len(self) > 0,
             witness=witness,
         )
-        self._late = LateReports(late, lambda: self.on_corrupt())
+        self._late = LateReports(late, self._results.store, lambda: self.on_corrupt())
         self._may_hide_holes = not late.intact  # in chains of late reports, where the scrub would not look
         self._parts = self._results, self._late, self._counted
         self._expired_before_ms = 0
@@ -204,6 +208,17 @@ class Archive:
     def doubts_late_of(self, key: int) -> bool:
         return self._late.doubts(key)
 
+    @property
+    def late_from_ms(self) -> int:
+        """Late reports of jobs that closed before then may have expired, whatever the setting is now."""
+        return self._late.from_ms
+
+    def late_gaps(self, partitions: Sequence[int]) -> LateGaps:
+        return self._late.gaps(partitions)
+
+    async def inherit_late_gaps(self, gaps: Sequence[LateGaps], *, is_rebuilt: bool) -> None:
+        await self._write(lambda: self._late.inherit(gaps, is_rebuilt=is_rebuilt))
+
     def doubted_late(self) -> frozenset[int]:
         """The jobs whose late reports are in doubt for damage of their own."""
         return self._late.all_doubts().keys
@@ -234,8 +249,7 @@ class Archive:
 
     async def note_lost_late(self, jobs: Sequence[tuple[int, int, int]]) -> None:
         """`jobs` is another archive's `broken_late`, each with its digest there."""
-        kept = [job for job in jobs if job[1] >= self._expired_before_ms]
-        await self._write(lambda: self._late.note_lost(kept))
+        await self._write(lambda: self._late.note_lost(jobs))
 
     async def make_late_whole(self, key: int, closed_ms: int, reports: Reports) -> None:
         """Mend a job's late reports with all those of a quorum."""
@@ -255,8 +269,17 @@ class Archive:
         """Reports of jobs closed before then are not served, and their absence is no damage."""
         self._expired_before_ms = self._late.expired_before_ms = before_ms
 
-    def has_expired(self, closed: Closed) -> bool:
-        return closed.closed_ms < self._expired_before_ms
+    async def has_late_expired(self, key: int, closed: Closed) -> bool:
+        if closed.closed_ms < self._expired_before_ms:
+            return True
+        if closed.closed_ms >= self.late_from_ms:
+            return False
+        found = await self._read(lambda: self._late.read(key))
+        return not (found and found.is_restored)
+
+    async def restore_late(self, items: Sequence[Item]) -> None:
+        """Each item is all of a job's late reports, as a backup has them."""
+        await self._write(lambda: self._late.merge(_unpacked(items), restores=True))
 
     async def expire(self, before_ms: int) -> None:
         """Drop the reports of jobs closed before then, and give their disk space back."""
@@ -413,8 +436,8 @@ class Archive:
             return self._results.record(key)
         return None
 
-    async def absorb(self, kind: Kind, items: Sequence[Item]) -> None:
-        """Durably add what another archive exported."""
+    async def absorb(self, kind: Kind, items: Sequence[Item], unsure: Container[int] = ()) -> None:
+        """Durably add what another archive exported. `unsure` is for `LateReports.merge`."""
 
         def absorb() -> None:
             if kind == "results":
@@ -424,8 +447,7 @@ class Archive:
                 lacking = [item for item in items if self._lacks_reports(item[0], item[1])]
                 self._counted.store.append([Record(key, at_ms, 0, packed) for key, at_ms, packed in lacking])
             else:
-                kept = [item for item in items if item[1] >= self._expired_before_ms]
-                self._late.merge([(key, at_ms, unpack_reports(packed)) for key, at_ms, packed in kept])
+                self._late.merge(_unpacked(items), unsure)
 
         await self._write(absorb)
 

@@ -91,6 +91,7 @@ class PackedJob(NamedTuple):
 class CheckedJob(NamedTuple):
     closed: Closed
     packed: PackedJob  # without any reports that failed their check
+    lacks_late: bool = False  # in a backup: it may have had late reports that are not in `packed`
 
 
 def checked(packed: PackedJob) -> CheckedJob:

@@ -9,18 +9,23 @@ A chain with a hole stays broken until a whole copy is merged into it. That copy
 had, so the job stays in doubt until a copy with the same tag is found, or every other replica has given
 its own. Damage that is found at a start may hide any job's records, and puts them all in doubt. A chain of
 which no replica has a whole copy is made whole if a quorum can vouch for the job without it.
+
+What a replica cannot vouch for goes with what it has: one that is rebuilt from it inherits its broken chains,
+its doubts, and how far its late reports have expired.
 """
 
 import heapq
 import logging
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from clippool.model.rows import Rows
-from clippool.protocol.late import Grouped, LateOfJob, LateRows, grouped, ranked, stamps_of
+from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, ranked, stamps_of
+from clippool.protocol.partitions import PARTITIONS, partition_of
 from clippool.protocol.values import Reports
 from clippool.storage.index import Index, Keys, mixed, row_hashes
 from clippool.storage.segment import Record
@@ -28,7 +33,9 @@ from clippool.storage.store import SegmentStore
 
 MAX_UNSORTED_BYTES = 16 * 2**20  # while a job's records are read, which may hold any number of repeats
 MAX_READ_AHEAD_BYTES = 4 * 2**20
+MAX_TOLD_DOUBTS = 4096  # jobs in one `LateGaps`; past this, it names their partitions
 NOWHERE = 1  # a place that no record can have
+UNKNOWN_TAG = 1  # of a chain that no copy is known to equal
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +46,7 @@ class ChainLink(msgspec.Struct, array_like=True, gc=False):
     names: dict[int, str]
     metrics: int
     stamps: bytes = b""
+    is_restored: bool = False  # a backup gave the job's late reports back after they had expired
 
 
 class Chain(NamedTuple):
@@ -48,14 +56,16 @@ class Chain(NamedTuple):
     closed_ms: int
     reports: Reports
     is_whole: bool
+    is_restored: bool
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(ChainLink).decode
 
 
 class Doubts(NamedTuple):
-    of_all: bool
+    partitions: frozenset[int]
     keys: frozenset[int]
+    inherited: int  # how often doubts had been inherited by then
 
 
 def _hashes(rows: Rows, stamps: Keys) -> Keys:
@@ -74,11 +84,12 @@ def _came_again(tag: int, first: Reports, parts: Sequence[Reports]) -> bool:
 
 
 class LateReports:
-    def __init__(self, store: SegmentStore, on_corrupt: Callable[[], None]) -> None:
-        self.store, self._on_corrupt = store, on_corrupt
+    def __init__(self, store: SegmentStore, results: SegmentStore, on_corrupt: Callable[[], None]) -> None:
+        self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.expired_before_ms = 0
         self._broken: dict[int, int] = {}  # by key, when the job closed
-        self._doubts_all = not store.intact
+        self._doubted_partitions = frozenset(() if store.intact else range(PARTITIONS))
+        self._inherited = 0
         self._doubted: dict[int, int] = {}  # by key, the tag that its chain had with the hole
         self.digests = Index(shares_values=True)
         self.digests.load((t["key"].copy(), t["tag"].copy()) for t in map(store.table, sorted(store.spans)))
@@ -87,21 +98,72 @@ class LateReports:
             void = ~np.isin(keys, store.index.entries(partition)[0]) | (digests == 0)
             for key, digest in zip(keys[void].tolist(), digests[void].tolist(), strict=True):
                 self.digests.discard(key, digest)
+        if not store.intact:  # a lost manifest no longer says which partitions were dropped
+            with suppress(OSError):
+                self.drop(sorted(results.ever_dropped().difference(results.index.partitions())))
+
+    @property
+    def from_ms(self) -> int:
+        """Late reports of jobs that closed before then may have been dropped as expired.
+
+        It is stored, since a longer `keep_reports_s` brings none back. It follows the jobs that were dropped,
+        and not the clock, which may have been far ahead.
+        """
+        return self._results.late_from_ms
 
     @property
     def is_in_doubt(self) -> bool:
-        return self._doubts_all or bool(self._doubted)
+        return bool(self._doubted_partitions) or bool(self._doubted)
 
     def doubts(self, key: int) -> bool:
-        return self._doubts_all or key in self._doubted
+        return partition_of(key) in self._doubted_partitions or key in self._doubted
 
     def all_doubts(self) -> Doubts:
-        return Doubts(self._doubts_all, frozenset(self._doubted.copy()))
+        return Doubts(self._doubted_partitions, frozenset(self._doubted.copy()), self._inherited)
+
+    def gaps(self, partitions: Iterable[int]) -> LateGaps:
+        """`from_ms` also covers what has expired and is still stored, since that is not given out."""
+        wanted = set(partitions)
+        doubted = wanted & self._doubted_partitions
+        rest = wanted - doubted
+        tags = {key: tag for key, tag in self._doubted.copy().items() if partition_of(key) in rest}
+        if len(tags) > MAX_TOLD_DOUBTS:
+            doubted, tags = doubted.union(map(partition_of, tags)), {}
+        end_ms = max((span.newest_ms + 1 for span in self.store.spans.copy().values()), default=0)
+        return LateGaps(sorted(doubted), tags, max(self.from_ms, min(end_ms, self.expired_before_ms)))
+
+    def inherit(self, gaps: Sequence[LateGaps], *, is_rebuilt: bool) -> None:
+        """Take on what the donors of a recovery could not vouch for.
+
+        One donor's clock may have been ahead. So its expiry counts only as far as this clock agrees, or
+        all the donors do.
+        """
+        times = [one.from_ms for one in gaps] or [0]
+        self._results.raise_late_from(max(min(times) * is_rebuilt, min(max(times), self.expired_before_ms)))
+        for one in gaps if is_rebuilt else ():
+            if one.partitions or one.tags:
+                self._inherited += 1
+                self._doubted_partitions = self._doubted_partitions.union(one.partitions)
+                for key, tag in one.tags.items():
+                    self._doubt(key, tag)
+                self._store_doubt()
+
+    def _doubt(self, key: int, tag: int) -> None:
+        """No one copy ends two doubts that differ."""
+        self._doubted[key] = tag if self._doubted.get(key, tag) == tag else UNKNOWN_TAG
+
+    def _store_doubt(self) -> None:
+        if self.is_in_doubt and self.store.intact:
+            self.store.set_intact(False)
 
     def settle(self, doubts: Doubts) -> None:
         """Call once all other replicas have been copied from, with the doubts that there were before that."""
-        self._doubts_all &= not doubts.of_all
-        for key in doubts.keys:
+        if doubts.inherited == self._inherited:  # newer ones may need replicas that were not asked
+            self._doubted_partitions -= doubts.partitions
+            self._end_doubts(doubts.keys)
+
+    def _end_doubts(self, keys: Iterable[int]) -> None:
+        for key in keys:
             self._doubted.pop(key, None)
         if not self.is_in_doubt and not self.store.intact:
             self.store.set_intact(True)
@@ -109,7 +171,7 @@ class LateReports:
     def note_merged(self, tags: Mapping[int, int]) -> None:
         """Whole chains with these tags have been merged. One with the tag of a broken chain had all of it."""
         same = (key for key, tag in tags.items() if self._doubted.get(key) == tag and key not in self._broken)
-        self.settle(Doubts(False, frozenset(same)))
+        self._end_doubts(list(same))
 
     def broken(self) -> dict[int, int]:
         broken = self._broken.copy().items()
@@ -144,11 +206,11 @@ class LateReports:
         if not (head := self.store.index.get(key)):
             return None
         place, closed_ms, parts, unsorted_bytes = head, None, list[Reports](), 0
-        oldest = None
+        oldest, is_restored = None, False
         while place and (found := ahead.get(place) or self._link(key, place)):
             closed_ms, link = found[0].closed_ms, found[1]
             parts.append(Reports(link.rows, link.names, link.metrics, link.stamps))
-            oldest = found[0].tag, parts[-1]
+            oldest, is_restored = (found[0].tag, parts[-1]), link.is_restored
             if (unsorted_bytes := unsorted_bytes + len(link.rows)) > MAX_UNSORTED_BYTES:
                 parts, unsorted_bytes = [ranked(parts[::-1])], 0
             place = link.previous
@@ -163,9 +225,9 @@ class LateReports:
         elif key not in self._broken:
             logger.error("the late reports of job %016x are damaged, and will be copied again", key)
             self._broken[key] = closed_ms
-            self._doubted.setdefault(key, self.digests.get(key) or 0)
+            self._doubt(key, self.digests.get(key) or 0)
             self._on_corrupt()
-        return Chain(key, closed_ms, ranked(parts[::-1]), is_whole)
+        return Chain(key, closed_ms, ranked(parts[::-1]), is_whole, is_restored)
 
     def note_corrupt(self, key: int, _place: int) -> None:
         """Reading the job shows whether the corrupt record is still part of its chain."""
@@ -207,20 +269,25 @@ class LateReports:
             )
         ]
 
-    def merge(self, offered: Sequence[LateOfJob]) -> None:
+    def merge(
+        self, offered: Sequence[LateOfJob], unsure: Container[int] = (), *, restores: bool = False
+    ) -> None:
         """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
-        or mends it."""
+        or mends it. A job that is `unsure` comes from a replica that is being rebuilt, and mends nothing."""
         records, held = list[Record](), self.read_many([key for key, _, _ in offered])
         for (key, closed_ms, reports), found in zip(offered, held, strict=True):
+            if found and not found.is_whole and key in unsure:
+                continue
             both = ranked([found.reports, reports] if found else [reports])
             digest = int(_hashes(both.array, stamps_of([both])).sum())
-            if digest != (self.digests.get(key) or 0) or (found and not found.is_whole):
-                if found and not found.is_whole:
+            was_restored = bool(found and found.is_restored)
+            revives = restores and closed_ms < self.from_ms and not was_restored
+            if revives or digest != (self.digests.get(key) or 0) or (found and not found.is_whole):
+                if found and not found.is_whole and self._doubted.get(key) != UNKNOWN_TAG:
                     self._doubted[key] = self.digests.get(key) or 0
-                link = ChainLink(0, both.rows, both.names, both.metrics, both.stamps)
+                link = ChainLink(0, both.rows, both.names, both.metrics, both.stamps, revives or was_restored)
                 records.append(Record(key, closed_ms, digest, _encode(link)))
-        if self.is_in_doubt and self.store.intact:  # one replica's copy hides the hole, but may not fill it
-            self.store.set_intact(False)
+        self._store_doubt()  # one replica's copy hides the hole, but may not fill it
         self._append(records)
         for record in records:
             self._broken.pop(record.key, None)
@@ -229,23 +296,33 @@ class LateReports:
     def make_whole(self, job: LateOfJob) -> None:
         """`job` has every late report that was saved, which may be none."""
         self.merge([job])
-        self.settle(Doubts(False, frozenset([job[0]])))
+        self._end_doubts([job[0]])
 
     def note_lost(self, jobs: Sequence[tuple[int, int, int]]) -> None:
-        """Another replica had late reports of these jobs, and cannot read them. Having none is no answer."""
-        link = _encode(ChainLink(NOWHERE, b"", {}, 1))
-        unknown = [job for job in jobs if not self.store.index.get(job[0])]
-        self._append(Record(*job, link) for job in unknown)
-        for key, _, _ in unknown:
-            self.read(key)
+        """Another replica had late reports of these jobs, and cannot read them. Having others is no answer,
+        so the rows that are here follow a hole."""
+        records, held = list[Record](), self.read_many([key for key, _, _ in jobs])
+        for (key, closed_ms, tag), found in zip(jobs, held, strict=True):
+            if not found or (found.is_whole and self.digests.get(key) != tag):
+                own = found.reports if found else Reports()
+                link = ChainLink(NOWHERE, own.rows, own.names, own.metrics, own.stamps)
+                records.append(Record(key, closed_ms, tag, _encode(link)))
+        self._append(records)
+        for record in records:
+            self.read(record.key)
 
     def _append(self, records: Iterable[Record]) -> None:
+        records = list(records)
+        expired = (one.closed_ms + 1 for one in records if one.closed_ms < self.expired_before_ms)
+        self._results.raise_late_from(max(expired, default=0))
         table = self.store.append([one for one in records if one.closed_ms >= self.expired_before_ms])
         self.digests.set_many(table["key"], table["tag"])
         for key in table["key"][table["tag"] == 0].tolist():  # it has no rows
             self.digests.discard(key, 0)
 
     def remove(self, number: int) -> None:
+        """Remove a segment that has expired."""
+        self._results.raise_late_from(self.store.spans[number].newest_ms + 1)
         for key, _, digest, _, _ in self.store.remove(number).tolist():
             self.digests.discard(key, digest)
 

@@ -87,6 +87,7 @@ class FetchedItems(msgspec.Struct):
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
     broken: list[tuple[int, int, int]] = []  # late reports that it cannot read: a key, that time, a digest
     parcels: dict[int, int] = {}  # by key, for those of `large` that are late reports
+    unsure: list[int] = []  # keys of late reports: it is being rebuilt, and may yet learn that some are lost
 
 
 class AskNews(msgspec.Struct):
@@ -166,6 +167,7 @@ class Repair:
         self._late_turns: dict[str, _LateTurn] = {}  # by holder
         self._late_copied: dict[str, set[int]] = {}  # by holder, the partitions compared in full
         self.parcels = Parcels()
+        self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
         # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
         self.told_broken: dict[int, tuple[int, int, int]] = {}
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
@@ -187,6 +189,8 @@ class Repair:
         if isinstance(request, Compare):
             return seal(self._compare(request))
         held = self._archive.index(request.kind)
+        late_keys = request.keys if request.kind == "late" else []
+        unsure = [key for key in late_keys if self.is_being_rebuilt(key >> PARTITION_SHIFT)]
         if any(self._is_on_its_way(key) for key in request.keys if held.get(key) is None):
             await self._flush()
         coming = set(filter(self._is_on_its_way, request.keys))
@@ -201,7 +205,7 @@ class Repair:
         items = [item for item in items if len(item[2]) <= most]
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
         told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
-        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large, told, parcels))
+        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large, told, parcels, unsure))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -246,12 +250,13 @@ class Repair:
         """Returns the keys that the donor could not give. The next page travels while this one is written."""
         refused: list[int] = []
         items: list[Item] = []
+        unsure: list[int] = []
         at, has_more_later = 0, False
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS[kind]])
             body, stored = await asyncio.gather(
                 self._ask(donor, seal(FetchItems(kind, page, takes_slices=True, takes_parcels=True))),
-                self._absorb(kind, items),
+                self._absorb(kind, items, unsure),
                 return_exceptions=True,
             )
             if isinstance(stored, BaseException):
@@ -259,7 +264,7 @@ class Repair:
             if isinstance(body, BaseException):
                 raise body
             reply = unseal(body, FetchedItems)
-            items = reply.items
+            items, unsure = reply.items, reply.unsure
             if reply.broken and inherits:
                 with _unless_disk_fails():
                     await self._archive.note_lost_late(reply.broken)
@@ -271,7 +276,7 @@ class Repair:
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
             await self._rest(donor, len(body) * BYTE_S + reply.done * ITEM_S[kind])
-        await self._absorb(kind, items)
+        await self._absorb(kind, items, unsure)
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
         return refused
@@ -287,10 +292,10 @@ class Repair:
             raise Unavailable(f"the reports of job {key:016x} changed at {donor} while they were copied")
         return whole
 
-    async def _absorb(self, kind: Kind, items: list[Item]) -> None:
+    async def _absorb(self, kind: Kind, items: list[Item], unsure: list[int]) -> None:
         if items:
             with _unless_disk_fails():
-                await self._archive.absorb(kind, items)
+                await self._archive.absorb(kind, items, unsure)
 
     async def copy_jobs(self, donor: str, partitions: Sequence[int]) -> None:
         """On return, every job that the donor held in these partitions at the start is durably ours too."""
@@ -341,7 +346,7 @@ class Repair:
             tags |= {key: listed[key] for key in listed.keys() & tags.keys()}
             await self._copy(donor, "late", [key for key in listed if key not in tags], inherits=inherits)
         if tags:
-            refused = set(await self._copy(donor, "late", sorted(tags)))
+            refused = set(await self._copy(donor, "late", sorted(tags), inherits=inherits))
             with _unless_disk_fails():
                 await self._archive.note_merged_late({key: tags[key] for key in tags.keys() - refused})
         copied.update(partitions)

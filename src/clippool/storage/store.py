@@ -41,6 +41,7 @@ class Manifest(msgspec.Struct):
     intact: bool = True
     lengths: dict[int, int] = {}  # by segment; 0 for the one that grows
     dropped: dict[int, int] = {}  # by partition, the place before which its records are void
+    late_from_ms: int = 0  # in the store of results: see `LateReports.from_ms`
 
 
 class Span(NamedTuple):
@@ -108,6 +109,18 @@ class SegmentStore:
         self._catch_up()
         self._save(intact=intact)
         self._is_damaged = False
+
+    @property
+    def late_from_ms(self) -> int:
+        return self._manifest.late_from_ms
+
+    def raise_late_from(self, ms: int) -> None:
+        if ms > self.late_from_ms:
+            self._catch_up()
+            self._save(late_from_ms=ms)
+
+    def ever_dropped(self) -> set[int]:
+        return set(self._manifest.dropped)
 
     @property
     def end(self) -> int:
