@@ -1,10 +1,12 @@
 """A backup has the late reports of a quorum, whichever replica it reads first."""
 
 import asyncio
+import contextlib
 import types
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Expired
@@ -144,4 +146,28 @@ def test_a_restore_brings_back_what_expired_before_the_setting_was_raised(tmp_pa
         await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         assert len(await taken_over(world)) == 1 + has_late
 
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_same", [False, True])
+def test_a_loss_is_restored_over_the_open_copy_of_its_own_job_only(tmp_path, monkeypatch, is_same):
+    async def scenario(world):
+        await submit(world, "old", shards=5)
+        entry = await world.call(lambda reducer: reducer.jobs.find("old"))
+        closed = replace(made[0], nonce=entry.nonce + (not is_same), accepted_ms=entry.accepted_ms)
+        with backup_file.writing(tmp_path / "backup.db") as writer:
+            writer.add([PackedJob(pack_closed(closed), None, None)])
+            writer.header.lacking_late = [1]
+        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0")
+        await asyncio.sleep(10)
+        with pytest.raises(Expired) if is_same else contextlib.nullcontext():
+            await taken_over(world)
+
+    async def make(world):
+        await submit(world, "old", shards=5)
+        made.append(await world.call(lambda reducer: reducer.jobs.cancel("old"), "n1/0"))
+
+    made = []
+    run(make)
     run(scenario)

@@ -26,7 +26,7 @@ from clippool.node.operations import Operator
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, majority
 from clippool.protocol.values import NO_REPORTS, Closed
-from clippool.server.supervised import Export, Listing, ListJobs, Outcome, Restore
+from clippool.server.supervised import Export, Listing, ListJobs, LostLate, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked
 from clippool.storage.index import Keys
 
@@ -288,7 +288,8 @@ async def _restore_to(
 
     Some of a job's late reports would pass for all, so they are left out.
     """
-    if lost := {key_of(one.closed.summary.id): one.closed.closed_ms for one in jobs if one.lacks_late}:
+    lacking = (one.closed for one in jobs if one.lacks_late)
+    if lost := {key_of(closed.summary.id): (closed.closed_ms, closed.nonce) for closed in lacking}:
         await _send(operator, homes, quorum, [], lost, silent)
     packed = [one.packed._replace(late=None) if one.lacks_late else one.packed for one in jobs]
     return await _send(operator, homes, quorum, packed, lost, silent)
@@ -299,7 +300,7 @@ async def _send(
     homes: dict[str, Home],
     quorum: int,
     jobs: list[PackedJob],
-    lost_late: dict[int, int],
+    lost_late: LostLate,
     silent: set[str],
 ) -> list[Outcome]:
     """Restore through any one replica, and repeat on the others what went straight into its archive.

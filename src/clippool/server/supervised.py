@@ -39,6 +39,7 @@ MAX_EXPORTED_BYTES = 4 * 2**20  # an answer ends with the job that passes this
 RESTORED_AT_ONCE = 32
 REST_PER_CPU_S = 2
 
+LostLate = dict[int, tuple[int, int]]  # by key: when the job closed, and its nonce
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
@@ -73,8 +74,8 @@ class Restore(msgspec.Struct, tag="restore"):
 
     reducer: int
     jobs: list[PackedJob]
-    # By key, when each closed: the jobs whose late reports the backup lacks. They may come in a later call.
-    lost_late: dict[int, int] = {}
+    # The jobs whose late reports the backup lacks. They may come in a later call.
+    lost_late: LostLate = {}
 
 
 Request = ListJobs | Export | Restore
@@ -143,12 +144,16 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
     return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps)
 
 
-async def _note_lost_late(reducer: Reducer, jobs: dict[int, int]) -> None:
-    """Of a job that the cluster has, it knows more than the backup does."""
+async def _note_lost_late(reducer: Reducer, jobs: LostLate) -> None:
+    """Of a job that is closed here, this replica knows more than the backup does."""
     state, archive = reducer.state, reducer.ports.archive
-    new = [key for key in jobs if not (key in archive or key in state.unarchived or key in state.jobs)]
+    new = []
+    for key, (closed_ms, nonce) in jobs.items():
+        is_another = (job := state.jobs.get(key)) and job.entry and job.entry.nonce != nonce
+        if not (is_another or key in archive or key in state.unarchived):
+            new.append((key, closed_ms, UNKNOWN_TAG))
     if new:
-        await archive.note_lost_late([(key, jobs[key], UNKNOWN_TAG) for key in new])
+        await archive.note_lost_late(new)
 
 
 class _Direct(NamedTuple):
