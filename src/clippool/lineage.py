@@ -35,6 +35,7 @@ def _was_forked() -> bool:
 lines: list[socket.socket] = []  # to the ancestors, the parent last
 has_had_client = False
 is_forked = _was_forked()
+_forked_by = _forking = os.getppid()
 
 _lock = threading.RLock()
 _ends: tuple[socket.socket, socket.socket] | None = None  # this process's, and its children's
@@ -70,8 +71,12 @@ def is_pools_worker() -> bool:
 
 
 def is_child() -> bool:
-    """Any may get no exit hook: a fork ends with `os._exit`, and an executor kills its workers."""
-    return is_forked or is_pools_worker() or any(getattr(one, "_parent_pid", None) for one in _selves())
+    """Any may get no exit hook: a fork ends with `os._exit`, and an executor kills its workers.
+
+    A plain fork whose parent has ended is a daemon, which is the program from then on.
+    """
+    has_parent = is_forked and os.getppid() == _forked_by
+    return has_parent or is_pools_worker() or any(getattr(one, "_parent_pid", None) for one in _selves())
 
 
 def is_starting() -> bool:
@@ -137,6 +142,8 @@ class _Settings(dict[str, Any]):
 
 
 def _before_fork() -> None:
+    global _forking
+    _forking = os.getpid()
     _lock.acquire()  # so that no other thread forks while the client is half loaded
     if has_had_client or _ends:
         _open_ends()
@@ -150,8 +157,8 @@ def _in_parent() -> None:
 
 
 def _in_child() -> None:
-    global _lock, _ends, _is_listening, is_forked
-    is_forked = True
+    global _lock, _ends, _is_listening, is_forked, _forked_by
+    is_forked, _forked_by = True, _forking
     ends, _lock, _ends, _is_listening = _ends, threading.RLock(), None, False
     if ends:
         lines.append(ends[1])

@@ -78,6 +78,55 @@ signal.sigwait([signal.SIGTERM])
     subprocess.run([sys.executable, "-c", program], check=True, timeout=120)
 
 
+@on_fakes(1)
+async def test_what_a_callback_starts_takes_signals(nodes, tmp_path):
+    program = """
+import signal, sys, clippool
+masks = []
+def note(*_):
+    masks.append(signal.pthread_sigmask(signal.SIG_BLOCK, ()))
+with clippool.Client(sys.argv[1], "secret") as client, client.reporter(on_receipt=note) as reporter:
+    reporter.report("j", 0, 0.5, 10, 20)
+assert masks == [set()], masks
+"""
+    (await run_main(tmp_path, program, nodes[0].url)).check_returncode()
+
+
+@on_fakes(1)
+async def test_a_daemon_does_not_wait_for_its_reports(nodes, tmp_path):
+    nodes[0].hold = True
+    program = """
+import os, sys, time, clippool
+starter = os.getpid()
+if os.fork():
+    os._exit(0)
+while os.getppid() == starter:
+    time.sleep(0.01)
+clippool.Client(sys.argv[1], "secret", timeout=1).reporter().report("j", 0, 0.5, 10, 20)
+print("went on", flush=True)
+os._exit(0)
+"""
+    assert (await run_main(tmp_path, program, nodes[0].url)).stdout == "went on\n"
+
+
+def test_a_child_that_is_ended_as_the_interpreter_goes_down_asks_no_thread():
+    program = """
+import multiprocessing, os, time, clippool
+from clippool.client.background import background
+class Sandbox:
+    def __init__(self):
+        self.child = multiprocessing.Process(target=time.sleep, args=[100], daemon=True)
+        self.child.start()
+        self.thread, self.exit = background(), os._exit
+    def __del__(self):
+        self.thread.run = lambda *_: self.exit(3)
+        self.child.terminate()
+        self.exit(7)
+sandbox = Sandbox()
+"""
+    assert subprocess.run([sys.executable, "-c", program], timeout=120).returncode == 7
+
+
 def test_a_fork_in_a_child_with_an_unused_client_logs_nothing():
     program = """
 import logging, os, clippool

@@ -229,6 +229,26 @@ async def test_a_change_that_is_given_up_on_is_hung_up_on(nodes, is_cancelled):
         await until(lambda: any(writer.is_closing() for writer in node.writers))
 
 
+@on_fakes(1)
+async def test_but_not_if_it_only_waits_behind_reports_on_a_live_connection(nodes, monkeypatch):
+    for limit in "PING_TIMEOUT_S", "MAX_BUSY_S", "DEAD_S":
+        monkeypatch.setattr(channel, limit, 60)
+    node = nodes[0]
+    async with client_of(nodes) as client:
+        await serving(client, nodes)
+        node.hold = True
+        (reporter := client.reporter("w")).report("job", 0, 0.5, 80, 20)
+        await until(lambda: node.batches)
+        [upload] = client._channel._requests.values()
+        link = upload.link
+        with pytest.raises(clippool.Unavailable):
+            await client.call("POST", "/v1/workers/ban", timeout=0.3)
+        assert link.transport
+        node.hold = False
+        link.drop("is done with")
+        await reporter.close()
+
+
 @on_fakes(2)
 async def test_reports_that_another_node_has_saved_are_hung_up_on_at_the_silent_one(nodes):
     async with client_of(nodes) as client:

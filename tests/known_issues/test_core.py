@@ -6,9 +6,12 @@ from unittest.mock import Mock
 import pytest
 import uvloop
 
+import clippool
+from clippool.client import channel
 from clippool.model.codec import to_json
 from clippool.server.polling import Poller
 from clippool.server.posts import Posts
+from tests.client.fake_node import TOKEN, on_fakes, until
 from tests.plain_http import report
 from tests.reducer.test_presence import DROP_FIN, connected, drop
 
@@ -31,3 +34,22 @@ def test_a_batch_is_dropped_if_its_senders_hang_up_is_still_on_its_way():
 
     uvloop.run(run())
     assert not ingest.submit.called
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="closing the connection would restart the upload"
+)
+@on_fakes(1)
+async def test_the_sdk_hangs_up_on_a_change_that_timed_out_behind_reports(nodes, monkeypatch):
+    for limit in "PING_TIMEOUT_S", "MAX_BUSY_S", "DEAD_S":
+        monkeypatch.setattr(channel, limit, 60)
+    (node := nodes[0]).hold = True
+    async with clippool.AsyncClient(node.url, TOKEN) as client:
+        client.reporter("w").report("job", 0, 0.5, 80, 20)
+        await until(lambda: node.batches)
+        [link] = [one.link for one in client._channel._requests.values()]
+        with pytest.raises(clippool.Unavailable):
+            await client.call("POST", "/v1/workers/ban", timeout=0.3)
+        has_hung_up, node.hold = not link.transport, False
+        link.drop("is done with")
+    assert has_hung_up

@@ -7,7 +7,8 @@ import os
 import signal
 import socket
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from clippool.model.errors import ClippoolError, Unavailable
@@ -17,6 +18,8 @@ T = TypeVar("T")
 PROBE_S = 0.5
 GRACE_S = 2
 
+_programs = threading.local()  # `mask` has the signals that were blocked where this thread was started
+
 
 class Stuck(Unavailable):
     """The client's thread is held up, so its own time-outs cannot fire."""
@@ -24,7 +27,13 @@ class Stuck(Unavailable):
 
 def start_thread(name: str, run: Callable[[], object]) -> threading.Thread:
     """It takes no signal from outside, since the program may have blocked that in its own threads."""
-    thread = threading.Thread(target=run, name=name, daemon=True)
+    mask: Iterable[int] | None = None
+
+    def begin() -> None:
+        _programs.mask = mask
+        run()
+
+    thread = threading.Thread(target=begin, name=name, daemon=True)
     if not hasattr(signal, "pthread_sigmask"):  # Windows
         thread.start()
         return thread
@@ -36,6 +45,19 @@ def start_thread(name: str, run: Callable[[], object]) -> threading.Thread:
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
     return thread
+
+
+@contextmanager
+def as_the_program() -> Iterator[None]:
+    """For the program's own code on such a thread, since what that starts inherits the thread's signals."""
+    if (mask := getattr(_programs, "mask", None)) is None:
+        yield
+        return
+    own = signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, own)
 
 
 class _Loop(asyncio.SelectorEventLoop):

@@ -159,8 +159,18 @@ class Channel:
         for request in given_up:
             if isinstance(request.message, Call) and request.message.method != "GET":
                 for link in filter(None, (*request.left_on, request.link)):
-                    if link.transport and self._loop and not self._loop.is_closed():
+                    is_open = link.transport and self._loop and not self._loop.is_closed()
+                    if is_open and not self._is_behind_an_upload(request, link):
                         link.drop("has not answered a call in its time")
+
+    def _is_behind_an_upload(self, request: Request, link: Link) -> bool:
+        """On a slow line, reports that began again at each call's time-out would never arrive."""
+        ahead = (
+            one for one in self._requests.values() if one.link is link and one.sent_at <= request.sent_at
+        )
+        return link.silent_s(self._ticker.now) < MAX_BUSY_S and any(
+            isinstance(one.message, Records) for one in ahead
+        )
 
     def turn_from(self, answered: Request, error: ClippoolError) -> None:
         """Prefer another node to the one that has just answered this request."""

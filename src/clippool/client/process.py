@@ -210,6 +210,8 @@ def _then_catching_up(end: Callable[[BaseProcess], None]) -> Callable[[BaseProce
     def end_and_catch_up(self: BaseProcess) -> None:
         global _waited_in_vain_at
         end(self)
+        if sys.is_finalizing():  # the client's thread runs no more
+            return
         # In an outage, a pool waits once, and not for each worker.
         if _children and not background().is_current and time.monotonic() > _waited_in_vain_at + BRIEF_WAIT_S:
             with suppress(Stuck):

@@ -10,6 +10,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable
 
+from clippool.client.background import as_the_program
 from clippool.client.records import Metrics, Source, each_record, take_one
 from clippool.model.report import Refusal
 
@@ -78,6 +79,7 @@ class Receipts:
     def _call(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
         try:
             if records:
-                self._on_records(records, source.metrics, refused)
+                with as_the_program():
+                    self._on_records(records, source.metrics, refused)
         except Exception:
             log.exception("on_receipt raised")
