@@ -11,6 +11,7 @@ It planted no bugs, and did not run Spin. Each restored test ran once on today's
 | An interrupted `remove` gets SIGKILL for SIGINT | Stricter about the second run, but nothing tested Ctrl-C any more. **Weaker, and restored:** both signals |
 | `test_a_new_job_with_many_reports_is_neither_sent_again_nor_outbid...` pins format 4 | Outdated: its silent peers are gone with [1030](1030-a-large-proposal-travelled-in-one-frame.md), and it fails at format 5. But nothing held a slow transfer to the same. **Weaker, and restored** in `test_parcels.py` |
 | The script `operator2-crash-loop-as-printed` | [1124](1124-the-upgrade-of-a-crash-loop-waited.md) is right that the old one cannot pass, and the new one also checks the reports. But it cut the crashes from 45 s to 30 s, took any crash for the intended one, and read only the first node's advice. **Weaker, and restored** as `strict-crash-loop-as-printed`, which passes |
+| `test_a_move_keeps_a_silent_leaver...` waits for the advice to give a node up | The advice now takes 20 s of silence, but the wait had no limit. **Weaker, and restored:** 2 s more than before |
 | A late copy of `close` or `clear`; a proposal that can be neither won nor withdrawn; a slot that moved twice | The old ones asked for what is wrong or cannot be told apart. Their replacements are as strict |
 | The other known issues that moved | As strict, or stricter |
 | Intervals where all rollouts agree; `verify` of an earlier estimator; estimator 6; a file of one epoch; Inspect's `reducer`; etcd after 3.5; a spool's timer; WAIT for a silent earlier holder | Outdated by documented changes. The new assertions are as exact |

@@ -270,7 +270,8 @@ def test_a_move_keeps_a_silent_leaver_just_if_it_may_have_the_last_copy(is_last_
         await asyncio.sleep(20)
         assert world.map.holds(leaver[:-2]) == is_last_copy
         if is_last_copy:
-            await until(lambda: f"--without {leaver[:-2]}" in world.waiting()[rotten])
+            await asyncio.sleep(2)  # the advice takes 20 s of silence
+            assert f"--without {leaver[:-2]}" in world.waiting()[rotten]
             assert world.map.holds(leaver[:-2])
         else:
             assert world.waiting().keys() == {leaver}
