@@ -8,6 +8,9 @@
 
 **Fix.** It closes each connection that holds a try of a change that has timed out or was cancelled, and a silent one that holds a batch which another node has saved.
 
+Hanging up on a submit at once came first. It broke `clients-submit-nonce-hides-closed`, which needs a submit that raised to take effect, as any call with no answer may.
+So a submit is hung up on only when the same client's repeat gets 429, and that repeat is then tried again.
+
 **Cost.** The other calls on such a connection are sent again, on a new one. [1170](1170-four-regressions-in-the-sdk.md) has one exception.
 
-**Tests.** `test_a_change_that_is_given_up_on_is_hung_up_on` and the one after it, in `tests/client/test_failover.py`.
+**Tests.** `test_a_change_that_is_given_up_on_is_hung_up_on` and the three after it, in `tests/client/test_failover.py`.

@@ -11,4 +11,4 @@
 
 The last fix leaves such a call to be read after its caller gave up. That has a test in `tests/known_issues/test_core.py`.
 
-**Tests.** Three in `tests/client/test_abrupt_ends.py`, from `test_what_a_callback_starts_takes_signals` on, and `test_but_not_if_it_only_waits_behind_reports_on_a_live_connection` in `test_failover.py`.
+**Tests.** Three in `tests/client/test_abrupt_ends.py`, from `test_what_a_callback_starts_takes_signals` on, and `test_a_change_that_only_waits_behind_reports_keeps_its_connection` in `test_failover.py`.

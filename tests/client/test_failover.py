@@ -230,7 +230,24 @@ async def test_a_change_that_is_given_up_on_is_hung_up_on(nodes, is_cancelled):
 
 
 @on_fakes(1)
-async def test_but_not_if_it_only_waits_behind_reports_on_a_live_connection(nodes, monkeypatch):
+async def test_a_submit_that_timed_out_may_still_act_until_its_repeat_is_refused(nodes, monkeypatch):
+    for limit in "PING_TIMEOUT_S", "DEAD_S":
+        monkeypatch.setattr(channel, limit, 60)
+    node = nodes[0]
+    async with client_of(nodes) as client:
+        await serving(client, nodes)
+        node.hold, link = True, client._channel._current.link
+        with pytest.raises(clippool.Unavailable):
+            await client.call("PUT", "/v1/jobs/a", timeout=0.3)
+        node.hold, node.status, node.retry_after_s = False, 429, 1000
+        for job, is_kept in ("b", True), ("a", False):
+            with pytest.raises(clippool.Overloaded):
+                await client.call("PUT", f"/v1/jobs/{job}")
+            assert bool(link.transport) == is_kept
+
+
+@on_fakes(1)
+async def test_a_change_that_only_waits_behind_reports_keeps_its_connection(nodes, monkeypatch):
     for limit in "PING_TIMEOUT_S", "MAX_BUSY_S", "DEAD_S":
         monkeypatch.setattr(channel, limit, 60)
     node = nodes[0]

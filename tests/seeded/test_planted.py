@@ -15,6 +15,7 @@ QUICKEST_WITH = {
     "answers_before_the_disk": "_aim_at_votes",
     "accepts_any_ballot": "_aim_at_votes",
     "does_not_keep_the_chosen_set": "_aim_at_disks",
+    "recovers_no_closed_jobs": "_aim_at_disks",
 }
 
 

@@ -142,6 +142,9 @@ class Channel:
         if not self._requests and self._current is self._nodes[0]:  # most are answered before any tick
             self.due, self._home_at = self._ticker.now + OVERDUE_S, time.monotonic()
         request.done = done
+        if request.is_submit and isinstance(call := request.message, Call):
+            links = filter(None, (node.link for node in self._nodes))
+            request.left_on = tuple(link for link in links if call.target in link.stranded.values())
         request.message.id = self._last_id = self._last_id + 1
         self._requests[self._last_id] = request
         if after_s:
@@ -155,12 +158,17 @@ class Channel:
             self._hang_up_on([request])
 
     def _hang_up_on(self, given_up: list[Request]) -> None:
-        """A node acts while its caller seems to wait, so such a change could undo the caller's next call."""
+        """A node acts while its caller seems to wait, so such a change could undo the caller's next call.
+
+        A submit undoes nothing but a 429 for the same id, so it is left to that repeat.
+        """
         for request in given_up:
             if isinstance(request.message, Call) and request.message.method != "GET":
                 for link in filter(None, (*request.left_on, request.link)):
                     is_open = link.transport and self._loop and not self._loop.is_closed()
-                    if is_open and not self._is_behind_an_upload(request, link):
+                    if request.is_submit:
+                        link.stranded[request.message.id] = request.message.target
+                    elif is_open and not self._is_behind_an_upload(request, link):
                         link.drop("has not answered a call in its time")
 
     def _is_behind_an_upload(self, request: Request, link: Link) -> bool:
@@ -288,6 +296,7 @@ class Channel:
     def link_answered(self, link: Link, answer: Saved | Answer) -> None:
         request = self._requests.get(answer.id)
         if request is None:
+            link.stranded.pop(answer.id, None)
             if answer.id == PING_ID:
                 self._ping_answered(link)
         elif isinstance(answer, Saved) or answer.status not in (Unavailable.status, Overloaded.status):

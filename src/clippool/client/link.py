@@ -95,6 +95,7 @@ class Link:
         self.transport: Transport | None = None  # None until the link is ready, and once it is lost
         self.reached = False  # a clippool node has answered, if only to say that it cannot serve
         self.unfit: ClippoolError | None = None  # the node's answer to the last ping, if that was an error
+        self.stranded: dict[int, str] = {}  # the targets of submits that were given up on, by their ids
         self.heard = False  # a byte has come since `silent_s` last looked
         self.pinged_at = -math.inf
         self._owner: Owner | None = owner
