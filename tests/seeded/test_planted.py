@@ -17,6 +17,12 @@ QUICKEST_WITH = {
     "does_not_keep_the_chosen_set": "_aim_at_disks",
     "recovers_no_closed_jobs": "_aim_at_disks",
 }
+# Where each was last found. The other seeds are still searched if a change has shifted the schedules.
+TRIED_FIRST = {
+    "does_not_keep_the_chosen_set": 99,
+    "counts_votes_across_epochs": 43,
+    "recovers_no_closed_jobs": 27,
+}
 
 
 @pytest.mark.timeout(900)
@@ -28,7 +34,7 @@ def test_a_planted_bug_is_found(bug, monkeypatch):
     if bug == "never_gives_up_on_a_dead_worker":
         monkeypatch.setattr(teams, "TASK_SHARES", [1])
     with plant(bug), pytest.raises(Violation, match=BUGS[bug].breaks):
-        for seed in range(MAX_SEEDS_TO_FIND):
+        for seed in sorted(range(MAX_SEEDS_TO_FIND), key=lambda seed: seed != TRIED_FIRST.get(bug)):
             try:
                 run_schedule(seed)
             except Violation as violation:
