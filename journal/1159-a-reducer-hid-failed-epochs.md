@@ -8,4 +8,6 @@ Found by an independent test of files, run by a model: `files2-inspect-reducer-h
 
 **Fix.** A sample that lacks an epoch has no reduced score, so a second `run` asks it again. Cost: the estimate can differ from Inspect's own, and a note says why.
 
+The script no longer reaches its verdict: it expects a figure from `pool`, which now refuses a log in which no sample has all of its epochs. The test below holds the same case.
+
 **Tests.** `test_the_best_of_two_needs_both_epochs` in `tests/formats/test_same_run.py`.

@@ -247,6 +247,23 @@ async def test_a_submit_that_timed_out_may_still_act_until_its_repeat_is_refused
 
 
 @on_fakes(1)
+async def test_also_one_that_is_cancelled_after_its_repeat_was_sent(nodes, monkeypatch):
+    for limit in "PING_TIMEOUT_S", "DEAD_S":
+        monkeypatch.setattr(channel, limit, 60)
+    node = nodes[0]
+    async with client_of(nodes) as client:
+        await serving(client, nodes)
+        node.hold, link = True, client._channel._current.link
+        first = asyncio.ensure_future(client.call("PUT", "/v1/jobs/a"))
+        await until(lambda: node.calls[-1].method == "PUT")
+        node.hold, node.status, node.retry_after_s = False, 429, 1000
+        first.cancel()
+        with pytest.raises(clippool.Overloaded):
+            await client.call("PUT", "/v1/jobs/a")
+        assert not link.transport
+
+
+@on_fakes(1)
 async def test_a_change_that_only_waits_behind_reports_keeps_its_connection(nodes, monkeypatch):
     for limit in "PING_TIMEOUT_S", "MAX_BUSY_S", "DEAD_S":
         monkeypatch.setattr(channel, limit, 60)

@@ -53,3 +53,26 @@ async def test_the_sdk_hangs_up_on_a_change_that_timed_out_behind_reports(nodes,
         has_hung_up, node.hold = not link.transport, False
         link.drop("is done with")
     assert has_hung_up
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a new event loop forgets the old one's connections"
+)
+@on_fakes(1)
+async def test_a_submit_from_an_earlier_event_loop_is_hung_up_on_before_its_repeat_is_refused(nodes):
+    node, client = nodes[0], clippool.AsyncClient(nodes[0].url, TOKEN)
+
+    async def submit(error, timeout):
+        with pytest.raises(error):
+            await client.call("PUT", "/v1/jobs/a", timeout=timeout)
+
+    async def give_up():
+        await client.call("GET", "/")
+        node.hold, link = True, client._channel._current.link
+        await submit(clippool.Unavailable, 0.3)
+        return link, link.transport.transport.get_extra_info("socket")
+
+    _link, socket = await asyncio.to_thread(asyncio.run, give_up())
+    node.hold, node.status, node.retry_after_s = False, 429, 1000
+    await asyncio.to_thread(asyncio.run, submit(clippool.Overloaded, 60))
+    assert socket.fileno() == -1

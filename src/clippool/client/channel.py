@@ -142,9 +142,6 @@ class Channel:
         if not self._requests and self._current is self._nodes[0]:  # most are answered before any tick
             self.due, self._home_at = self._ticker.now + OVERDUE_S, time.monotonic()
         request.done = done
-        if request.is_submit and isinstance(call := request.message, Call):
-            links = filter(None, (node.link for node in self._nodes))
-            request.left_on = tuple(link for link in links if call.target in link.stranded.values())
         request.message.id = self._last_id = self._last_id + 1
         self._requests[self._last_id] = request
         if after_s:
@@ -330,6 +327,9 @@ class Channel:
             self._retry(request, error)
             return
         request.link, request.error = None, error
+        if request.is_submit and isinstance(call := request.message, Call):
+            links = filter(None, (node.link for node in self._nodes))
+            request.left_on += tuple(one for one in links if call.target in one.stranded.values())
         if request.left_on and request.is_submit:  # the next 429 fences any try that has been read by now
             self._hang_up_on_other_tries(request, link)
             self._place(request)
