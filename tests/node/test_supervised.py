@@ -26,9 +26,11 @@ async def cannot_write():
     [(Export(0, [1]), "disk I/O error"), (Restore(0, []), "the archive cannot be written")],
 )
 def test_a_failed_disk_is_never_answered_as_having_nothing_or_as_done(request_, answer):
+    archive = SimpleNamespace(export_jobs=cannot_read, absorb=takes, put=takes, restore_late=takes)
     reducer = SimpleNamespace(
         replica=SimpleNamespace(has_claimed=True),
-        ports=SimpleNamespace(archive=SimpleNamespace(export_jobs=cannot_read, absorb=takes, put=takes)),
+        state=None,
+        ports=SimpleNamespace(archive=archive),
         archiver=SimpleNamespace(archive=cannot_write),
     )
     assert asyncio.run(_answer(reducer, request_)) == answer

@@ -59,8 +59,8 @@ def agreeing(table: Table, have: bytes, their_hints: bytes) -> bytes:
     return to_bitmap(shards)
 
 
-def lacked(table: Table, names: Names, have: bytes, given: Reports | None) -> Reports | None:
-    """The reports to send to a replica that has the shards in `have`, and sent us `given`.
+def lacked(table: Table, names: Names, have: bytes, given: Reports | None) -> list[Reports]:
+    """The reports to send, a slice at a time, to a replica that has the shards in `have`, and sent `given`.
 
     They include those of ours that beat one of its own.
     """
@@ -71,4 +71,4 @@ def lacked(table: Table, names: Names, have: bytes, given: Reports | None) -> Re
         both &= wanted
         theirs = np.frombuffer(given.rows, np.uint64).reshape(len(given.array), -1)
         wanted[both] = (table.words(both) != theirs[both[given.array["shard"]]]).any(axis=1)
-    return table.copy(names, wanted) if wanted.any() else None
+    return [table.copy(names, wanted, part) for part in table.slices() if wanted[part].any()]

@@ -319,8 +319,8 @@ class Round:
         have = self._have if not promise.reports else promise.overlap.shards if promise.overlap else b""
         if name == self._replica.name or (not promise.reports and job.table.edit == self._prepared_edit):
             return False
-        if more := lacked(job.table, self._names, have, promise.reports):
-            self._out.messages.append((name, Copy(job.key, job.entry, job.redos[:], more, Note(), 0)))
+        for part in (more := lacked(job.table, self._names, have, promise.reports)):
+            self._out.messages.append((name, Copy(job.key, job.entry, job.redos[:], part, Note(), 0)))
         return bool(more)
 
     def propose_if_pooled(self, now: float) -> None:
