@@ -8,11 +8,11 @@ HOLD_COPIES = """
 import asyncio, pathlib
 from clippool.storage.archive import Archive
 
-async def absorb(archive, kind, items, real=Archive.absorb, folder=pathlib.Path(__file__).parent):
+async def absorb(archive, kind, items, *more, real=Archive.absorb, folder=pathlib.Path(__file__).parent):
     while kind == "counted" and items and not (folder / "released").exists():
         (folder / "held").touch()
         await asyncio.sleep(0.05)
-    await real(archive, kind, items)
+    await real(archive, kind, items, *more)
 
 Archive.absorb = absorb
 """
