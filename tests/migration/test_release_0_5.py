@@ -1,4 +1,4 @@
-"""The upgrade from the real releases 0.5.1 and 0.6.0 rolls, and their data and backups open whole."""
+"""The upgrade from the real releases since 0.5.1 rolls, and their data and backups open whole."""
 
 import asyncio
 import contextlib
@@ -18,7 +18,7 @@ from tests.migration.test_rolling import SDK_LOAD, Load, check, cluster_of, rest
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api
 
-FORMATS = {"0.5.1": 3, "0.6.0": 4}
+FORMATS = {"0.5.1": 3, "0.6.0": 4, "0.7.0": 5}
 
 
 @pytest.fixture(params=FORMATS)
