@@ -34,8 +34,7 @@ A worker that dies just after it has sent a batch, and has no spool, now loses i
 
 A generation, a request or a nonce tells them apart, and this release's SDK sends one.
 
-**Open.** A batch of reports over plain HTTP that a cut link delivers ahead of its sender's hang-up is still taken. A round trip would mend it, and add up to 40 ms to every batch on a reused
-connection, so it was not built. The SDK is not affected: it resets a connection that has undelivered bytes, so TCP sends them no more. The test is in `tests/known_issues/test_core.py`.
+A batch that a cut link delivers ahead of its sender's hang-up is in [1450](1450-a-batch-ahead-of-its-hang-up.md).
 
 **Test.** `tests/faults/test_stale_requests.py`, with SIGSTOP, also half-closing and behind nginx; `tests/reducer/test_presence.py` for a hang-up that never arrives.
 They replace two expected failures whose "late copy" was a third call by a caller who waited. Such a call must act.

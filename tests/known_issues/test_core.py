@@ -1,39 +1,12 @@
 """Open bugs of closing and submitting."""
 
 import asyncio
-from unittest.mock import Mock
 
 import pytest
-import uvloop
 
 import clippool
 from clippool.client import channel
-from clippool.model.codec import to_json
-from clippool.server.polling import Poller
-from clippool.server.posts import Posts
 from tests.client.fake_node import TOKEN, on_fakes, until
-from tests.plain_http import report
-from tests.reducer.test_presence import DROP_FIN, connected, drop
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch of reports gets no round trip")
-def test_a_batch_is_dropped_if_its_senders_hang_up_is_still_on_its_way():
-    ingest, body = Mock(), to_json({"reports": [report("job", 0)]})
-
-    async def run():
-        caller, near = connected()
-        drop(near, DROP_FIN)
-        caller.close()
-        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=near)
-        posts = Posts(ingest, Mock(), Mock(), Poller(), transport)
-        posts.connection_made(transport)
-        posts.data_received(
-            b"POST /v1/reports HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body)
-        )
-        await asyncio.sleep(0.1)
-
-    uvloop.run(run())
-    assert not ingest.submit.called
 
 
 @pytest.mark.xfail(

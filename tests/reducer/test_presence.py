@@ -11,7 +11,8 @@ import uvloop
 
 from clippool.client.dial import hang_up
 from clippool.model.errors import Unavailable
-from clippool.server.presence import ANY_ANSWER, AwaitingHttp
+from clippool.server.presence import AwaitingHttp
+from clippool.wire.stream import ANY_ANSWER
 
 SO_ATTACH_FILTER = 26
 # Load TCP's flags, and drop the packet if it has FIN.

@@ -18,7 +18,17 @@ import msgspec
 from clippool.client.address import Address
 from clippool.client.dial import Http, dial, hang_up, unsent_bytes
 from clippool.model.errors import Invalid, Overloaded, Unavailable
-from clippool.wire.stream import NONCE_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
+from clippool.wire.stream import (
+    ANY_ANSWER,
+    NONCE_HEADER,
+    Answer,
+    Call,
+    Ping,
+    Records,
+    Saved,
+    decode_answer,
+    encode,
+)
 
 HEALTH = "/healthz"
 GATEWAY_STATUSES = (502, 504)
@@ -152,7 +162,8 @@ def _hold_s(call: Call) -> float:
 
 def _is_moving(http: Http) -> bool:
     """Whether its request is still going out, or its answer has begun to come."""
-    return bool(http.received_bytes or (not http.transport.is_closing() and unsent_bytes(http.transport)))
+    is_going_out = not http.transport.is_closing() and unsent_bytes(http.transport) > 0
+    return is_going_out or http.received_bytes > len(ANY_ANSWER)
 
 
 def _put_off(timeout: asyncio.Timeout, seconds: float) -> None:

@@ -16,6 +16,13 @@ class Presence:
         its way takes a round trip, which only a thorough look waits for.
         """
 
+    async def confirm_unless_recent(self) -> None:
+        """For reports, the bulk of all calls. Thorough, unless the call is too new to have timed out."""
+        await self.confirm(is_thorough=not self.is_recent())
+
+    def is_recent(self) -> bool:
+        return False
+
     def briefly(self) -> "Presence":
         """The same caller, for a call that needs no thorough look."""
         return _Brief(self)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from functools import partial
 from itertools import starmap
 from typing import Any, cast
@@ -32,6 +33,7 @@ class _Connection(web.RequestHandler):
     def __init__(self, arriving: Buffers, server: web.Server, **options: Any) -> None:
         super().__init__(server, **options)
         self._arriving, self._held_bytes, self._last_read_bytes = arriving, 0, 0
+        self.answered_at = -math.inf
 
     def data_received(self, data: bytes) -> None:
         """aiohttp's parser lets some errors escape, which would be taken for bugs and stop the reducer."""
@@ -92,15 +94,16 @@ class Http:
         )
 
     async def _serve(self, request: web.BaseRequest) -> web.StreamResponse:
-        _connection_of(request).take(head_bytes := _head_bytes(request))
+        (connection := _connection_of(request)).take(head_bytes := _head_bytes(request))
         credential = credential_in(request.headers.get("Authorization", ""))
         method = "GET" if request.method == "HEAD" else request.method
         body = partial(self._read, request) if request.body_exists else b""
         nonce = request.headers.get(NONCE_HEADER, "")
-        presence = AwaitingHttp(request.transport)
+        presence = AwaitingHttp(request.transport, connection.answered_at)
         response = await self._router.serve(
             credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes, presence=presence
         )
+        connection.answered_at = time.monotonic()
         if presence.sent_bytes:
             _leave_out(request, presence.sent_bytes)
         headers = {"Content-Type": response.content_type, "X-Content-Type-Options": "nosniff"}

@@ -20,6 +20,7 @@ from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES
 from clippool.server.http import KEEP_ALIVE_S
 from clippool.server.polling import Poller
+from clippool.server.presence import AwaitingHttp
 from clippool.server.reports import submit_plain
 from clippool.server.routing import Response, Router
 
@@ -98,6 +99,7 @@ class Posts(asyncio.Protocol):
         self._data = b""
         self._is_serving = self._is_full = self._is_paused = False
         self._quiet_s = 0  # since the last request began to be served
+        self._answered_at = -math.inf
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -149,16 +151,19 @@ class Posts(asyncio.Protocol):
             self._transport.abort()
         elif len(body) == head.length:
             self._data, self._is_serving, self._quiet_s = b"", True, 0
-            if head.path != "/v1/reports" or not submit_plain(self._ingest, body, team, self._respond):
-                self._task = asyncio.create_task(self._serve(head, body))
+            presence = AwaitingHttp(self._transport, self._answered_at)
+            is_quick = head.path == "/v1/reports" and presence.is_recent()
+            if not is_quick or not submit_plain(self._ingest, body, team, self._respond):
+                self._task = asyncio.create_task(self._serve(head, body, presence))
 
-    async def _serve(self, head: _Head, body: bytes) -> None:
-        self._respond(await self._router.serve(head.credential, "POST", head.path, body))
+    async def _serve(self, head: _Head, body: bytes, presence: AwaitingHttp) -> None:
+        response = await self._router.serve(head.credential, "POST", head.path, body, presence=presence)
+        self._respond(response, presence.sent_bytes)
 
-    def _respond(self, response: Response) -> None:
-        self._is_serving = False
+    def _respond(self, response: Response, sent_bytes: int = 0) -> None:
+        self._is_serving, self._answered_at = False, time.monotonic()
         if not self._transport.is_closing():
-            self._transport.write(in_http(response))
+            self._transport.write(in_http(response)[sent_bytes:])
         if self._data:
             asyncio.get_running_loop().call_soon(self._go_on)
 

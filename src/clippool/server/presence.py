@@ -2,15 +2,18 @@
 
 import asyncio
 import fcntl
+import math
 import select
 import termios
+import time
 
 from clippool.model.errors import Unavailable
 from clippool.model.presence import Presence
 from clippool.protocol.timing import CALL_TIMEOUT_S, backoff_s
+from clippool.wire.stream import ANY_ANSWER
 
 FIRST_LOOK_S = 0.001
-ANY_ANSWER = b"HTTP/1."  # begins with this
+LEAST_TIME_OUT_S = 0.1  # of a caller; one that sends sooner than this often delays its acknowledgements
 
 
 def _descriptor(transport: asyncio.Transport | None) -> int:
@@ -44,7 +47,13 @@ class AwaitingHttp(Connected):
     """The round trip is a byte of the answer, sent early. An open socket acknowledges it, and a closed one
     resets the connection. No client or proxy can tell it from an answer that comes slowly."""
 
-    sent_bytes = 0
+    def __init__(self, transport: asyncio.Transport | None, answered_at: float = -math.inf) -> None:
+        """The call began after the connection's last answer, which is no older than `answered_at`."""
+        super().__init__(transport)
+        self._answered_at, self.sent_bytes = answered_at, 0
+
+    def is_recent(self) -> bool:
+        return time.monotonic() < self._answered_at + LEAST_TIME_OUT_S
 
     async def confirm(self, *, is_thorough: bool = True) -> None:
         self._check()

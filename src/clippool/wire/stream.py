@@ -41,6 +41,7 @@ class Records(msgspec.Struct, array_like=True, tag=6, gc=False):
 
 
 NONCE_HEADER = "Clippool-Nonce"  # carries `Call.nonce` over plain HTTP
+ANY_ANSWER = b"HTTP/1."  # begins with this, which a node may send before it acts
 
 
 class Call(msgspec.Struct, array_like=True, tag=2, gc=False):

@@ -1,0 +1,73 @@
+"""A batch that a link delivers late, and ahead of its sender's hang-up."""
+
+import asyncio
+import http.client
+import json
+import re
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from clippool.client.address import Access
+from clippool.client.plain import PlainHttp
+from clippool.server.presence import LEAST_TIME_OUT_S
+from clippool.wire.stream import Call
+from tests.plain_http import Api, report
+from tests.reducer.test_presence import DROP_ALL, DROP_NONE, drop
+
+FAST_PATH, GENERAL_SERVER = {}, {"Content-Encoding": "identity"}
+
+
+def post(connection, cluster, job, shard, headers):
+    body = json.dumps({"worker": "w", "reports": [report(job, shard)]}).encode()
+    connection.request("POST", "/v1/reports", body, headers | {"Authorization": f"Bearer {cluster.token}"})
+
+
+@pytest.mark.parametrize("headers", [FAST_PATH, GENERAL_SERVER], ids=["fast path", "general server"])
+@pytest.mark.parametrize("is_reused", [False, True], ids=["new", "reused"])
+def test_a_batch_is_not_taken_from_a_sender_that_cannot_be_reached(cluster, headers, is_reused):
+    """To the node, a sender that hears nothing is like one whose hang-up is still on its way."""
+    api = Api(cluster)
+    job, connection = api.submit(3), http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc, timeout=60)
+    connection.connect()
+    if is_reused:
+        post(connection, cluster, job, 0, headers)
+        assert json.load(connection.getresponse())["saved"] == 1
+        time.sleep(LEAST_TIME_OUT_S)
+    drop(connection.sock, DROP_ALL)
+    post(connection, cluster, job, 1, headers)
+    api.urls = cluster.urls[:1]
+    for _ in range(3):  # these are read after it
+        api.save(job, [2])
+    assert not any(first <= 1 <= last for first, last in api.read(job)["progress"]["counted"])
+
+    drop(connection.sock, DROP_NONE)
+    while (answer := connection.getresponse()).status == 503:
+        answer.read()
+        post(connection, cluster, job, 1, headers)
+    assert json.load(answer)["saved"] == 1
+    connection.close()
+
+
+def test_the_sdk_repeats_a_request_whose_node_stopped_after_the_first_byte_of_its_answer():
+    async def run():
+        writers, answers = [], asyncio.Queue()
+
+        async def serve(reader, writer):
+            head = await reader.readuntil(b"\r\n\r\n")
+            assert re.match(b"GET /x ", head)
+            writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n" if writers else b"H")
+            writers.append(writer)
+
+        async with await asyncio.start_server(serve, "127.0.0.1") as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            plain = PlainHttp(Access.of(url, "token", None).addresses()[0], answers.put_nowait)
+            plain.send(Call(1, "GET", "/x"))
+            answer = await answers.get()
+            plain.close()
+            for writer in writers:
+                writer.close()
+        return answer.status
+
+    assert asyncio.run(run()) == 200
