@@ -10,7 +10,7 @@ from clippool.node.local import LocalCluster
 
 SIMULATE = [sys.executable, "-m", "clippool", "simulate"]
 # A short record need not have a job that these rules' forgeries fit.
-NEED_RARE_JOBS = {"rollout_coverage_is_right", "expected_shards_are_awaited", "clipped_is_flagged"}
+NEED_RARE_JOBS = {"rollout_coverage_is_right", "clipped_is_flagged"}
 
 
 def test_a_recorded_load_passes_and_its_forgeries_do_not(tmp_path):

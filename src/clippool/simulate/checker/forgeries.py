@@ -62,6 +62,19 @@ def _again(**fields: Any) -> Forge:
     return _also(lambda job: _later(job.closed, **fields))
 
 
+def _seen_closed(at: Callable[[JobHistory], float], forge: Forge) -> Forge:
+    """Also forges when the result was first read, which in a real record depends on the machine's load."""
+
+    def forged(calls: list[Call], job: JobHistory) -> list[Call]:
+        return forge([*calls, replace(job.closed, t0=at(job), t1=at(job))], job)
+
+    return forged
+
+
+def _first_rerun_at(job: JobHistory) -> float:
+    return min(sent.call.t0 for sent in job.sent if sent.report.get("generation"))
+
+
 def _answered(job: JobHistory, code: str = "", saved: int = 1, /, **fields: Any) -> Call:
     first = next(sent for sent in job.sent if sent.fate == "saved")
     receipt = {"saved": 0 if code else saved, "refused": [{"index": 0, "code": code}] if code else []}
@@ -201,7 +214,7 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     (
         "expected_shards_are_awaited",
         lambda job: any("expect" in (c.sent or {}) for c in job.of("close")),
-        _drop(range(30, 45)),
+        _seen_closed(lambda job: job.first_start("close") + 1, _drop(range(30, 45))),
     ),
     (
         "explanations_agree",
@@ -229,7 +242,11 @@ FORGERIES: list[tuple[str, Callable[[JobHistory], Any], Forge]] = [
     ("heir_has_the_lowest_late_attempt", _heir, _counted(attempt=9)),
     ("undone_close_stays_undone", _reopened, _progress(map_ended=True)),
     ("undone_close_stays_undone", _reopened, _without_the_last_close),
-    ("inferred_after_a_silence", _reopened, _result(closed_by="inferred")),
+    (
+        "inferred_after_a_silence",
+        _reopened,
+        _seen_closed(lambda job: _first_rerun_at(job) + 1, _result(closed_by="inferred")),
+    ),
     ("peek_holds_the_saved_reports", _reopened, _edit("peek", lambda body, _: body.update(coverage=0.5))),
     (
         "peek_holds_the_saved_reports",

@@ -112,6 +112,7 @@ async def _run(parent: Connection, plan: Plan, index: int) -> None:
         lacking = {word for _, word in MIX.values() if f'{word}"' not in schema}
         is_older = json.loads(schema)["info"]["version"] != __version__
         rec.note("start", time.monotonic(), lacking=sorted(lacking), is_older=is_older)
+        await team.guarded(scenarios.open_throughout(team))
         spooling: list[asyncio.Task[None]] = []
         helpers = (
             _start_scenarios(team, plan, index, lacking, spooling) if index else _start_steady(team, plan)

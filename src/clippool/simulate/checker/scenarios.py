@@ -74,6 +74,19 @@ async def long_lived(team: Team) -> None:
     await team.result(job)
 
 
+async def open_throughout(team: Team) -> None:
+    """Returns once its reports are saved. It closes when the load ends, so they must outlast every fault."""
+    job = await team.submit(new_spec(shards=50, min_coverage=0.5))
+    await team.send_all(job, range(49), 0)
+
+    async def close_at_the_end() -> None:
+        await team.ending.wait()
+        await team.rec.call("close", job)
+        await team.result(job)
+
+    team.spawn(close_at_the_end())
+
+
 async def rival_specs(team: Team) -> None:
     job = team.new_id()
     await asyncio.gather(*(team.rec.call("put", job, new_spec(shards=n, deadline_s=2)) for n in (7, 8, 9)))
