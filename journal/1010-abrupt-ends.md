@@ -14,7 +14,7 @@ A line for every plain fork needs the client loaded in the fork's hook, which de
 
 **Cost.** A child with no ancestor waits a round trip for each call, 23 ms in 1001's run. That includes a daemon whose parent has ended. A spool or `report_many` avoids it.
 
-**Open.** If a child dies by itself, and its parent then execs, calls `os._exit` or is killed within 0.5 s, no process is left that has the report. A signal to the whole group does the same, where
-0.6.0's spawned workers flushed at SIGTERM: that handler kept a hung worker alive. It takes a spool, or a wait in every call. The test is in `tests/known_issues/test_clients.py`.
+**Left open, and mended in [1200](1200-a-child-waits-for-its-answer.md).** If a child dies by itself, and its parent then execs, calls `os._exit` or is killed within 0.5 s, no process is left that has the report. A signal to the whole group does the same, where
+0.6.0's spawned workers flushed at SIGTERM: that handler kept a hung worker alive. It takes a spool, or a wait in every call.
 
 **Tests:** `tests/client/test_abrupt_ends.py`. One of them removes the private `Process._config`: the import then works, and children wait.

@@ -18,7 +18,7 @@
 | `close-takes-other-runs-errors` | One run raised another's refusals | They are left to the open client that submitted the job, or else has its handle |
 | `parent-leaks-stand-ins` | 450 open files | Neither the timeout nor the URLs' order makes a new one, and idle ones end past eight |
 
-**Open:** `busy-parent-stalls-workers`, with a test in `tests/known_issues/test_clients.py`. While a parent holds the GIL, its line fills after some hundreds of reports. A child can then wait for the parent, wait for the cluster, or
+**Left open, and mended in [1201](1201-a-file-in-place-of-the-socket.md):** `busy-parent-stalls-workers`. While a parent holds the GIL, its line fills after some hundreds of reports. A child can then wait for the parent, wait for the cluster, or
 return with a report that only it has. The last is the loss that 1001 mended, so it waits. A file in place of the socket would have room, but needs framing against torn writes, and trimming. That was not built.
 A full line also loses the child's news of an `unknown_job`, so the parent may then send that report again.
 

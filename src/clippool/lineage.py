@@ -9,7 +9,6 @@ server, gets them with the settings that `multiprocessing` sends it.
 import logging  # noqa: F401
 import multiprocessing
 import os
-import socket
 import sys
 import threading
 from contextlib import suppress
@@ -18,7 +17,8 @@ from multiprocessing import context, reduction
 from pathlib import Path
 from typing import Any
 
-BUFFER_BYTES = 2**20
+from clippool.line import Line, Reader
+
 POOL_PACKAGES = "multiprocessing", "multiprocess", "billiard"  # the last two are copies of the first
 
 _PF_FORKNOEXEC = 0x40
@@ -32,31 +32,19 @@ def _was_forked() -> bool:
         return False
 
 
-lines: list[socket.socket] = []  # to the ancestors, the parent last
+lines: list[Line] = []  # to the ancestors, the parent last
 has_had_client = False
 is_forked = _was_forked()
 _forked_by = _forking = os.getppid()
 
 _lock = threading.RLock()
-_ends: tuple[socket.socket, socket.socket] | None = None  # this process's, and its children's
+_reader: Reader | None = None  # of the line from this process's descendants
 _is_listening = False
-_disused: list[socket.socket] = []  # to collect one would close a number that may now be another file's
-
-
-def _is_intact(line: socket.socket) -> bool:
-    try:
-        return (
-            line.getsockopt(socket.SOL_SOCKET, socket.SO_TYPE) == socket.SOCK_DGRAM and not line.getpeername()
-        )
-    except OSError:
-        return False
 
 
 def drop_broken_lines() -> None:
-    """A daemon closes what it inherited, and then uses the numbers again."""
     with _lock:
-        _disused.extend(line for line in lines if not _is_intact(line))
-        lines[:] = [line for line in lines if line not in _disused]
+        lines[:] = [line for line in lines if line.is_open]
 
 
 def _selves() -> list[Any]:
@@ -84,26 +72,18 @@ def is_starting() -> bool:
     return getattr(multiprocessing.current_process(), "_inheriting", False)
 
 
-def new_ends() -> tuple[socket.socket, socket.socket]:
-    """All children share one socket, on which a datagram arrives whole or not at all."""
-    reading, writing = socket.socketpair(socket.AF_UNIX, socket.SOCK_DGRAM)
-    for end, option in (reading, socket.SO_RCVBUF), (writing, socket.SO_SNDBUF):
-        end.setblocking(False)
-        with suppress(OSError):
-            end.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)
-    return reading, writing
-
-
-def _open_ends() -> socket.socket:
-    global _ends
-    _ends = _ends or new_ends()
-    return _ends[1]
+def _open_line() -> list[Line]:
+    """Without one, children wait for their answers."""
+    global _reader
+    with suppress(OSError):
+        _reader = _reader or Reader()
+    return [_reader.line] if _reader and _reader.line.is_open else []
 
 
 def _listen() -> None:
     global _is_listening
-    if _ends and not _is_listening:
-        import_module("clippool.client.process").listen(_ends[0])
+    if _reader and not _is_listening:
+        import_module("clippool.client.process").listen(_reader)
         _is_listening = True
 
 
@@ -115,16 +95,16 @@ class _Heritage:
             return _Heritage, ()
         with _lock:
             drop_broken_lines()
-            given = [*lines, _open_ends()]
+            given = [*lines, *_open_line()]
             _listen()
-        return _inherit, ([reduction.DupFd(line.fileno()) for line in given],)
+        return _inherit, ([(reduction.DupFd(line.file), reduction.DupFd(line.bell)) for line in given],)
 
 
 def _inherit(given: list[Any]) -> _Heritage:
-    lines[:] = [socket.socket(fileno=one.detach()) for one in given]
+    lines[:] = [Line(file.detach(), bell.detach()) for file, bell in given]
     for line in lines:
-        line.setblocking(False)
-        line.set_inheritable(False)
+        os.set_inheritable(line.file, False)
+        os.set_inheritable(line.bell, False)
     return _Heritage()
 
 
@@ -136,7 +116,7 @@ class _Settings(dict[str, Any]):
 
     def copy(self) -> "_Settings":
         with _lock:
-            _open_ends()
+            _open_line()
             _listen()
         return _Settings(self)
 
@@ -145,8 +125,8 @@ def _before_fork() -> None:
     global _forking
     _forking = os.getpid()
     _lock.acquire()  # so that no other thread forks while the client is half loaded
-    if has_had_client or _ends:
-        _open_ends()
+    if has_had_client or _reader:
+        _open_line()
 
 
 def _in_parent() -> None:
@@ -157,12 +137,12 @@ def _in_parent() -> None:
 
 
 def _in_child() -> None:
-    global _lock, _ends, _is_listening, is_forked, _forked_by
+    global _lock, _reader, _is_listening, is_forked, _forked_by
     is_forked, _forked_by = True, _forking
-    ends, _lock, _ends, _is_listening = _ends, threading.RLock(), None, False
-    if ends:
-        lines.append(ends[1])
-        os.close(ends[0].detach())  # or the child would never learn that its parent has ended
+    parents, _lock, _reader, _is_listening = _reader, threading.RLock(), None, False
+    if parents and parents.line.is_open:
+        lines.append(parents.line)
+        os.close(parents.bell)  # or the child would never learn that its parent has ended
 
 
 if hasattr(os, "register_at_fork"):

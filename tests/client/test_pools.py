@@ -1,6 +1,7 @@
 """A pool's reports arrive, whatever became of the client or the process that it was started from."""
 
 import asyncio
+import os
 import socket
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import pytest
 
 from clippool import lineage
 from clippool.client import relay
+from clippool.line import Reader
 from tests.client.fake_node import on_fakes
 from tests.client.test_every_report_ends import START
 from tests.client.test_reporter import run_python
@@ -75,17 +77,19 @@ async def test_a_reporter_that_is_opened_at_import(nodes, tmp_path, method):
     assert (done.stderr, set(nodes[0].shards)) == ("", set(range(20)))
 
 
-def test_a_parent_reads_its_childrens_news_without_giving_up_the_gil(monkeypatch):
+def test_a_parent_reads_its_childrens_news_without_giving_up_the_gil_for_each(monkeypatch):
     """Beside a thread that computes, each `socket.recv` would cost 5 ms."""
     loop, taken = asyncio.new_event_loop(), []
-    reading, line = lineage.new_ends()
-    children = relay.Children(loop, reading, lambda *news: taken.append(news[-1]), None)
-    monkeypatch.setattr(lineage, "lines", [line])
-    relay.ToParent(relay.Owner(0, 0)).tell("taken", None, "j", b"news")
+    children = relay.Children(loop, reader := Reader(), lambda *news: taken.append(news[-1]), None)
+    monkeypatch.setattr(lineage, "lines", [reader.line])
+    for _ in range(100):
+        relay.ToParent(relay.Owner(0, 0)).tell("taken", None, "j", b"news")
+    reads, pread = [], os.pread
+    monkeypatch.setattr(os, "pread", lambda *arguments: reads.append(None) or pread(*arguments))
     monkeypatch.setattr(socket.socket, "recv", None)
     children.take_over_all()
     loop.close()
-    assert taken == [b"news"]
+    assert (taken, len(reads)) == (100 * [b"news"], 1)
 
 
 HANDLER = """

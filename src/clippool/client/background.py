@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import threading
+import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any, TypeVar
@@ -17,6 +18,7 @@ T = TypeVar("T")
 
 PROBE_S = 0.5
 GRACE_S = 2
+LONG_CALLBACK_S = 0.1
 
 _programs = threading.local()  # `mask` has the signals that were blocked where this thread was started
 
@@ -54,9 +56,12 @@ def as_the_program() -> Iterator[None]:
         yield
         return
     own = signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    thread = _current or background()
     try:
+        thread.called_back_at = time.monotonic()
         yield
     finally:
+        thread.called_back_at = math.inf
         signal.pthread_sigmask(signal.SIG_SETMASK, own)
 
 
@@ -81,11 +86,20 @@ class _Loop(asyncio.SelectorEventLoop):
 class Background:
     def __init__(self) -> None:
         self.loop = _Loop()
+        self.called_back_at = math.inf  # since when the thread runs the program's own code
         self._thread = start_thread("clippool-client", self.loop.run_forever)
 
     @property
     def is_current(self) -> bool:
         return threading.current_thread() is self._thread
+
+    def wait_for(self, lock: "threading.Lock", timeout_s: float) -> bool:
+        """Whether the thread releases it in time. A callback that lasts may be waiting for this caller."""
+        deadline = time.monotonic() + timeout_s
+        while not lock.acquire(timeout=min(timeout_s, LONG_CALLBACK_S)):
+            if time.monotonic() >= min(deadline, self.called_back_at + LONG_CALLBACK_S):
+                return False
+        return True
 
     def run(self, coroutine: Coroutine[Any, Any, T], patience_s: float = math.inf) -> T:
         """Raises `Stuck` once the thread has done nothing for `patience_s`.

@@ -7,7 +7,6 @@ import json
 import logging
 import math
 import os
-import socket
 import sys
 import threading
 import time
@@ -26,6 +25,7 @@ from clippool.client.failures import TAG_BYTES
 from clippool.client.records import Source, record_bytes
 from clippool.client.relay import Children, Kind, Owner, ToParent
 from clippool.client.sender import Sender
+from clippool.line import Reader
 from clippool.model.codec import from_json
 from clippool.model.errors import Invalid
 from clippool.model.result import Failure
@@ -33,6 +33,7 @@ from clippool.model.result import Failure
 T = TypeVar("T")
 
 BRIEF_WAIT_S = 2  # for reports that are safe without it, so that they arrive in order
+CHILDS_WAIT_S = 2  # for a report's answer. It outlasts one node's fault
 MAX_KNOWN_JOBS = 10_000  # the latest, for each client
 MAX_IDLE_STAND_INS = 8
 
@@ -148,6 +149,8 @@ class ReporterInProcess:
                 sender = self._client._start()._new_sender(*self._arguments)
                 sender.outbox.parent = self._parent = ToParent(self._owner, sender.wait_for_job_s)
                 sender.failures.agree_on = self._agree_on
+                sender.before_resending = _read_news
+                self._overdue: threading.Lock | None = None  # locked until a report that was late is answered
                 reporters[self._number] = self
                 self._started = sender
                 if sender.outbox.pending:
@@ -237,6 +240,11 @@ async def _wait_for_children(timeout_s: float) -> None:
 
 
 before_closing_a_job.append(_wait_for_children)
+
+
+def _read_news() -> None:
+    if _children:
+        _children.read()
 
 
 def _take_over_all() -> None:
@@ -391,10 +399,10 @@ def _settle(kind: Kind, owner: Owner, source: Source, were_open: bytes, taken_ov
             sender.note_raised_elsewhere(source, taken_over)
 
 
-def listen(reading: socket.socket) -> None:
+def listen(reader: Reader) -> None:
     """`lineage` calls this once the process has a child."""
     global _children
-    _children = Children(background().loop, reading, _take_over, _settle)
+    _children = Children(background().loop, reader, _take_over, _settle)
     flush_at_exit()
 
 

@@ -9,8 +9,6 @@ The parent may be ended too, so a child tells all of its ancestors, on the lines
 
 import asyncio
 import ctypes
-import logging
-import socket
 from collections import Counter
 from collections.abc import Callable
 from typing import Literal, NamedTuple
@@ -21,17 +19,15 @@ from clippool import lineage
 from clippool.client.failures import MAX_WAITING, TAG_BYTES
 from clippool.client.names import job_key
 from clippool.client.records import Source, each_record, record_bytes, take_one
+from clippool.line import Reader
 
 TAKE_OVER_S = 0.25  # a report that is not done is taken over after one or two of these
-MAX_RECORDS_BYTES = 16 * 2**10  # in one datagram
-MAX_STALL_S = 5  # the longest that a child waits for a parent that does not read
-MAX_READS = 10_000  # at a time, which is more than the socket holds
+MAX_RECORDS_BYTES = 16 * 2**10  # in one piece of news
+MAX_RINGS = 10_000  # heard at a time, which is more than the bell holds
 
 # "unknown_job": it was refused as that. "told": the child's caller has heard that it was refused. "dropped":
 # its caller has heard that it is unsent, from a close. "dated": a failure's generation is known.
 Kind = Literal["taken", "saved", "unknown_job", "told", "dropped", "dated"]
-
-log = logging.getLogger("clippool.reporter")
 
 
 class Owner(NamedTuple):
@@ -60,7 +56,6 @@ class ToParent:
 
     def __init__(self, owner: Owner, wait_for_job_s: float = 0) -> None:
         self.owner, self._wait_for_job_s = owner, float(wait_for_job_s)
-        self._stalled: set[socket.socket] = set()
 
     def __bool__(self) -> bool:
         return bool(lineage.lines)
@@ -72,32 +67,8 @@ class ToParent:
         for at in range(0, len(records), step):
             part = records[at : at + step]
             news = msgspec.msgpack.encode(_News(kind, self.owner, source, job, part, self._wait_for_job_s))
-            may_wait = kind in (
-                "taken",
-                "told",
-                "dropped",
-            )  # the others come from the sender, which never waits
-            is_told &= sum(self._send(line, news, may_wait) for line in list(lineage.lines)) > 0
+            is_told &= sum(line.write(news) for line in list(lineage.lines)) > 0
         return is_told
-
-    def _send(self, line: socket.socket, news: bytes, may_wait: bool) -> bool:
-        try:
-            try:
-                line.send(news)
-            except BlockingIOError:
-                if not may_wait or line in self._stalled:
-                    return False
-                with line.dup() as patient:
-                    patient.settimeout(MAX_STALL_S)
-                    patient.send(news)
-        except TimeoutError:
-            self._stalled.add(line)
-            log.warning("a parent process is stalled, so it cannot answer for this one's reports")
-            return False
-        except OSError:  # it has ended
-            return False
-        self._stalled.discard(line)
-        return True
 
 
 _Open = dict[tuple[Owner, Source | None], Counter[tuple[str, bytes]]]  # only a failure has its job here
@@ -109,41 +80,49 @@ class Children:
     def __init__(
         self,
         loop: asyncio.AbstractEventLoop,
-        reading: socket.socket,
+        reader: Reader,
         take_over: Callable[[Owner, Source | None, str, bytes], None],
         settle: Callable[[Kind, Owner, Source, bytes, bytes], None],
     ) -> None:
         """`settle` gets the reports that a child is done with: those still open, and those taken over."""
         self._loop, self._take_over, self._settle = loop, take_over, settle
         self._done: dict[tuple[Kind, Owner, Source], tuple[list[bytes], list[bytes]]] = {}
-        self._reading = reading
+        self._reader = reader
         # `socket.recv` gives up the GIL, and beside a busy thread gets it back only 200 times a second.
         self._receive = ctypes.PyDLL(None).recv
         self._receive.argtypes = ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int
         self._receive.restype = ctypes.c_ssize_t
-        self._buffer = ctypes.create_string_buffer(lineage.BUFFER_BYTES)
+        self._buffer = ctypes.create_string_buffer(1)
         self.longest_wait_s = 0.0  # for a job to appear, of any child's reporter
         self._generations: dict[bytes, int] = {}  # of the latest failures, by tag
         self._newer: _Open = {}
         self._older: _Open = {}
         self._timer: asyncio.TimerHandle | None = None
-        loop.call_soon_threadsafe(loop.add_reader, self._reading.fileno(), self._read)
+        loop.call_soon_threadsafe(loop.add_reader, reader.bell, self.read)
 
     def generation_of(self, tag: bytes) -> int | None:
         """The generation under which another process has sent this failure."""
-        self._read()
+        self.read()
         return self._generations.get(tag)
 
     def take_over_all(self) -> None:
-        self._read()
+        self.read()
         self._age()
         self._age()
 
-    def _read(self) -> None:
-        for _ in range(MAX_READS):
-            if (size := self._receive(self._reading.fileno(), self._buffer, len(self._buffer), 0)) < 0:
+    def read(self) -> None:
+        if not self._reader.line.is_open:
+            self._loop.remove_reader(self._reader.bell)
+            return
+        for _ in range(MAX_RINGS):
+            if self._receive(self._reader.bell, self._buffer, len(self._buffer), 0) < 0:
                 break
-            self._note(_decode(memoryview(self._buffer)[:size]))
+        for piece in self._reader.read():
+            try:
+                news = _decode(piece)
+            except msgspec.DecodeError:  # its writer was killed, and so its call never returned
+                continue
+            self._note(news)
         done, self._done = self._done, {}
         for group, (were_open, taken_over) in done.items():
             self._settle(*group, b"".join(were_open), b"".join(taken_over))
@@ -173,7 +152,7 @@ class Children:
                 done[not was_open].append(item[1])
 
     def _tick(self) -> None:
-        self._read()
+        self.read()
         self._age()
         self._timer = self._loop.call_later(TAKE_OVER_S, self._tick) if self._older else None
 

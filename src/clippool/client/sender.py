@@ -8,6 +8,7 @@ for now waits in a queue of its own.
 import asyncio
 import logging
 import math
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -64,6 +65,7 @@ class Sender:
         self.saved = self.conflicting = 0
         self.late: list[Unsaved] = []
         self.on_close: Callable[[Sender], object] = lambda _: None
+        self.before_resending: Callable[[], None] = lambda: None  # which may withdraw reports
         self._channel = channel
         self.receipts = on_records and Receipts(on_records)
         self.timeout_s = timeout_s
@@ -83,6 +85,7 @@ class Sender:
         self.failures = Failures(channel, timeout_s, wait_for_job_s, self._failure_done)
         self._loop: asyncio.AbstractEventLoop | None = None
         self._changed: asyncio.Event | None = None
+        self._waiters: list[tuple[int, int, threading.Lock]] = []  # with the counts that each waits for
         self._closers = 0
         self._left_at: tuple[int, int] | None = None  # the counts of reports and failures
         self._stopped = False
@@ -102,7 +105,11 @@ class Sender:
         self.outbox.position()
         if self._newest is None:
             now = time.monotonic()
-            if now < self._next_at and self.outbox.is_worth_gathering() and not self._changed:
+            if (
+                now < self._next_at
+                and self.outbox.is_worth_gathering()
+                and not (self._changed or self._waiters)
+            ):
                 self._linger = self._linger or loop.call_later(self._next_at - now, self._send_now)
                 return
             self._newest = batch = self.outbox.take(self.outbox.fresh)
@@ -157,10 +164,9 @@ class Sender:
         if self._error and not self._retry_timer and not self._requests:
             self._forget_error()
         self.send_next()
+        self._wake()
         if self.receipts:
             self.receipts.give(batch.source, records, refused)
-        if self._changed:
-            self._wake()
 
     def _forget_error(self) -> None:
         self._error, self._retry_s = None, 0
@@ -295,10 +301,15 @@ class Sender:
         self._error = error
         if self._retry_timer is None:
             self._retry_s = min(max(2 * self._retry_s, least_s), MAX_RETRY_S)
-            self._retry_timer = asyncio.get_running_loop().call_later(self._retry_s, self._retry)
+            self._retry_timer = asyncio.get_running_loop().call_later(self._retry_s, self._retry_when_due)
         if self._retry_s == MAX_RETRY_S and time.monotonic() - self._logged_at >= LOG_GAP_S:
             self._logged_at = time.monotonic()
             log.warning("reports are not saved yet, and will be sent again: %s", error)
+
+    def _retry_when_due(self) -> None:
+        """A process that has stood still meets its timers before the news that came meanwhile."""
+        self.before_resending()
+        self._retry()
 
     def _retry(self) -> None:
         self._retry_timer = None
@@ -337,6 +348,18 @@ class Sender:
         if self._changed:
             self._changed.set()
             self._changed = None
+        while self._waiters and (self._stopped or self._is_answered_to(*self._waiters[0][:2])):
+            self._waiters.pop(0)[2].release()
+
+    def _is_answered_to(self, position: int, failures: int) -> bool:
+        return self.outbox.is_settled_to(position) and self.failures.are_done_to(failures)
+
+    def release_when_answered(self, lock: "threading.Lock") -> None:
+        """For a thread that waits for all so far. It goes on before their receipts, which may wait for it."""
+        self._waiters.append((self.outbox.position(), self.failures.added, lock))
+        self.send_next()
+        self._send_now()
+        self._wake()
 
     async def flush(self, timeout_s: float | None, is_anothers: Callable[[str], bool] = _never) -> None:
         """The refusals of a job that `is_anothers` stay for a later flush."""
@@ -357,7 +380,7 @@ class Sender:
         has_backlog = self.outbox.has_backlog
         with suppress(TimeoutError):
             async with asyncio.timeout(self.timeout_s if timeout_s is None else timeout_s):
-                while not (self.outbox.is_settled_to(position) and self.failures.are_done_to(failures)):
+                while not self._is_answered_to(position, failures):
                     if self._stopped or isinstance(self._error, Unauthorized | Invalid):
                         break  # waiting will not help
                     self._changed = self._changed or asyncio.Event()

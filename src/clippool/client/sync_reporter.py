@@ -2,6 +2,7 @@
 
 import math
 import os
+import threading
 from collections.abc import Coroutine
 from typing import Any
 
@@ -20,11 +21,9 @@ from clippool.model.result import Failure
 class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ignore[override]
     """From `Client.reporter`. One that is left open is flushed when the process exits.
 
-    From then on nothing else will flush it, so each report waits for its answer. So does one in a child
-    that no other process answers for.
+    From then on nothing else will flush it, so each report waits for its answer. So does one in a child,
+    which may get no exit hook. In an outage, a child leaves that to an ancestor, if it has one.
     """
-
-    _is_behind = False  # a spooled report has waited in vain, and some are still unsaved
 
     def _queue(self, job: str, records: bytes, source: Source | None = None) -> None:
         sender, is_told = self._sender, False
@@ -33,7 +32,6 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
             nonlocal is_told
             is_told = self._parent.tell("taken", source, job, records)
 
-        self._is_behind = self._is_behind and sender.outbox.pending > 0
         try:
             if sender.outbox.add(job, records, source, announce if lineage.lines else None):
                 self._loop.call_soon_threadsafe(sender.send_next)
@@ -53,23 +51,33 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
 
     def _see_through(self, is_told: bool) -> None:
         """Wait for what nothing would send if the process ended now."""
+        if not (self._is_late or lineage.is_forked or lineage.is_child()) or background().is_current:
+            return
+        spool = self._sender.outbox.spool
         if self._is_late:
-            if not background().is_current:
-                self._wait(process.flush_for_exit(self._sender), None)
-        elif not is_told and lineage.is_child() and not background().is_current:
+            self._wait(process.flush_for_exit(self._sender), None)
+        elif spool and not spool.is_failing:
             # What a spool has is safe. But a pool's worker is always ended, and should leave nothing there.
-            spool = self._sender.outbox.spool
-            if not spool or spool.is_failing or lineage.is_pools_worker():
-                self._wait(self._wait_for_answers(), None)
+            if not is_told and lineage.is_pools_worker():
+                self._wait_briefly()
+        elif not is_told and lineage.is_child():
+            self._wait(self._wait_for_answers(), None)
+        else:  # one signal may end it and all of its ancestors
+            self._wait_briefly()
+
+    def _wait_briefly(self) -> None:
+        """Once a report is overdue, none waits until that one has its answer."""
+        if self._overdue and self._overdue.locked():
+            return
+        (answered := threading.Lock()).acquire()
+        self._loop.call_soon_threadsafe(self._sender.release_when_answered, answered)
+        if not background().wait_for(answered, min(process.CHILDS_WAIT_S, self._client._timeout)):
+            self._overdue = answered
 
     async def _wait_for_answers(self) -> None:
-        """As `flush`, but refusals are left for that, and a spool's reports wait out no outage."""
-        sender, outbox = self._sender, self._sender.outbox
-        if outbox.spool and not outbox.spool.is_failing:
-            if not self._is_behind:
-                position = await sender.wait_for_answers(process.BRIEF_WAIT_S)
-                self._is_behind = not outbox.is_settled_to(position)
-        elif not outbox.is_settled_to(position := await sender.wait_for_answers(None)):
+        """As `flush`, but refusals are left for that."""
+        sender = self._sender
+        if not sender.outbox.is_settled_to(position := await sender.wait_for_answers(None)):
             raise_together([sender.undelivered(position)])
 
     def flush(self, timeout: float | None = None) -> None:
