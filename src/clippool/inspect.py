@@ -37,6 +37,7 @@ from clippool.model import limits
 from clippool.model.errors import Conflict, Invalid, NotFound
 from clippool.model.scores import Score
 from clippool.model.shard import Shard
+from clippool.model.spec import Spec
 
 DEFAULT_DEADLINE_S = 7 * 86_400
 # Inspect runs every sample's first epoch before any second one, and a shard needs all of its epochs. So a run
@@ -298,9 +299,9 @@ class _Live:
             self.sent.update(rows["shard"].tolist())
 
 
-def _params_of(client: Client, job: str | None) -> Any:
+def _spec_of(client: Client, job: str | None) -> Spec | None:
     with suppress(NotFound):
-        return client.job(job).status().spec.params if job else None
+        return client.job(job).status().spec if job else None
     return None
 
 
@@ -329,10 +330,14 @@ def run(
             f"the task has its own model, {task.model}, which Inspect runs in place of {options['model']}"
         )
     plan = _Plan(task, Rules(metrics=tuple(metrics), group_by=group_by), options)
-    fields = plan.spec() | (spec or {})
     client = client or Client()
+    own = _spec_of(client, job)
+    # A silence means only that the slowest samples are still running, so no new job infers its end.
+    fields = plan.spec()
+    fields |= {"close": "auto" if own and own.close == "auto" else "manual", **(spec or {})}
     if isinstance(params := fields.get("params") or {}, dict):
-        known = _params_of(client, job) or _params_of(client, fields.get("from_job"))
+        earlier = own if own and own.params else _spec_of(client, fields.get("from_job"))
+        known = earlier.params if earlier else None
         if type(known) is dict:  # what the caller gives is for the service to compare
             known = {key: value for key, value in known.items() if key not in params}
         fields["params"] = plan.params(known) | params

@@ -172,3 +172,16 @@ def test_a_shard_runs_its_own_sample_whatever_its_id(options, more):
 
     function = clippool.inspect.ShardFunction(task, log_dir=options["log_dir"], **more)
     assert shard_scores(function, options) == expected
+
+
+def test_no_silence_ends_a_live_run_that_has_a_minimum(options, client, name):
+    job = clippool.inspect.run(quiz(rights(1, 0)), name, spec={"min_coverage": 0.5}, client=client, **options)
+    assert job.status().spec.close == "manual"
+
+
+def test_a_run_carries_on_a_job_that_was_submitted_to_infer_its_end(options, client, name):
+    options |= {"client": client, "fail_on_error": False}
+    broken = quiz([{"right": 1}, {"right": 0, "crashes": [1]}])
+    clippool.inspect.run(broken, name, spec={"min_coverage": 1, "close": "auto"}, **options)
+    job = clippool.inspect.run(broken, name, spec={"min_coverage": 1}, **options)
+    assert (job.status().status, job.status().spec.close) == ("running", "auto")
