@@ -15,6 +15,6 @@ and the report goes out from memory. On macOS, `fsync` leaves data in the drive'
 | 8 | 6,800 | 1,840 |
 | 32 | 4,000 | 1,990 |
 
-An `AsyncReporter` holds up its loop for the sync, since its `report` is no coroutine. [1012](1012-a-loop-of-spooled-reports.md) lowers the cost for long loops.
+An `AsyncReporter` holds up its loop for the sync, since its `report` is no coroutine. [1012](1012-a-loop-of-spooled-reports.md) lowered the cost for long loops, until [1202](1202-every-spooled-call-syncs.md).
 
 **Tests:** `test_a_spooled_report_outlasts_a_power_cut_at_once` and the two after it in `tests/client/test_spool.py`.

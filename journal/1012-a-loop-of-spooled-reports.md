@@ -19,6 +19,6 @@ The checker now waits for its spool scenario. That stays slow, since its workers
 
 The script took 56 s.
 
-**Open.** In such a loop, a power loss can cost the reports of the last two syncs' time. The test is in `tests/known_issues/test_clients.py`.
+**Left open, and mended in [1202](1202-every-spooled-call-syncs.md), which removes this allowance.** In such a loop, a power loss can cost the reports of the last two syncs' time.
 
 **Tests:** `tests/client/test_syncing.py`.
