@@ -12,8 +12,7 @@ Hanging up on a submit at once came first. It broke `clients-submit-nonce-hides-
 So a submit is hung up on only when the same client's repeat gets 429, and that repeat is then tried again. A second reader, also a model, found that
 this missed a submit which was cancelled after its repeat was sent, so the earlier tries are now looked for when the 429 comes.
 
-**Open.** An `AsyncClient` that moves to a new event loop leaves the old one's connections open, with any try on them. That was shown on a stand-in for a node, and has a test in
-`tests/known_issues/test_core.py`. Shutting those sockets down was not tried: a forked child would so cut its parent's.
+**Left open, and mended in [1204](1204-a-submit-from-an-earlier-loop.md).** An `AsyncClient` that moves to a new event loop leaves the old one's connections open, with any try on them. That was shown on a stand-in for a node. Shutting those sockets down was not tried: a forked child would so cut its parent's.
 
 **Cost.** The other calls on such a connection are sent again, on a new one. [1170](1170-four-regressions-in-the-sdk.md) has one exception.
 

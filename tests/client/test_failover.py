@@ -283,6 +283,61 @@ async def test_a_change_that_only_waits_behind_reports_keeps_its_connection(node
         await reporter.close()
 
 
+@pytest.mark.parametrize("path", ["workers/ban", "workers/clear", "jobs/a/redo", "jobs/a/cancel"])
+@on_fakes(1)
+async def test_a_change_that_times_out_beside_reports_is_hung_up_on_and_they_are_not(
+    nodes, monkeypatch, path
+):
+    for limit in "PING_TIMEOUT_S", "MAX_BUSY_S", "DEAD_S":
+        monkeypatch.setattr(channel, limit, 60)
+    (node := nodes[0]).hold = True
+    async with client_of(nodes) as client:
+        client.reporter("w").report("job", 0, 0.5, 80, 20)
+        await until(lambda: node.batches)
+        [upload] = [one.link for one in client._channel._requests.values()]
+        with pytest.raises(clippool.Unavailable):
+            await client.call("POST", f"/v1/{path}", timeout=0.3)
+        try:
+            await until(lambda: node.writers[1:] and node.writers[1].is_closing())
+            assert upload.transport and len(node.batches) == 1
+        finally:
+            node.hold = False
+            upload.drop("is done with")
+
+
+@on_fakes(1)
+async def test_a_hang_up_arrives_though_a_forked_child_has_the_socket(nodes):
+    async with client_of(nodes) as client:
+        await serving(client, nodes)
+        nodes[0].hold = True
+        with client._channel._current.link.transport.transport.get_extra_info("socket").dup():
+            with pytest.raises(clippool.Unavailable):
+                await client.call("POST", "/v1/workers/ban", timeout=0.3)
+            await until(nodes[0].writers[0].is_closing)
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning")
+@on_fakes(1)
+async def test_a_submit_from_an_earlier_event_loop_is_hung_up_on_before_its_repeat_is_refused(nodes):
+    node, client = nodes[0], clippool.AsyncClient(nodes[0].url, TOKEN)
+
+    async def submit(error, timeout):
+        with pytest.raises(error):
+            await client.call("PUT", "/v1/jobs/a", timeout=timeout)
+
+    async def give_up():
+        await client.call("GET", "/")
+        node.hold, link = True, client._channel._current.link
+        await submit(clippool.Unavailable, 0.3)
+        return link, link.transport.transport.get_extra_info("socket")
+
+    _link, socket = await asyncio.to_thread(asyncio.run, give_up())
+    node.hold, node.status, node.retry_after_s = False, 429, 1000
+    await asyncio.to_thread(asyncio.run, submit(clippool.Overloaded, 60))
+    assert socket.fileno() == -1
+    await until(node.writers[0].is_closing)
+
+
 @on_fakes(2)
 async def test_reports_that_another_node_has_saved_are_hung_up_on_at_the_silent_one(nodes):
     async with client_of(nodes) as client:

@@ -103,11 +103,12 @@ class AsyncClient(AsyncClosesOnExit):
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        self._channel.send(request, lambda outcome: None if future.done() else future.set_result(outcome))
+        channel = self._channel.aside() if request.is_unfenced and self._senders else self._channel
+        channel.send(request, lambda outcome: None if future.done() else future.set_result(outcome))
         try:
             outcome = await future
         finally:
-            self._channel.abandon(request)
+            channel.abandon(request)
         if isinstance(outcome, Answer):
             return outcome
         raise (

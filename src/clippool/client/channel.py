@@ -37,6 +37,7 @@ MAX_LONE_LINKS = 10  # to a lone URL. One more is opened while all are silent
 LONE_GAP_S = 0.06  # the silence before that, for each that was added
 MIN_BACKOFF_S = 0.025
 MAX_BACKOFF_S = 1
+UNFENCED = "/ban", "/clear", "/redo", "/cancel"  # how the paths end of the calls that name no generation
 LAST_TRY_S = 0.25  # a refused submit is tried again only if this much of its time would be left
 
 Outcome = Saved | Answer | ClippoolError
@@ -86,6 +87,12 @@ class Request:
         """Then a 429 promises that no try has made the job, or will."""
         return isinstance(self.message, Call) and self.message.method == "PUT"
 
+    @property
+    def is_unfenced(self) -> bool:
+        """Then only a hang-up keeps a try that was given up on from undoing a later call."""
+        call = self.message
+        return isinstance(call, Call) and call.method == "POST" and call.target.endswith(UNFENCED)
+
     def write_to(self, transport: Transport) -> None:
         transport.send(self.message)
 
@@ -130,6 +137,7 @@ class Channel:
         self._usual_s = 0.0
         self.due = 0.0
         self.closed = False
+        self._aside: Channel | None = None
         self.on_new_loop: Callable[[], None] = lambda: None
 
     def send(self, request: Request, done: Callable[[Outcome], None], after_s: float = 0) -> None:
@@ -150,6 +158,17 @@ class Channel:
             self._place(request)
         self._ticker.watch(self)
 
+    def aside(self) -> "Channel":
+        """One to the same nodes, whose connections can be hung up on at no cost to an upload on this one."""
+        if self.closed:
+            return self
+        self.bind(asyncio.get_running_loop())
+        if self._aside is None:
+            nodes = [self._current, *(node for node in self._nodes if node is not self._current)]
+            self._aside = Channel([node.address for node in (nodes[:1] if self._is_lone else nodes)])
+        self._aside.reached |= self.reached
+        return self._aside
+
     def abandon(self, request: Request) -> None:
         if self._requests.pop(request.message.id, None):
             self._hang_up_on([request])
@@ -165,7 +184,7 @@ class Channel:
                     is_open = link.transport and self._loop and not self._loop.is_closed()
                     if request.is_submit:
                         link.stranded[request.message.id] = request.message.target
-                    elif is_open and not self._is_behind_an_upload(request, link):
+                    elif is_open and (request.is_unfenced or not self._is_behind_an_upload(request, link)):
                         link.drop("has not answered a call in its time")
 
     def _is_behind_an_upload(self, request: Request, link: Link) -> bool:
@@ -188,9 +207,20 @@ class Channel:
         error = ClippoolError("the client is closed")
         for request in list(self._requests.values()):
             self._finish(request, error)
+        if self._loop and self._loop.is_closed():
+            self._leave_links()
         for node in self._nodes:
-            if node.link and self._loop and not self._loop.is_closed():
+            if node.link:
                 node.link.close(error)
+        if self._aside:
+            self._aside.close()
+
+    def _leave_links(self) -> None:
+        """Those of an event loop that has ended may hold tries, on which a node would still act."""
+        for node in self._nodes:
+            if link := node.link:
+                node.link = None
+                link.leave()
 
     def why_unanswered(self, request: Request) -> ClippoolError:
         if request.is_submit and request.link and isinstance(request.error, Overloaded):
@@ -209,10 +239,9 @@ class Channel:
         if self._loop is not None and not self._loop.is_closed():
             raise ClippoolError("an AsyncClient serves one event loop at a time; use Client from threads")
         self._loop, self._ticker, self.due = loop, ticker_of(loop), 0
-        for node in self._nodes:
-            node.link = None
+        self._leave_links()
         for request in self._requests.values():
-            request.link, request.retry_at = None, 0
+            request.link, request.left_on, request.retry_at = None, (), 0
         if self._requests:
             self._ticker.watch(self)
         self.on_new_loop()

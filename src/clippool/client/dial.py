@@ -94,12 +94,22 @@ def unsent_bytes(transport: asyncio.Transport) -> int:
 
 
 def hang_up(transport: asyncio.Transport) -> None:
-    """Unless it is reset, the system goes on sending what is undelivered, and a node may yet act on that."""
-    if not transport.is_closing() and unsent_bytes(transport):
+    """End the connection, though a forked child may have a copy of its socket, or its event loop has ended.
+
+    Unless it is reset, the system goes on sending what is undelivered, and a node may yet act on that.
+    """
+    connection = None if transport.is_closing() else transport.get_extra_info("socket")
+    if connection:
         with suppress(OSError):
-            at_once = struct.pack("ii", 1, 0)
-            transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, at_once)
-    transport.abort()
+            if unsent_bytes(transport):
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            with connection.dup() as copy:  # uvloop's own stand-in has no `shutdown`
+                copy.shutdown(socket.SHUT_RDWR)
+    try:
+        transport.abort()
+    except RuntimeError:  # the loop would have closed it in its next turn
+        if own := getattr(connection, "_sock", None):
+            own.close()
 
 
 async def dial(address: Address) -> Http:

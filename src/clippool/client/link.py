@@ -145,6 +145,12 @@ class Link:
             transport.close()
         owner.link_lost(self, error)
 
+    def leave(self) -> None:
+        """Hang up, once its event loop has ended. The owner is not told."""
+        transport, self._owner, self.transport = self.transport, None, None
+        if isinstance(transport, _Stream):  # the other kind's requests ended with their tasks
+            transport.close()
+
     def drop(self, reason: str) -> None:
         self.close(Unavailable(f"{self.address.url} {reason}"))
 
