@@ -23,6 +23,6 @@ caller holds, which deadlocked a daemon in [1170](1170-four-regressions-in-the-s
 **What cannot be kept.** With no spool, a report exists only in the memory of the process and of its ancestors until a node has it. Take two histories, in which the cluster
 gives no answer. In one, the outage ends and the program lives. In the other, all of those processes are killed first. They are the same when the call must decide, so a
 call that returns in the first loses its report in the second. Only a call that blocks through the outage, which is `flush`, or a disk, which is the spool, avoids that.
-A main process's call waits for no answer at all, as the manual has always said, so there the window is one round trip even with no outage.
+A main process's call waits for no answer at all, as the manual has always said, so there the window is one round trip even with no outage. The test is in `tests/known_issues/test_clients.py`.
 
 **Tests:** `test_a_childs_report_outlasts_the_abrupt_end_of_every_process` and `test_a_child_waits_only_once_for`, in `tests/client/test_abrupt_ends.py`.

@@ -9,9 +9,13 @@ import errno
 import mmap
 import os
 import socket
+import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
+
+if sys.platform != "win32":  # now, since a line may be made in a fork's hook
+    import fcntl
 
 READ_BYTES = 2**20  # at a time, and the unit in which the file's space is given back
 
@@ -25,8 +29,6 @@ def _identity(descriptor: int) -> tuple[int, int] | None:
 
 
 def _new_file() -> int:
-    import fcntl
-
     try:
         file = os.memfd_create("clippool-children")
     except (AttributeError, OSError):

@@ -308,8 +308,10 @@ class Sender:
 
     def _retry_when_due(self) -> None:
         """A process that has stood still meets its timers before the news that came meanwhile."""
-        self.before_resending()
-        self._retry()
+        try:
+            self.before_resending()
+        finally:
+            self._retry()
 
     def _retry(self) -> None:
         self._retry_timer = None
