@@ -9,6 +9,7 @@ import math
 import random
 import time
 from bisect import bisect_right
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import accumulate
 from multiprocessing.connection import Connection
@@ -36,7 +37,7 @@ class Part:
     name: str
     zone: str
     slowness: float = 1
-    dies_at: float = math.inf
+    dies_at: float = math.inf  # or in its next shard, if it has none then
     link_slows_at: float = math.inf
     slots: int = 1
     lost_passes: float = 0  # the share that it quietly scores as failures
@@ -68,6 +69,8 @@ class SleepingSlot:
         self._follow_seeds, self._spent = troupe.follow_seeds, spent
         self._lost_passes = part.lost_passes
         self._ends: list[float] = []
+        self.dies_at = math.inf
+        self.kill: Callable[[], object] = lambda: None  # its worker
 
     @property
     def steps(self) -> int:
@@ -87,7 +90,12 @@ class SleepingSlot:
         times = (pass_s * (1 if score else FAILURE_COST) for score in scores)
         self._ends = list(accumulate(times, initial=time.monotonic()))[1:]
         try:
-            await asyncio.sleep(self._ends[-1] - time.monotonic())
+            await asyncio.sleep(min(self._ends[-1], self.dies_at) - time.monotonic())
+            if (
+                self.dies_at < self._ends[-1]
+            ):  # a timer of its own could fire between shards, and cost nothing
+                self.kill()
+                await asyncio.Event().wait()
             self._ends = [0] * len(scores)  # a timer may fire a moment early
         finally:
             self._spent.rollouts += min(self.steps + 1, len(scores))
@@ -119,31 +127,25 @@ class CountingLink:
 async def perform(parent: Connection, troupe: Troupe) -> Spent:
     """Work until the parent speaks again."""
     logging.disable(logging.WARNING)
-    spent, loop = Spent(), asyncio.get_running_loop()
+    spent = Spent()
     players = []
     for part in troupe.parts:
         link, peers = CountingLink(troupe, spent), await ParityPeers.listen("127.0.0.1")
         await link.client.connect()
-        worker = Worker(
-            link,
-            part.name,
-            [troupe.task],
-            part.zone,
-            [(troupe.slot or SleepingSlot)(troupe, part, spent) for _ in range(part.slots)],
-            peers,
-        )
-        players.append((part, link, peers, asyncio.create_task(worker.run())))
+        slots = [(troupe.slot or SleepingSlot)(troupe, part, spent) for _ in range(part.slots)]
+        worker = Worker(link, part.name, [troupe.task], part.zone, slots, peers)
+        players.append((part, link, slots, peers, asyncio.create_task(worker.run())))
     start = await wait_for_start(parent)
     spent.bytes = 0
-    for part, link, _, running in players:
+    for part, link, slots, _, running in players:
         link.slows_at = start + part.link_slows_at
-        if part.dies_at < math.inf:
-            loop.call_later(start + part.dies_at - time.monotonic(), running.cancel)
+        for slot in slots:
+            slot.dies_at, slot.kill = start + part.dies_at, running.cancel
     await receive(parent)
     for *_, running in players:
         if running.done() and not running.cancelled():
             running.result()
         running.cancel()
     await asyncio.wait([running for *_, running in players])
-    spent.bytes += sum(peers.sent_bytes for _, _, peers, _ in players)
+    spent.bytes += sum(peers.sent_bytes for *_, peers, _ in players)
     return spent
