@@ -164,3 +164,76 @@ def test_a_long_shard_runs_on_unless_only_a_restart_could_mend_an_evident_hang(p
     fleet = Fleet([Machine(2) for _ in range(workers)], plan)
     job = fleet.submit(shards=len(lengths_s), redundancy=policy)
     assert fleet.run(until=3600) and job.closed_at
+
+
+TWICE_AT_ONCE = pytest.mark.parametrize("policy", ["hedge", "replicate:2", "parity:2+1"])
+
+
+@TWICE_AT_ONCE
+@pytest.mark.parametrize("workers", [1, 2, 8])
+@pytest.mark.parametrize("usual_s", [1, 50, 250])
+def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_runs_on(policy, workers, usual_s):
+    def plan(_worker, _job, shard):
+        return Plan(usual_s if shard else 3500, record(shard), [])
+
+    fleet = Fleet([Machine(16 // workers) for _ in range(workers)], plan)
+    job = fleet.submit(shards=8, redundancy=policy)
+    assert fleet.run(until=3600) and job.closed_at
+
+
+@TWICE_AT_ONCE
+@pytest.mark.parametrize("workers", [1, 3])
+def test_a_sound_job_that_needs_all_its_deadline_loses_nothing_to_a_trial_if_slots_are_free(policy, workers):
+    fleet = fleet_of([Machine(12 // workers) for _ in range(workers)], 3590)
+    job = fleet.submit(shards=4, redundancy=policy)
+    assert fleet.run(until=3600) and job.closed_at
+    assert fleet.busy_s < (4 * job.spec.policy.copies + 3) * 3600
+
+
+@TWICE_AT_ONCE
+@pytest.mark.parametrize("workers", [1, 8])
+@pytest.mark.parametrize("shard_s", [250, 500])
+def test_a_job_of_long_shards_finishes_though_most_of_them_hang(policy, workers, shard_s):
+    def plan(_worker, _job, shard):
+        return Plan(math.inf if shard > 1 and fleet.now < 5 else shard_s, record(shard), [])
+
+    slots = 16 if policy == "replicate:2" else 8
+    fleet = Fleet([Machine(slots // workers) for _ in range(workers)], plan)
+    job = fleet.submit(shards=8, redundancy=policy)
+    assert fleet.run(until=3600) and job.closed_at
+
+
+@TWICE_AT_ONCE
+@pytest.mark.parametrize("workers", [1, 3])
+@pytest.mark.parametrize(("hangs_until", "deadline_s"), [(5, 100), (600, 3600)])
+def test_a_job_whose_every_first_shard_hangs_recovers_on_free_slots(policy, workers, hangs_until, deadline_s):
+    def plan(_worker, _job, shard):
+        return Plan(math.inf if fleet.now < hangs_until else 1, record(shard))
+
+    fleet = Fleet([Machine(12 // workers) for _ in range(workers)], plan)
+    job = fleet.submit(shards=4, redundancy=policy, deadline_s=deadline_s)
+    assert fleet.run(until=deadline_s) and job.closed_at
+
+
+def test_a_few_short_shards_do_not_get_every_long_one_run_twice():
+    fleet = Fleet([Machine() for _ in range(80)], lambda _, __, shard: Plan(1 if shard < 3 else 800, ends=[]))
+    job = fleet.submit(shards=40, deadline_s=3600)
+    assert fleet.run(until=810) and job.closed_at and fleet.busy_s < 39 * 800
+
+
+@pytest.mark.parametrize("slots", [4, 20])
+def test_attempts_that_were_given_up_leave_their_slots_to_a_later_job(slots):
+    def plan(_worker, job, shard):
+        return Plan(math.inf if job is first and shard < slots // 4 else 1, record(shard))
+
+    fleet = Fleet([Machine(slots)], plan)
+    first = fleet.submit(shards=slots, deadline_s=400)
+    fleet.submit(at=300, shards=99 * slots)
+    assert fleet.run(until=305) and fleet.scheduler.fleet.live["0"].running >= 0.9 * slots
+
+
+def test_a_redo_does_not_wait_for_an_attempt_that_was_given_up():
+    fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(1 if shard or fleet.now > 200 else math.inf))
+    job = fleet.submit(shards=8, deadline_s=400)
+    fleet.at(200, lambda: (job.redo([0]), fleet.announce(job)))
+    assert fleet.run(until=205) and job.closed_at

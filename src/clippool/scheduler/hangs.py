@@ -1,4 +1,4 @@
-"""When an attempt that gives no score is stopped. Nothing in it tells a hang from a long shard.
+"""When an attempt that gives no score is given up. Nothing in it tells a hang from a long shard.
 
 So it is judged by the shards that have finished. Before any has, one attempt is restarted while that costs
 little, to see whether a fresh one does better.
@@ -32,6 +32,7 @@ class Hangs:
             None  # shards run under earlier schedulers, and in what time
         )
         self._wait_s = max(min(FIRST_RESTART_S, self._budget_s), MIN_HANG_S)
+        self._after_trials_s = self._wait_s * (2**TRIAL_RESTARTS if self._budget_s >= MIN_HANG_S else 1)
         self._restarted: list[str] = []  # by worker
         self._look_at = self._restarted_at = -math.inf
         self._tried_shard, self._lost_s = -1, 0.0  # by the latest restart
@@ -47,6 +48,12 @@ class Hangs:
         is_rerun = self._shards.attempts[attempt].index == self._tried_shard
         if is_rerun and attempt.started_at >= self._restarted_at and 2 * attempt.elapsed_s < self._lost_s:
             self._hung_before = self._restarted_at
+
+    @property
+    def silence_s(self) -> float:
+        """So long without a score is worth a second try."""
+        longest_s = self._paces.longest_s
+        return max(FEW_SHARDS * longest_s, MIN_HANG_S) if longest_s else self._after_trials_s
 
     # With no finished shard
 
@@ -110,7 +117,7 @@ class Hangs:
         length_s = max(shard_s, paces.longest_s, attempt.stepped_at - attempt.started_at)
         if attempt.stalled_s <= FEW_SHARDS * length_s:
             return False
-        if attempt.number + 1 < shard.next_attempt:  # it has had a backup
+        if attempt.number + 1 + shard.seconds < shard.next_attempt:  # it has had a backup
             return False
         waves = math.ceil((shards.undealt + len(shards.open)) / max(fleet.slots, 1))
         spare_s = self.deadline_at - now - waves * shard_s
