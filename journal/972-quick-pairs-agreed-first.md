@@ -11,7 +11,7 @@ records are failures, it counts for nothing. The product must fall below 1 in 10
 
 **Cost.** A job whose scores are nearly all the same waits for each first attempt, for up to 8 shard times, unless its worker is known to be slow.
 
-**Still open.** A copy also counts if the first attempt takes over 8 shard times. Two histories: that attempt's worker is slow or hung, or its outcome is.
+**Still open,** and [narrowed since](1282-replicate-and-slow-outcomes.md). A copy also counts if the first attempt takes over 8 shard times. Two histories: that attempt's worker is slow or hung, or its outcome is.
 And agreement on some shards is taken for all, so a job whose quick shards follow their seeds, and whose slow ones do not, still favours quick outcomes.
 
 **Test:** `tests/scheduler/test_races.py`. The open bugs are in `tests/known_issues/test_workers.py`.

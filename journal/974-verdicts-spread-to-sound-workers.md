@@ -13,6 +13,6 @@ free them. A repeated `ban` freed the broken one.
 **Why not narrower.** Better dates would mend these three scripts. But every sound worker of the machine would still be banned at its next restart. Two histories: `HOST-2` is
 banned, all workers stop, and one starts as `HOST-1`. It is the broken one, or a sound one, and its messages are the same. A broken worker under a new name is convicted again by its scores.
 
-So the third script still fails: it expects the spread.
+So the third script still fails: it expects the spread. A default name now [stays with its device](1284-a-default-name-moved.md).
 
 **Test:** `tests/scheduler/test_identities.py`. The open bug is in `tests/known_issues/test_workers.py`.

@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from benchmarks.compare import final_job, graded
 from clippool.cli import audit as verbs
-from clippool.client.audit import verify
+from clippool.client.audit import pool_reports, verify
 from clippool.model.codec import from_json
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
+from clippool.model.spec import Spec
 from tests.client.test_compare import changed, with_metrics
 
 
@@ -102,3 +103,16 @@ def test_the_verb_says_plainly_that_a_stored_verdict_is_not_borne_out(monkeypatc
     verbs.verify(job.id)
     printed = capsys.readouterr().out
     assert "does not bear out" in printed and re.search(r'stop.outcome +"better" +"unmet"', printed)
+
+
+def test_workers_that_got_only_a_tasks_hard_reruns_are_not_taken_for_proved_liars():
+    rng = np.random.default_rng(0)
+    job, reports = final_job(1.0 * (rng.random((400, 20)) < np.repeat([0.8, 0.1], [360, 40])[:, None]))
+    reports = [
+        replace(one, worker=f"old-{one.shard % 8}" if one.shard < 360 else f"new-{one.shard % 2}")
+        for one in reports
+    ]
+    spec = Spec(shards=400, deadline_s=60, rollouts_per_shard=20, value_range=(0, 1), task="t:f")
+    now, before = pool_reports(spec, reports), pool_reports(spec, reports, version=6)
+    assert now.interval[0] < now.plain_mean < before.interval[0]
+    assert verify(replace(job, spec=spec, result=before), reports).matches

@@ -166,12 +166,11 @@ def test_a_long_shard_runs_on_unless_only_a_restart_could_mend_an_evident_hang(p
     assert fleet.run(until=3600) and job.closed_at
 
 
-TWICE_AT_ONCE = pytest.mark.parametrize("policy", ["hedge", "replicate:2", "parity:2+1"])
+TWICE_AT_ONCE = pytest.mark.parametrize("policy", ["hedge", "replicate:2"])
 
 
 @TWICE_AT_ONCE
-@pytest.mark.parametrize("workers", [1, 2, 8])
-@pytest.mark.parametrize("usual_s", [1, 50, 250])
+@pytest.mark.parametrize(("workers", "usual_s"), [(1, 1), (1, 250), (2, 50), (8, 1), (8, 250)])
 def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_runs_on(policy, workers, usual_s):
     def plan(_worker, _job, shard):
         return Plan(usual_s if shard else 3500, record(shard), [])

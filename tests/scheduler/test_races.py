@@ -5,7 +5,9 @@ import statistics
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from clippool.model.spec import Metric
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_no_stalls import record
 from tests.scheduler.test_own_scores import liar_and_two
@@ -143,3 +145,27 @@ def test_an_outage_longer_than_the_deadline_does_not_end_the_waits():
     job.outage_s = 60
     assert fleet.run() and job.closed_at
     assert abs(statistics.fmean(report.values[0] for report in job.reports.values()) - 0.5) < 0.07
+
+
+def test_a_later_metric_that_ignores_its_seed_does_not_favour_the_quicker_copy():
+    def plan(_worker, _job, shard):
+        tokens = fleet.random.uniform(100, 300)
+        return Plan(tokens / 100, replace(record(shard), others={"tokens": (tokens, None, 20)}), [])
+
+    fleet = Fleet([Machine(4) for _ in range(6)], plan)
+    job = fleet.submit(shards=1000, redundancy="replicate:2", metrics={"pass": Metric(), "tokens": Metric()})
+    assert fleet.run() and job.closed_at
+    assert abs(statistics.fmean(each.values[3] for each in job.reports.values()) - 200) < 3 * 58 / 1000**0.5
+
+
+@pytest.mark.parametrize(("times", "ends"), [(12, []), (50, None)])
+def test_an_outcome_that_takes_far_longer_counts_once_one_has_been_seen(times, ends):
+    def plan(*_):
+        passes = fleet.random.random() < 0.2
+        return Plan(times if passes else 1, RECORDS[20 * passes], ends)
+
+    fleet = Fleet([Machine() for _ in range(20)], plan)
+    job = fleet.submit(shards=1000, redundancy="replicate:2")
+    assert fleet.run() and job.closed_at and not fleet.convictions
+    error = statistics.fmean(report.values[0] for report in job.reports.values()) - 0.2
+    assert abs(error) < 3 * 0.4 / 1000**0.5

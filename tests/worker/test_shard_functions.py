@@ -86,6 +86,25 @@ def test_default_names_differ_though_temporary_folders_do(tmp_path):
     assert len(names) == 2
 
 
+def test_a_default_name_stays_with_its_device_through_a_restart(tmp_path):
+    code = f"from clippool.worker.names import *; print(claim_name('h{os.getpid()}'), flush=True); input()"
+
+    def names_of(*devices):
+        workers, names = [], {}
+        for device in devices:
+            env = os.environ | {"TMPDIR": str(tmp_path), "CUDA_VISIBLE_DEVICES": device}
+            pipe = subprocess.PIPE
+            workers.append(subprocess.Popen([sys.executable, "-c", code], env=env, stdin=pipe, stdout=pipe))
+            names[device] = workers[-1].stdout.readline()
+        for worker in workers:
+            worker.communicate(b"\n")
+        return names
+
+    first = names_of("0", "1")
+    assert names_of("1", "0") == first and len(set(first.values())) == 2
+    assert names_of("1") == {"1": first["1"]}
+
+
 def test_a_from_job_gives_no_seed_to_two_rollouts():
     old = Spec(50, 60, task="t:f", rollouts_per_shard=20, seed=1)
 

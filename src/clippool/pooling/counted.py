@@ -65,6 +65,7 @@ def arguments_of(spec: Spec) -> dict[str, Any]:
         "value_range": spec.value_range,
         "weighting": spec.weighting,
         "assignment": spec.assignment,
+        "is_scheduled": bool(spec.task),
         "own_scores": spec.own_scores,
         "equal_groups": spec.equal_groups,
     }
@@ -85,6 +86,7 @@ def pool_counted(
     value_range: Range | None = None,
     weighting: Weighting = "auto",
     assignment: Assignment = "unknown",
+    is_scheduled: bool = False,
     own_scores: bool = False,
     equal_groups: bool = False,
     judged: Collection[str] = (),
@@ -99,6 +101,8 @@ def pool_counted(
     Worker key 0 is anonymous. `group` indexes `group_names`, for every planned shard.
     `on_interval` is given the place and the interval of each metric that has an estimate.
     """
+    if is_scheduled and version >= 7:  # reruns, and a `from_job`'s new shards, are chosen by their content
+        assignment = "unknown"
     planned, of_report = np.array([total_shards]), None
     if group is not None and len(group_names):
         planned, of_report = np.bincount(group, minlength=len(group_names)), group[shard]

@@ -63,7 +63,7 @@ class TaskJob:
         self.hangs = Hangs(spec, self.shards, self.paces)
         self._seconds = Seconds(spec, self.shards, self.paces, self.hangs, shared.spares)
         self._shortage = Shortage()
-        self._races = Races(spec, self.paces, shared)
+        self._races = Races(spec, self.shards, self.paces, shared)
         self._hedges = self.policy.kind in ("hedge", "parity")
         self._beat_s = MAX_BEAT_S / 4
         self._dealt_at = -math.inf
@@ -358,6 +358,7 @@ class TaskJob:
 
     def _compare(self, won: ShardReport, worker: str, values: Sequence[float]) -> None:
         self._races.compare(won.worker, self._estimate(won.values), worker, self._estimate(values))
+        self._races.compare_records(won.values, values)
         for name in won.worker, worker:
             member = self.paces.members.get(name)
             if member and self._races.scores_apart(name, len(self.shards.done)):
@@ -385,7 +386,9 @@ class TaskJob:
         """It is about to end as hung. If a shard may run twice at once, its oldest attempt runs on."""
         shard = self.shards.attempts[attempt]
         has_older = shard.aside and now - shard.aside.heard_at <= LEASE_S
-        if self.policy.kind != "none" and attempt is shard.live[0] and not has_older:
+        if attempt is shard.live[0] and not (
+            self.policy.kind == "none" or has_older or self._shortage.is_shown
+        ):
             shard.aside = attempt
         self._stop(attempt, now)
 

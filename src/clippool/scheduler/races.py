@@ -8,12 +8,14 @@ its attempt, which stays live, so its shard still wants its other copies and its
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from clippool.model.spec import Spec
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.fleet import LEASE_S, SLOW
 from clippool.scheduler.pace import Member, Paces
+from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY
 from clippool.scheduler.shared import PATIENCE, Shared
 
@@ -23,6 +25,7 @@ MAX_CHANCE = 1e-4  # that a job's rivals would have agreed so often, if its roll
 MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 MAX_UNANSWERED = 2  # records that waited in vain for a rival's
 MIN_WAIT_S = 1.0
+LONGER = 2  # times the longest finished shard: the wait in a job that is known to ignore its seeds
 SAVING = 0.05  # of the deadline: no record waits in this last part
 
 
@@ -51,9 +54,9 @@ class _Opinions:
 
 
 class Races:
-    def __init__(self, spec: Spec, paces: Paces, shared: Shared) -> None:
+    def __init__(self, spec: Spec, shards: Shards, paces: Paces, shared: Shared) -> None:
         self.waiting: dict[int, OpenShard] = {}  # that have a record, and wait for another
-        self._paces, self._shared = paces, shared
+        self._shards, self._paces, self._shared = shards, paces, shared
         self._patience_s, self._saving_s = PATIENCE * spec.deadline_s, max(SAVING * spec.deadline_s, LEASE_S)
         self._opinions: dict[str, _Opinions] = {}
         self._scores: Counter[float] = Counter()  # of the records so far, until the job's seeds are judged
@@ -90,14 +93,16 @@ class Races:
         The first pairs to finish are those of the quick outcome, which agree in any case. So an agreement
         says only as much as its score is rare among the records so far.
         """
-        if not (is_same := math.isclose(its, others)):
-            self._is_disputed = True
-        elif its in self._scores:
+        if (is_same := math.isclose(its, others)) and its in self._scores:
             self._chance *= self._scores[its] / self._records
         for worker, rival, is_higher in (one, other, its > others), (other, one, others > its):
             opinions = self._of(worker)
             (opinions.agreed if is_same else opinions.disputed)[rival] += 1
             opinions.lean += 0 if is_same else 1 if is_higher else -1
+
+    def compare_records(self, one: Sequence[float], other: Sequence[float]) -> None:
+        """Any metric that differs, such as a count of tokens, may go with being quick."""
+        self._is_disputed |= not all(map(math.isclose, one, other))
 
     def scores_apart(self, worker: str, shards_done: int) -> bool:
         """Too few shards to convict can still show this of the worker that is first with most of them."""
@@ -112,9 +117,9 @@ class Races:
         if best.worker.id not in self._shared.fleet.live or left_s < self._saving_s:
             return best
         wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), MIN_WAIT_S)
-        wait_s = min(wait_s, best.elapsed_s + self._patience_s)
+        wait_s = min(wait_s, most_s := best.elapsed_s + self._patience_s)
         ahead = [each for each in ranked[: ranked.index(best)] if not each.gives_way]
-        if any(now < each.started_at + wait_s and self._is_awaited(each, best, now) for each in ahead):
+        if any(self._is_awaited(each, best, wait_s, most_s, now) for each in ahead):
             return None
         if best.gives_way:
             if not ahead and now < max(best.heard_at, self._copied_at) + wait_s:
@@ -122,9 +127,20 @@ class Races:
             self._of(best.worker.name).unanswered += 1
         return best
 
-    def _is_awaited(self, rival: Attempt, finished: Attempt, now: float) -> bool:
-        """A slow worker is told by its other shards, since this one's length may go with its score."""
+    def _is_awaited(
+        self, rival: Attempt, finished: Attempt, wait_s: float, most_s: float, now: float
+    ) -> bool:
+        """A slow worker is told by its other shards, since this one's length may go with its score.
+
+        While shards are undealt the wait holds nothing up, and shows how long an outcome can take.
+        """
+        if self._shared.lateness.is_silent(rival, now) or now >= rival.started_at + most_s:
+            return False
+        if self._shards.undealt:
+            return True
+        if now >= rival.started_at + max(wait_s, self._is_disputed * LONGER * self._paces.longest_s):
+            return False
         member, typical_s = rival.member, self._paces.shard_s or math.inf
         is_slow = member.finished > 1 and (member.shard_s or 0) > SLOW * typical_s
         is_slow = is_slow or rival.worker.is_shown_slow
-        return not self._shared.lateness.is_silent(rival, now) and (finished.gives_way or not is_slow)
+        return finished.gives_way or not is_slow

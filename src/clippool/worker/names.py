@@ -1,25 +1,42 @@
 """A worker's default name. Its reputation is kept by name, so a restart must not change it."""
 
+import contextlib
 import errno
 import fcntl
+import hashlib
 import itertools
 import os
 import socket
 import sys
 import tempfile
+from collections.abc import Sequence
+from pathlib import Path
 
 
-def claim_name(host: str) -> str:
-    """HOST-N, with the lowest N that no running worker on this machine has. It is held until exit.
+def claim_name(host: str, tasks: Sequence[str] = ()) -> str:
+    """HOST-N, with an N that no running worker on this machine has. It is held until exit.
 
+    That is the N of the last worker with these tasks and devices, or else the lowest.
     Workers may each have their own temporary folder, or their own network, so it is claimed in both.
     """
-    for number in itertools.count(1):
+    folder, stem, mark = Path(tempfile.gettempdir()), f"clippool-worker-{host}", _mark(tasks)
+    marked = (path.suffix[1:] for path in folder.glob(f"{stem}.{mark}.*"))
+    for number in itertools.chain(sorted(map(int, filter(str.isdecimal, marked))), itertools.count(1)):
         if (lock := _lock_file(number)) is not None:
             if _bind(f"clippool-worker-{host}-{number}"):
                 break
             os.close(lock)
+    with contextlib.suppress(OSError):  # as with a full disk, or another user's mark
+        for path in folder.glob(f"{stem}.{'?' * len(mark)}.{number}"):
+            path.unlink()
+        (folder / f"{stem}.{mark}.{number}").touch(exist_ok=False)
     return f"{host}-{number}"
+
+
+def _mark(tasks: Sequence[str]) -> str:
+    """What tells a machine's workers apart, such as CUDA_VISIBLE_DEVICES."""
+    devices = sorted(item for item in os.environ.items() if item[0].endswith("_VISIBLE_DEVICES"))
+    return hashlib.blake2b(ascii((sorted(tasks), devices)).encode(), digest_size=8).hexdigest()
 
 
 def _lock_file(number: int) -> int | None:

@@ -33,7 +33,7 @@ async def serve(
 ) -> None:
     """The first SIGTERM or Ctrl-C drains, the second hands running shards back, and the third exits."""
     host, tasks = socket.gethostname(), list(dict.fromkeys(tasks))
-    name, zone = name or claim_name(host), zone or host
+    name, zone = name or claim_name(host, tasks), zone or host
     for task in tasks:
         module, _, function = task.partition(":")
         if not (module and function):
