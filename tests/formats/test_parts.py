@@ -135,15 +135,20 @@ def test_a_run_of_one_epoch_goes_once_that_is_said(client, name, report, fields,
     assert job.result(timeout=60).estimate == 0.5
 
 
-def test_a_printed_spec_keeps_its_filter(submit, report, tmp_path):
+@pytest.mark.parametrize("again", [[], ["--metric", "acc,flexible"]])
+@pytest.mark.parametrize("choice", [["--filter", "flexible"], ["--metric", "acc,flexible"]])
+def test_a_printed_spec_keeps_its_filter(submit, report, tmp_path, choice, again):
     records = (
         {"doc_id": at, "resps": [], "filter": name, "metrics": ["acc"], "acc": int(at < passes)}
         for name, passes in (("strict", 1), ("flexible", 3))
         for at in range(4)
     )
     (path := tmp_path / "samples.jsonl").write_text("\n".join(map(json.dumps, records)))
-    job = submit(path, "--filter", "flexible")
-    assert report(path)[0] == 0
+    job = submit(path, *choice)
+    for mixed in ["--metric", "f1,strict"], ["--filter", "strict"]:
+        code, _, said = report(path, "--metric", "acc,flexible", *mixed)
+        assert code and "one filter" in said
+    assert report(path, *again)[0] == 0
     assert job.result(timeout=60).estimate == 0.75
 
 

@@ -79,9 +79,11 @@ def _table(sources: Sequence[Source], rules: Rules) -> Table:
             raise Invalid("--where applies only to tables, not to a harness's logs")
         if rules.repeats == "apart" and _LM_EVAL in kinds:
             raise Invalid("--repeats apart does not apply to lm-eval samples")
+        if _LM_EVAL in kinds:
+            rules = lm_eval.with_filter_of_metrics(rules)
         rules = replace(rules, filter_name=rules.filter_name or rules.job_filter)
         table = inspect_log.read(contents, rules) if _INSPECT in kinds else lm_eval.read(contents, rules)
-        return replace(table, is_log=True)
+        return replace(table, is_log=True, filter_name=rules.filter_name)
 
 
 @contextmanager

@@ -68,7 +68,7 @@ def fields_for_parts(
         together = sorted({source.fingerprint() for source in sources})[:_MAX_TOGETHER]
         fields.setdefault("params", {})[_TOGETHER] = together
     rules = rules or Rules()
-    if read_with := msgspec.to_builtins(_ReadWith(rules.filter_name, rules.where, reports.by_sample)):
+    if read_with := msgspec.to_builtins(_ReadWith(reports.filter_name, rules.where, reports.by_sample)):
         fields.setdefault("params", {})[_READ_WITH] = read_with
     least = min(metric_coverages(rows["values"][:, :, 2], rows["unscored"], reports.mentioned))
     if least < DEFAULT_MIN_COVERAGE:

@@ -84,16 +84,20 @@ def _check_all_there(tasks: dict[str, Task], rules: Rules, notes: list[str]) -> 
         )
 
 
+def with_filter_of_metrics(rules: Rules) -> Rules:
+    """A metric may name its filter, as in the harness's results: "acc,none"."""
+    parts = [name.partition(",") for name in rules.metrics]
+    filters = dict.fromkeys(filter(None, [rules.filter_name, *(name for _, _, name in parts)]))
+    if len(filters) > 1:
+        raise Invalid(f"all metrics must be of one filter, not of {listed(filters)}")
+    return replace(rules, metrics=tuple(name for name, _, _ in parts), filter_name=next(iter(filters), None))
+
+
 def read(tasks: dict[str, Task], rules: Rules) -> Table:
     """The keys name the files."""
     check_one_model(
         "samples", [(str(one.model), _settings(one)) for one in tasks.values() if one.model], rules
     )
-    if (
-        rules.metrics and rules.filter_name is None and "," in rules.metrics[0]
-    ):  # "acc,none", as in its results
-        names = tuple(name.partition(",")[0] for name in rules.metrics)
-        rules = replace(rules, metrics=names, filter_name=rules.metrics[0].partition(",")[2])
     notes: list[str] = []
     refused: dict[str, str] = {}
     given = tasks

@@ -47,6 +47,7 @@ class FileReports:
     names: list[str] | None  # shard i is names[i]; None if shards have no names
     mentioned: int  # the highest shard that the file mentions, plus 1
     has_reruns: bool
+    filter_name: str | None
     has_tasks: bool  # its shards' names are within tasks, which need not be its groups
     has_own_ids: bool  # False if shards were numbered here, by name or by row
     groups: Groups | None
@@ -177,6 +178,7 @@ def build(table: Table, rules: Rules) -> FileReports:
         has_own_ids=numbering.has_own_ids,
         mentioned=numbering.shards,
         has_reruns=table.has_reruns,
+        filter_name=table.filter_name,
         has_tasks="task" in table.columns,
         has_loose_rollouts=has_loose_rollouts,
         lone_rollout=_lone_rollout(check, wanted & (shard >= 0)) if has_loose_rollouts else "",

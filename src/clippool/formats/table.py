@@ -26,6 +26,7 @@ class Table:
     metrics: list[str] = field(default_factory=list)  # the headline first; empty for one with no name
     starts: list[int] = field(default_factory=lambda: [0])  # the first row of each file
     is_log: bool = False  # of a harness, which lists every rollout that it planned
+    filter_name: str | None = None  # of a log, if one was chosen
     has_reruns: bool = False  # some rows replace others, so its files mean something else one at a time
     by_rollout: bool = False  # the harness weighs rollouts alike, not shards
     by_sample: bool = False  # each row is the mean of a sample's epochs
