@@ -259,7 +259,7 @@ async def restore(operator: Operator, path: Path) -> Summary:
                     summary.conflicting.append(saved.closed.summary.id)
                     continue
                 summary.jobs += 1
-                if saved.lacks_late and not _has_expired(operator, saved.closed):
+                if (saved.lacks_late or outcome == "lacks") and not _has_expired(operator, saved.closed):
                     summary.without_late.append(saved.closed.summary.id)
                 if _lacks_reports(operator, saved):
                     summary.without_reports.append(saved.closed.summary.id)
@@ -306,8 +306,10 @@ async def _send(
     """Restore through any one replica, and repeat on the others what went straight into its archive.
 
     That must reach a quorum. Replicas that were `silent` before are asked last, and only if they are needed.
+    A job `lacks` late reports if fewer than a quorum have them whole afterwards.
     """
     outcomes: list[Outcome] = []
+    places, lacking = list(range(len(jobs))), Counter[int]()
     unasked, failure = list(homes), Unavailable("a partition has too few replicas among the cluster's nodes")
     give_up_at = time.monotonic() + RESTART_TIMEOUT_S
     while True:
@@ -316,18 +318,22 @@ async def _send(
                 break
             node, index = homes[name]
             try:
-                some = await operator.link.call(node, Restore(index, jobs, lost_late), list[Outcome])
+                request = Restore(index, [jobs[at] for at in places], lost_late, takes_lacks=True)
+                some = await operator.link.call(node, request, list[Outcome])
             except Unavailable as error:
                 failure = error
                 silent.add(name)
                 continue
             silent.discard(name)
             unasked.remove(name)
+            lacking.update(at for at, how in zip(places, some, strict=True) if how == "lacks")
             if not outcomes:
-                outcomes, jobs = some, [one for one, how in zip(jobs, some, strict=True) if how == "mended"]
-            if not jobs and not lost_late:
+                outcomes, places = some, [at for at, how in enumerate(some) if how in ("mended", "lacks")]
+            if not places and not lost_late:
                 return outcomes
         if len(homes) - len(unasked) >= quorum:
+            for at, count in lacking.items():
+                outcomes[at] = "lacks" if len(homes) - count < quorum else "mended"
             return outcomes
         if time.monotonic() > give_up_at:
             raise failure

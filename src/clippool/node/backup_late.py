@@ -21,6 +21,7 @@ class _Listed(NamedTuple):
     vouches: set[int]  # the partitions in which it has lost none
     is_exact: bool  # if not, it runs a release that lists no digests
     from_ms: int  # those of jobs that closed before then may have expired
+    restored: Keys  # except these
 
 
 class LateCopies:
@@ -39,7 +40,8 @@ class LateCopies:
         keys, digests = keys[digests != 0], digests[digests != 0]
         vouches = set() if any(page.doubts_late for page in pages) else voting
         from_ms = max(page.late_from_ms for page in pages)
-        self._listed[reducer] = _Listed(keys, mixed(keys) ^ digests, vouches, is_exact, from_ms)
+        restored = np.array(pages[0].restored_late, np.uint64)
+        self._listed[reducer] = _Listed(keys, mixed(keys) ^ digests, vouches, is_exact, from_ms, restored)
 
     def may_have_none(self, reducer: str) -> bool:
         """Whether a job of its listing may come without late reports, though none were damaged."""
@@ -61,7 +63,8 @@ class LateCopies:
         partitions, votes = partitions_of(jobs), np.zeros(len(jobs), np.uint8)
         for reducer, listed in self._listed.items():
             vouches = np.isin(np.arange(PARTITIONS), list(listed.vouches)).take(partitions)
-            votes += vouches & (closed_ms >= listed.from_ms) & ~np.isin(jobs, self.wanted_from(reducer, jobs))
+            is_kept = (closed_ms >= listed.from_ms) | np.isin(jobs, listed.restored)
+            votes += vouches & is_kept & ~np.isin(jobs, self.wanted_from(reducer, jobs))
         quorums = np.array([partition_map.placement(partition).quorum for partition in range(PARTITIONS)])
         short: NDArray[np.bool_] = votes < quorums.take(partitions)
         return short

@@ -102,6 +102,8 @@ class CatchUp:
         """Whether it lacks closed jobs or their reports, or cannot rule that out."""
         if self._sweeps_done < self._sweeps_wanted or self._archive.doubts_late or self._is_just_back():
             return True
+        if self._late.is_judging:
+            return True
         if any(one.has_missed and self._peers.is_started(name) for name, one in self._followed.items()):
             return True
         since = self._now() - MAX_BEHIND_S

@@ -5,6 +5,7 @@ whatever the others have lost.
 """
 
 import asyncio
+import logging
 from contextlib import suppress
 from functools import partial
 
@@ -23,12 +24,19 @@ from clippool.storage.parcels import Parcels, joined
 from clippool.storage.repair import FetchSlice, seal, unseal
 from clippool.storage.segment import Slice
 
+logger = logging.getLogger(__name__)
+
+
+class LateLost(Expired):
+    """Damage took them, and not their age."""
+
 
 class LateReads:
     def __init__(self, replica: Replica, quorum: Quorum, peers: Peers, ports: Ports) -> None:
         self._replica, self._state, self._quorum, self._peers = replica, replica.state, quorum, peers
         self._archive, self._offload = ports.archive, ports.offload
         self._lost: set[int] = set()  # the keys of broken chains that a quorum could not make up for
+        self._tried: set[int] = set()  # and of all that were judged since their doubt ended
         self.parcels = Parcels()
         peers.handle_extension("late", self._answer_slice)
 
@@ -83,8 +91,8 @@ class LateReads:
         job_id = closed.summary.id
         if len(placement.reducers) - sum(answer.has_expired for answer in answers) < placement.quorum:
             raise Expired(f"any late reports of job {job_id} have passed the cluster's keep_reports_s")
-        if len(answers) == len(placement.reducers) and not any(one.rows for one in whole):
-            raise Expired(f"no replica has the late reports of job {job_id} any more; a backup may")
+        if len(answers) == len(placement.reducers):
+            raise LateLost(f"no replica has all the late reports of job {job_id} any more; a backup may")
         raise self._quorum.unavailable(key)
 
     async def _fetch(self, holder: str, fetch: Fetch, timeout_s: float) -> Fetched | None:
@@ -104,6 +112,11 @@ class LateReads:
                 return Fetched(await self._offload(partial(unpack_reports, packed)))
         return None
 
+    @property
+    def is_judging(self) -> bool:
+        """Whether a broken chain has yet to be compared with a quorum."""
+        return bool(self._archive.broken_late().keys() - self._tried - self._lost)
+
     async def judge_damage(self, told: dict[int, tuple[int, int, int]]) -> None:
         """Mend broken chains that held nothing which a quorum lacks, such as a report that was never saved.
 
@@ -111,8 +124,10 @@ class LateReads:
         """
         broken = self._archive.broken_late()
         self._lost &= broken.keys()
-        for key in sorted((broken.keys() | told.keys()) - self._lost):
-            job = told.pop(key, None)
+        self._tried &= broken.keys()
+        offered, lost = self._archive.take_offered_late() & broken.keys(), len(self._lost)
+        for key in sorted((broken.keys() | told.keys()) - self._lost | offered):
+            job, is_in_doubt = told.pop(key, None), self._archive.doubts_late_of(key)
             with suppress(Unavailable, Unreadable, OSError):
                 if self._replica.votes_on(key, self._replica.map.version) and (
                     closed := self._state.closed(key)
@@ -125,3 +140,7 @@ class LateReads:
                     else:
                         if key in broken:
                             await self._archive.make_late_whole(key, closed.closed_ms, reports)
+            if not is_in_doubt:
+                self._tried.add(key)
+        if len(self._lost) > lost:
+            logger.error("no replica has a good copy of the late reports of %d closed jobs", len(self._lost))

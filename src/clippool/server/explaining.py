@@ -107,11 +107,15 @@ def explain_open(
     return _explanation(job_id, spec, shard, f"has no report yet.{why}", state=state, failures=failures)
 
 
-def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
-    """`reports` is the counted ones if the shard is counted or unused, and else the late ones."""
+def explain_closed(job: Job, shard: int, reports: Reports | None) -> Explanation:
+    """`reports` is the counted ones if the shard is counted or unused, and else the late ones.
+
+    It is None if they are no longer kept.
+    """
     if not (result := job.result):
         raise ValueError(f"job {job.id} is not closed")
-    report = _report_of(job.spec, reports, shard)
+    report = _report_of(job.spec, reports or Reports(), shard)
+    unknown = "" if reports else " Whether one came later is not known, since late reports have expired."
     if shard in result.counted:
         flags = [flag for flag, shards in result.flags.items() if shard in shards]
         for name, metric in list(result.metrics.items())[1:]:
@@ -127,11 +131,13 @@ def explain_closed(job: Job, shard: int, reports: Reports) -> Explanation:
         text = f"was not needed, since the job met its goal after {result.stop.shards:,} shards."
         if report:
             text += f" It has a report{_by(report)}, which a job with from_job would take over."
+        elif shard in result.skipped and unknown:
+            text += f" It had no report then.{unknown}"
         past: State = "unused" if shard in result.unused else "late" if report else "skipped"
         return _explanation(job.id, job.spec, shard, text, state=past, report=report)
     failures = [failure for failure in result.failures if failure.shard == shard]
     is_void, why = _why_absent(shard, failures, result.redone)
-    text = f"had no report when the job closed ({result.closed_by}).{why}"
+    text = f"had no report when the job closed ({result.closed_by}).{why}{unknown}"
     if report:
         text += f" A report{_by(report)} came later, and a job with from_job would take it over."
     state: State = "late" if report else "void" if is_void else "missing"

@@ -1,7 +1,6 @@
 """What a team can read of a job: its progress, provisional figures, and what became of a shard."""
 
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -24,6 +23,7 @@ from clippool.protocol.outcome import pool_reports, redone, running
 from clippool.protocol.redone import paint
 from clippool.protocol.values import Closed, Entry, Reports
 from clippool.reducer.jobs import check_shard
+from clippool.reducer.late import LateLost
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
@@ -94,9 +94,12 @@ class JobReader:
             result = answer.job.result
             was_sealed = result and (shard in result.counted or shard in result.unused)
             fetch = self._jobs.counted if was_sealed else self._jobs.late
-            reports = Reports()
-            with suppress(Expired):
+            try:
                 reports = await fetch(answer)
+            except LateLost:
+                raise
+            except Expired:
+                reports = None
             return explaining.explain_closed(answer.job, shard, reports)
         failures = add_up([one.note for one in answer]).failures
         return explaining.explain_open(

@@ -31,7 +31,7 @@ from clippool.storage.encoding import (
     unpack_closed,
     unpack_reports,
 )
-from clippool.storage.late import UNKNOWN_TAG
+from clippool.storage.late_tags import UNKNOWN_TAG
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
@@ -60,6 +60,7 @@ class Listing(msgspec.Struct):
     late: bytes | None = None
     doubts_late: bool = False  # it may lack some, after damage
     late_from_ms: int = 0  # those of jobs that closed before then may have expired
+    restored_late: list[int] = []  # except these, which a backup gave back. In the first listing
 
 
 class Export(msgspec.Struct, tag="export"):
@@ -76,10 +77,12 @@ class Restore(msgspec.Struct, tag="restore"):
     jobs: list[PackedJob]
     # The jobs whose late reports the backup lacks. They may come in a later call.
     lost_late: LostLate = {}
+    takes_lacks: bool = False  # the caller knows that `Outcome`
 
 
 Request = ListJobs | Export | Restore
-Outcome = Literal["stands", "mended", "conflicts"]  # mended: the other replicas must be sent the job too
+# mended: the other replicas must be sent the job too. lacks: so too, and it may have lost other late reports
+Outcome = Literal["stands", "mended", "lacks", "conflicts"]
 
 
 def serve(reducer: Reducer) -> None:
@@ -111,7 +114,8 @@ async def _answer(reducer: Reducer, request: Request) -> object:
         if isinstance(request, Export):
             return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
         await _note_lost_late(reducer, request.lost_late)
-        return await _restore_all(reducer, request.jobs, request.lost_late)
+        outcomes = await _restore_all(reducer, request.jobs, request.lost_late)
+        return _with_lacks(reducer, request.jobs, outcomes) if request.takes_lacks else outcomes
     except (ClippoolError, OSError) as error:
         return str(error)
 
@@ -140,7 +144,7 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
     archive = reducer.ports.archive
     keys, places = archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
     late = await asyncio.to_thread(archive.index("late").get_many, keys)
-    gaps = archive.doubts_late, archive.late_from_ms
+    gaps = archive.doubts_late, archive.late_from_ms, [] if start else await archive.restored_late()
     return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps)
 
 
@@ -179,6 +183,16 @@ async def _restore_all(
     await archive.restore_late(direct.late)
     await reducer.archiver.archive()  # so that a restore goes no faster than the disk, and hears if it fails
     return outcomes
+
+
+def _with_lacks(reducer: Reducer, jobs: list[PackedJob], outcomes: list[Outcome]) -> list[Outcome]:
+    if not (broken := reducer.ports.archive.broken_late()):
+        return outcomes
+    keys = (key_of(unpack_closed(job.closed).summary.id) for job in jobs)
+    return [
+        "lacks" if key in broken and how != "conflicts" else how
+        for key, how in zip(keys, outcomes, strict=True)
+    ]
 
 
 async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct, lost_late: Container[int]) -> Outcome:

@@ -255,9 +255,16 @@ class Archive:
         """Mend a job's late reports with all those of a quorum."""
         await self._write(lambda: self._late.make_whole((key, closed_ms, reports)))
 
-    def _packed_late(self, keys: Sequence[int]) -> Iterator[Record | None]:
+    async def restored_late(self) -> list[int]:
+        return await self._read(self._late.restored)
+
+    def take_offered_late(self) -> set[int]:
+        return self._late.take_offered()
+
+    def _packed_late(self, keys: Sequence[int], restored: list[int]) -> Iterator[Record | None]:
         for found in self._late.read_many(keys):
-            if found and found.is_whole and found.reports.rows:
+            if found and found.is_whole and (found.reports.rows or found.is_restored):
+                restored += [found.key] * found.is_restored
                 yield Record(found.key, found.closed_ms, 0, pack_reports(found.reports, with_stamps=True))
             else:
                 yield None
@@ -279,7 +286,7 @@ class Archive:
 
     async def restore_late(self, items: Sequence[Item]) -> None:
         """Each item is all of a job's late reports, as a backup has them."""
-        await self._write(lambda: self._late.merge(_unpacked(items), restores=True))
+        await self._write(lambda: self._late.merge(_unpacked(items), is_backup=True))
 
     async def expire(self, before_ms: int) -> None:
         """Drop the reports of jobs closed before then, and give their disk space back."""
@@ -377,12 +384,17 @@ class Archive:
                     for key, place in bad:
                         part.note_corrupt(key, place)
 
-    async def export(self, kind: Kind, keys: Sequence[int], max_bytes: int) -> tuple[list[Item], int]:
-        """The readable values of the first keys, until they pass `max_bytes`, and how many keys that took."""
+    async def export(
+        self, kind: Kind, keys: Sequence[int], max_bytes: int, restored: list[int] | None = None
+    ) -> tuple[list[Item], int]:
+        """The readable values of the first keys, until they pass `max_bytes`, and how many keys that took.
+
+        `restored` gets the keys of the late reports that a backup gave back after they had expired.
+        """
 
         def records() -> Iterator[Record | None]:
             if kind == "late":
-                return self._packed_late(keys)
+                return self._packed_late(keys, [] if restored is None else restored)
             part, again = (
                 (self._counted, self._counted.record)
                 if kind == "counted"
@@ -428,7 +440,7 @@ class Archive:
     def _packed(self, key: int, result: Record | None, counted: Record | None) -> PackedJob | None:
         if not result or result.closed_ms < self._expired_before_ms:
             return PackedJob(result.payload, None, None) if result else None
-        counted, late = counted or self._counted.record(key), next(self._packed_late([key]))
+        counted, late = counted or self._counted.record(key), next(self._packed_late([key], []))
         return PackedJob(result.payload, counted.payload if counted else None, late.payload if late else None)
 
     def _readable_result(self, key: int) -> Record | None:
@@ -436,8 +448,8 @@ class Archive:
             return self._results.record(key)
         return None
 
-    async def absorb(self, kind: Kind, items: Sequence[Item], unsure: Container[int] = ()) -> None:
-        """Durably add what another archive exported. `unsure` is for `LateReports.merge`."""
+    async def absorb(self, kind: Kind, items: Sequence[Item], restored: Container[int] = ()) -> None:
+        """Durably add what another archive exported. `restored` is as in `export`."""
 
         def absorb() -> None:
             if kind == "results":
@@ -447,7 +459,7 @@ class Archive:
                 lacking = [item for item in items if self._lacks_reports(item[0], item[1])]
                 self._counted.store.append([Record(key, at_ms, 0, packed) for key, at_ms, packed in lacking])
             else:
-                self._late.merge(_unpacked(items), unsure)
+                self._late.merge(_unpacked(items), restored)
 
         await self._write(absorb)
 

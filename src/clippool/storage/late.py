@@ -5,10 +5,10 @@ new rows, and the place of its previous record. The tag is a digest of all its r
 their stamps and repeats, so two replicas whose tags agree hold the same. Where they differ, `merge` drops
 the repeats.
 
-A chain with a hole stays broken until a whole copy is merged into it. That copy may lack rows that the hole
-had, so the job stays in doubt until a copy with the same tag is found, or every other replica has given
-its own. Damage that is found at a start may hide any job's records, and puts them all in doubt. A chain of
-which no replica has a whole copy is made whole if a quorum can vouch for the job without it.
+A chain with a hole stays broken, whatever is merged into it, until its tag proves that the lost rows are
+back, or a quorum can vouch for the job without it. The job is in doubt until then, or until every other
+replica has given its copy. Damage that is found at a start may hide any job's records, and puts them all in
+doubt.
 
 What a replica cannot vouch for goes with what it has: one that is rebuilt from it inherits its broken chains,
 its doubts, and how far its late reports have expired.
@@ -23,11 +23,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from clippool.model.rows import Rows
-from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, ranked, stamps_of
+from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, ranked
 from clippool.protocol.partitions import PARTITIONS, partition_of
 from clippool.protocol.values import Reports
-from clippool.storage.index import Index, Keys, mixed, row_hashes
+from clippool.storage.index import MASK, Index
+from clippool.storage.late_tags import UNKNOWN_TAG, hashes, tag_for_all, tag_of, unfound
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore
 
@@ -35,7 +35,6 @@ MAX_UNSORTED_BYTES = 16 * 2**20  # while a job's records are read, which may hol
 MAX_READ_AHEAD_BYTES = 4 * 2**20
 MAX_TOLD_DOUBTS = 4096  # jobs in one `LateGaps`; past this, it names their partitions
 NOWHERE = 1  # a place that no record can have
-UNKNOWN_TAG = 1  # of a chain that no copy is known to equal
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +46,7 @@ class ChainLink(msgspec.Struct, array_like=True, gc=False):
     metrics: int
     stamps: bytes = b""
     is_restored: bool = False  # a backup gave the job's late reports back after they had expired
+    lost: list[int] = []  # after `NOWHERE`: the tags of what it lacks. Before release 0.8, the record's
 
 
 class Chain(NamedTuple):
@@ -55,8 +55,12 @@ class Chain(NamedTuple):
     key: int
     closed_ms: int
     reports: Reports
-    is_whole: bool
+    lost: list[int]  # the tags of what it lacks
     is_restored: bool
+
+    @property
+    def is_whole(self) -> bool:
+        return not self.lost
 
 
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(ChainLink).decode
@@ -68,19 +72,18 @@ class Doubts(NamedTuple):
     inherited: int  # how often doubts had been inherited by then
 
 
-def _hashes(rows: Rows, stamps: Keys) -> Keys:
-    hashes: Keys = mixed(row_hashes(rows) ^ stamps)
-    return hashes
+def _lost_before(record: Record, link: ChainLink) -> list[int]:
+    """The tags of what is in the hole before this record."""
+    if link.previous == NOWHERE:
+        return link.lost or [record.tag]
+    return [record.tag - tag_of(Reports(link.rows, {}, link.metrics, link.stamps)) & MASK]
 
 
-def _came_again(tag: int, first: Reports, parts: Sequence[Reports]) -> bool:
-    """Whether the `parts` after a hole begin with all that came before it, as when the log still had that.
-
-    `first` is the record after the hole, and has this tag.
-    """
-    before = (tag - int(_hashes(first.array, stamps_of([first])).sum())) % 2**64
-    hashes = np.concatenate([_hashes(part.array, stamps_of([part])) for part in parts])
-    return bool((hashes.cumsum() == np.uint64(before)).any())
+def _rewritten(chain: Chain, tag: int = 0) -> Record:
+    """The chain as one record. A broken one has the given tag, so that it equals no partial copy."""
+    key, closed_ms, own, lost, is_restored = chain
+    link = ChainLink(NOWHERE if lost else 0, own.rows, own.names, own.metrics, own.stamps, is_restored, lost)
+    return Record(key, closed_ms, tag if lost else tag_of(own, is_restored=is_restored), _encode(link))
 
 
 class LateReports:
@@ -88,6 +91,7 @@ class LateReports:
         self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.expired_before_ms = 0
         self._broken: dict[int, int] = {}  # by key, when the job closed
+        self._offered: set[int] = set()  # broken chains that a whole copy did not mend
         self._doubted_partitions = frozenset(() if store.intact else range(PARTITIONS))
         self._inherited = 0
         self._doubted: dict[int, int] = {}  # by key, the tag that its chain had with the hole
@@ -170,8 +174,26 @@ class LateReports:
 
     def note_merged(self, tags: Mapping[int, int]) -> None:
         """Whole chains with these tags have been merged. One with the tag of a broken chain had all of it."""
-        same = (key for key, tag in tags.items() if self._doubted.get(key) == tag and key not in self._broken)
-        self._end_doubts(list(same))
+        same = [key for key, tag in tags.items() if self._doubted.get(key) == tag]
+        broken = [key for key in same if key in self._broken and self.digests.get(key) == tags[key]]
+        self._append(_rewritten(found._replace(lost=[])) for found in self.read_many(broken) if found)
+        for key in broken:
+            self._broken.pop(key, None)
+        self._end_doubts([key for key in same if key not in self._broken])
+
+    def restored(self) -> list[int]:
+        """The jobs from before `from_ms` whose late reports a backup gave back."""
+        keys = set[int]()
+        for number, span in self.store.spans.copy().items():
+            if max(span.oldest_ms, self.expired_before_ms) < self.from_ms:
+                times = (table := self.store.table(number))["closed_ms"]
+                keys.update(table["key"][(times >= self.expired_before_ms) & (times < self.from_ms)].tolist())
+        return [found.key for found in self.read_many(sorted(keys)) if found and found.is_restored]
+
+    def take_offered(self) -> set[int]:
+        """The broken chains of which a whole copy was seen since the last call."""
+        offered, self._offered = self._offered, set()
+        return offered
 
     def broken(self) -> dict[int, int]:
         broken = self._broken.copy().items()
@@ -210,7 +232,7 @@ class LateReports:
         while place and (found := ahead.get(place) or self._link(key, place)):
             closed_ms, link = found[0].closed_ms, found[1]
             parts.append(Reports(link.rows, link.names, link.metrics, link.stamps))
-            oldest, is_restored = (found[0].tag, parts[-1]), link.is_restored
+            oldest, is_restored = found, link.is_restored
             if (unsorted_bytes := unsorted_bytes + len(link.rows)) > MAX_UNSORTED_BYTES:
                 parts, unsorted_bytes = [ranked(parts[::-1])], 0
             place = link.previous
@@ -220,14 +242,15 @@ class LateReports:
             return self._read(key, {})
         if closed_ms < self.expired_before_ms:
             return None
-        if is_whole := not place or bool(oldest and _came_again(*oldest, parts[::-1])):
+        lost = [] if not place else _lost_before(*oldest) if oldest else [self.digests.get(key) or 0]
+        if not (lost := lost and unfound(lost, parts[::-1])):  # the log may have given the rows again
             self._broken.pop(key, None)
         elif key not in self._broken:
             logger.error("the late reports of job %016x are damaged, and will be copied again", key)
             self._broken[key] = closed_ms
             self._doubt(key, self.digests.get(key) or 0)
             self._on_corrupt()
-        return Chain(key, closed_ms, ranked(parts[::-1]), is_whole, is_restored)
+        return Chain(key, closed_ms, ranked(parts[::-1]), lost, is_restored)
 
     def note_corrupt(self, key: int, _place: int) -> None:
         """Reading the job shows whether the corrupt record is still part of its chain."""
@@ -238,7 +261,7 @@ class LateReports:
         for group in grouped(batches):
             if len(group.rows):
                 digests = self.digests.get_many(group.keys) + np.add.reduceat(
-                    _hashes(group.rows, group.stamps), group.starts
+                    hashes(group.rows, group.stamps), group.starts
                 )
                 self._append(
                     map(
@@ -270,46 +293,54 @@ class LateReports:
         ]
 
     def merge(
-        self, offered: Sequence[LateOfJob], unsure: Container[int] = (), *, restores: bool = False
+        self, offered: Sequence[LateOfJob], restored: Container[int] = (), *, is_backup: bool = False
     ) -> None:
         """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
-        or mends it. A job that is `unsure` comes from a replica that is being rebuilt, and mends nothing."""
-        records, held = list[Record](), self.read_many([key for key, _, _ in offered])
+        or mends it. `restored` has the jobs whose copies have that mark.
+
+        A backup also mends a loss that is known only from another backup, which says nothing of its rows.
+        """
+        records, mended, held = list[Record](), list[int](), self.read_many([key for key, _, _ in offered])
         for (key, closed_ms, reports), found in zip(offered, held, strict=True):
-            if found and not found.is_whole and key in unsure:
-                continue
-            both = ranked([found.reports, reports] if found else [reports])
-            digest = int(_hashes(both.array, stamps_of([both])).sum())
-            was_restored = bool(found and found.is_restored)
-            revives = restores and closed_ms < self.from_ms and not was_restored
-            if revives or digest != (self.digests.get(key) or 0) or (found and not found.is_whole):
-                if found and not found.is_whole and self._doubted.get(key) != UNKNOWN_TAG:
-                    self._doubted[key] = self.digests.get(key) or 0
-                link = ChainLink(0, both.rows, both.names, both.metrics, both.stamps, revives or was_restored)
-                records.append(Record(key, closed_ms, digest, _encode(link)))
-        self._store_doubt()  # one replica's copy hides the hole, but may not fill it
+            old, tag = found or Chain(key, closed_ms, Reports(), [], False), self.digests.get(key) or 0
+            both = ranked([old.reports, reports])
+            lost = [one for one in old.lost if not (is_backup and one == UNKNOWN_TAG)]
+            lost = lost and unfound(unfound(lost, [reports]), [both])
+            is_restored = old.is_restored or key in restored or (is_backup and closed_ms < self.from_ms)
+            new = Chain(key, closed_ms, both, lost, is_restored)
+            record = _rewritten(new, tag)
+            if record.tag != tag or lost != old.lost or (lost and both.rows != old.reports.rows):
+                records.append(record)
+            if lost:
+                self._offered.add(key)
+            elif old.lost:
+                mended.append(key)
         self._append(records)
-        for record in records:
-            self._broken.pop(record.key, None)
-        self.note_merged({record.key: record.tag for record in records})
+        for key in mended:
+            self._broken.pop(key, None)
+        self._end_doubts([key for key in mended if is_backup or self._doubted.get(key) != UNKNOWN_TAG])
+        self.note_merged({one.key: one.tag for one in records if one.key not in self._broken})
 
     def make_whole(self, job: LateOfJob) -> None:
         """`job` has every late report that was saved, which may be none."""
-        self.merge([job])
-        self._end_doubts([job[0]])
+        key, _, reports = job
+        if found := self.read(key):
+            self._append([_rewritten(found._replace(reports=ranked([found.reports, reports]), lost=[]))])
+        self._broken.pop(key, None)
+        self._end_doubts([key])
 
     def note_lost(self, jobs: Sequence[tuple[int, int, int]]) -> None:
         """Another replica had late reports of these jobs, and cannot read them. Having others is no answer,
         so the rows that are here follow a hole."""
         records, held = list[Record](), self.read_many([key for key, _, _ in jobs])
         for (key, closed_ms, tag), found in zip(jobs, held, strict=True):
-            if not found or (found.is_whole and self.digests.get(key) != tag):
-                own = found.reports if found else Reports()
-                link = ChainLink(NOWHERE, own.rows, own.names, own.metrics, own.stamps)
-                records.append(Record(key, closed_ms, tag, _encode(link)))
+            old = found or Chain(key, closed_ms, Reports(), [], False)
+            if tag not in (*old.lost, self.digests.get(key)) and unfound([tag], [old.reports]):
+                records.append(_rewritten(old._replace(lost=[*old.lost, tag]), tag_for_all([*old.lost, tag])))
         self._append(records)
         for record in records:
             self.read(record.key)
+            self._doubt(record.key, record.tag)
 
     def _append(self, records: Iterable[Record]) -> None:
         records = list(records)

@@ -87,7 +87,9 @@ class FetchedItems(msgspec.Struct):
     large: list[tuple[int, int, int]] = []  # to fetch in slices: a key, when its job closed, and the size
     broken: list[tuple[int, int, int]] = []  # late reports that it cannot read: a key, that time, a digest
     parcels: dict[int, int] = {}  # by key, for those of `large` that are late reports
-    unsure: list[int] = []  # keys of late reports: it is being rebuilt, and may yet learn that some are lost
+    # Keys of late reports: it is being rebuilt, and may yet learn that some are lost. Release 0.7 needs that.
+    unsure: list[int] = []
+    restored: list[int] = []  # keys of late reports that a backup gave back after they had expired
 
 
 class AskNews(msgspec.Struct):
@@ -193,9 +195,9 @@ class Repair:
         unsure = [key for key in late_keys if self.is_being_rebuilt(key >> PARTITION_SHIFT)]
         if any(self._is_on_its_way(key) for key in request.keys if held.get(key) is None):
             await self._flush()
-        coming = set(filter(self._is_on_its_way, request.keys))
+        coming, restored = set(filter(self._is_on_its_way, request.keys)), list[int]()
         with _unless_disk_fails():
-            items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES)
+            items, done = await self._archive.export(request.kind, request.keys, MAX_FETCHED_BYTES, restored)
         lacking = set(request.keys[:done]) - {item[0] for item in items}
         is_sliced = {"counted": request.takes_slices, "late": request.takes_parcels}.get(request.kind)
         most = MAX_FETCHED_BYTES if is_sliced else math.inf
@@ -205,7 +207,8 @@ class Repair:
         items = [item for item in items if len(item[2]) <= most]
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
         told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
-        return seal(FetchedItems(items, done, not coming.isdisjoint(lacking), large, told, parcels, unsure))
+        has_more_later = not coming.isdisjoint(lacking)
+        return seal(FetchedItems(items, done, has_more_later, large, told, parcels, unsure, restored))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -250,13 +253,13 @@ class Repair:
         """Returns the keys that the donor could not give. The next page travels while this one is written."""
         refused: list[int] = []
         items: list[Item] = []
-        unsure: list[int] = []
+        restored: list[int] = []
         at, has_more_later = 0, False
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS[kind]])
             body, stored = await asyncio.gather(
                 self._ask(donor, seal(FetchItems(kind, page, takes_slices=True, takes_parcels=True))),
-                self._absorb(kind, items, unsure),
+                self._absorb(kind, items, restored),
                 return_exceptions=True,
             )
             if isinstance(stored, BaseException):
@@ -264,7 +267,7 @@ class Repair:
             if isinstance(body, BaseException):
                 raise body
             reply = unseal(body, FetchedItems)
-            items, unsure = reply.items, reply.unsure
+            items, restored = reply.items, reply.restored
             if reply.broken and inherits:
                 with _unless_disk_fails():
                     await self._archive.note_lost_late(reply.broken)
@@ -276,7 +279,7 @@ class Repair:
             refused += [key for key in page[: reply.done] if key not in given]
             at, has_more_later = at + reply.done, has_more_later or reply.has_more_later
             await self._rest(donor, len(body) * BYTE_S + reply.done * ITEM_S[kind])
-        await self._absorb(kind, items, unsure)
+        await self._absorb(kind, items, restored)
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
         return refused
@@ -292,10 +295,10 @@ class Repair:
             raise Unavailable(f"the reports of job {key:016x} changed at {donor} while they were copied")
         return whole
 
-    async def _absorb(self, kind: Kind, items: list[Item], unsure: list[int]) -> None:
+    async def _absorb(self, kind: Kind, items: list[Item], restored: list[int]) -> None:
         if items:
             with _unless_disk_fails():
-                await self._archive.absorb(kind, items, unsure)
+                await self._archive.absorb(kind, items, restored)
 
     async def copy_jobs(self, donor: str, partitions: Sequence[int]) -> None:
         """On return, every job that the donor held in these partitions at the start is durably ours too."""
@@ -364,8 +367,6 @@ class Repair:
                     silent += 1
             if not silent:
                 await self._archive.settle_late(doubts)
-                if lost := len(self._archive.broken_late()):
-                    logger.error("no replica has a good copy of the late reports of %d closed jobs", lost)
         return silent if self._archive.doubts_late else 0
 
     def forget_late_copies(self) -> None:

@@ -1,0 +1,44 @@
+"""A chain of late reports has a tag: the sum of a hash of each row, with its stamp.
+
+So the tag that a chain had at a hole names the rows that were lost, and can prove that a copy has them all.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from clippool.model.rows import Rows
+from clippool.protocol.late import stamps_of
+from clippool.protocol.values import Reports
+from clippool.storage.index import MASK, Keys, mixed, row_hashes
+
+UNKNOWN_TAG = 1  # of a chain that no copy is known to equal
+RESTORED = 0x5265_7374_6F72_6564  # added to the tag of a chain with that mark, so that replicas copy the mark
+
+
+def hashes(rows: Rows, stamps: Keys) -> Keys:
+    hashed: Keys = mixed(row_hashes(rows) ^ stamps)
+    return hashed
+
+
+def tag_of(reports: Reports, *, is_restored: bool = False) -> int:
+    return int(hashes(reports.array, stamps_of([reports])).sum()) + RESTORED * is_restored & MASK
+
+
+def tag_for_all(lost: Sequence[int]) -> int:
+    """For a chain that lacks the rows of these tags. No one copy has the tag of several."""
+    return lost[0] if len(lost) == 1 else sum(map(mixed, lost)) & MASK
+
+
+def unfound(lost: Iterable[int], parts: Sequence[Reports]) -> list[int]:
+    """Those of the tags whose rows are not proven to be among the parts'.
+
+    A replica has all the rows up to some time, unless it missed one. So that is the only kind of subset that
+    is tried: by the rows' stamps, and by the order in which they are given.
+    """
+    sums = [np.zeros(1, np.uint64)]
+    if parts := [part for part in parts if part.rows]:
+        hashed = np.concatenate([hashes(part.array, stamps_of([part])) for part in parts])
+        sums += hashed.cumsum(), hashed.take(stamps_of(parts).argsort(kind="stable")).cumsum()
+    known = set(np.concatenate(sums).tolist())
+    return [tag for tag in lost if known.isdisjoint((tag, tag - RESTORED & MASK))]

@@ -1,0 +1,158 @@
+"""A copy mends lost late reports only if it is proven to have them all, or a quorum vouches for the job."""
+
+import asyncio
+
+import pytest
+
+from clippool.model.errors import Expired
+from clippool.node import backup
+from clippool.protocol.messages import Heartbeat
+from tests.node.test_backup_late import back_up, operator_of
+from tests.reducer.staging import restart, run
+from tests.reducer.test_catching_up import drop_frames
+from tests.reducer.test_late_gaps import add_node, healthy, set_clocks
+from tests.reducer.test_late_reports import (
+    NODES,
+    close_with_shard_0,
+    drop_logs,
+    held_by,
+    send,
+    spoil,
+    taken_over,
+    with_a_chain,
+)
+
+
+async def lose(world, nodes, what="folder"):
+    await drop_logs(world)
+    for node in nodes:
+        spoil(world, node, what)
+        restart(world, node)
+
+
+async def rebuild_each(world):
+    for node in NODES:
+        restart(world, node, empty=True)
+        await healthy(world)
+
+
+async def is_called_lost(world):
+    with pytest.raises(Expired, match="late reports of job old"):
+        await taken_over(world)
+
+
+async def explained(world, shard):
+    return await world.call(lambda reducer: reducer.reading.explain("old", shard), "n1/0")
+
+
+@pytest.mark.parametrize("what", ["last record", "folder"])
+def test_a_late_report_that_both_its_holders_lose_at_once_is_called_lost(what, monkeypatch, tmp_path):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        assert await send(world, "slow", 1) == ["closed"]
+        await asyncio.sleep(2)
+        with monkeypatch.context() as patch:
+            drop_frames(patch, "n0/0", unless=Heartbeat)
+            assert await send(world, "slow", 2) == ["closed"]
+            await lose(world, NODES[1:], what)
+        await healthy(world)
+        await is_called_lost(world)
+        assert await send(world, "slow", 3) == ["closed"]
+        await rebuild_each(world)
+        await is_called_lost(world)
+        assert (await back_up(world, tmp_path / "backup.db", monkeypatch)).without_late == ["old"]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("what", ["first record", "last record", "folder"])
+@pytest.mark.parametrize("is_ahead", [False, True])
+def test_two_damaged_disks_are_mended_from_a_third_that_has_everything(what, is_ahead, monkeypatch):
+    async def scenario(world):
+        await with_a_chain(world)
+        with monkeypatch.context() as patch:
+            for name in ("n1/0", "n2/0") if is_ahead else ():
+                drop_frames(patch, name, unless=Heartbeat)
+            await send(world, "slower", 1, name="n0/0")
+            await lose(world, NODES[1:], what)
+        await healthy(world)
+        assert len(await taken_over(world)) == 5
+
+    run(scenario)
+
+
+def test_one_damaged_disk_that_no_copy_is_proven_to_equal_is_mended_before_it_is_healthy(monkeypatch):
+    async def scenario(world):
+        await with_a_chain(world)
+        with monkeypatch.context() as patch:
+            for name in "n0/0", "n2/0":
+                drop_frames(patch, name, unless=Heartbeat)
+            assert await send(world, "unsaved", 1) == ["unavailable"]
+            await lose(world, ["n1"])
+        await healthy(world)
+        assert await held_by(world, "n1") == [1, 2, 3, 4]
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("reports_in_older", [0, 1])
+def test_only_a_backup_that_has_all_the_lost_late_reports_mends_them(reports_in_older, tmp_path, monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        for shard in range(1, 3):
+            if shard == reports_in_older + 1:
+                await back_up(world, tmp_path / "older.db", monkeypatch)
+            assert await send(world, "slow", shard) == ["closed"]
+        await back_up(world, tmp_path / "newer.db", monkeypatch)
+        await lose(world, NODES)
+        await healthy(world)
+        assert await send(world, "slow", 3) == ["closed"]
+        older = await backup.restore(operator := operator_of(world, monkeypatch), tmp_path / "older.db")
+        await is_called_lost(world)
+        assert older.without_late == ["old"]
+        assert not (await backup.restore(operator, tmp_path / "newer.db")).without_late
+        assert len(await taken_over(world)) == 4
+
+    run(scenario)
+
+
+def test_a_shard_whose_late_report_may_be_lost_is_not_called_missing():
+    async def scenario(world):
+        await with_a_chain(world)
+        await lose(world, NODES)
+        await healthy(world)
+        assert isinstance(await explained(world, 1), Expired)
+        assert (await explained(world, 0)).state == "counted"
+
+    run(scenario)
+
+
+def test_a_missing_shard_says_when_its_late_reports_have_expired():
+    async def scenario(world):
+        await close_with_shard_0(world)
+        assert "not known" not in (await explained(world, 1)).text
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        assert "Whether one came later is not known" in (await explained(world, 1)).text
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("has_late", [False, True])
+def test_expired_late_reports_that_a_restore_brought_back_outlast_rebuilds_and_moves(
+    has_late, tmp_path, monkeypatch
+):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        if has_late:
+            assert await send(world, "slow", 1) == ["closed"]
+        await back_up(world, tmp_path / "backup.db", monkeypatch)
+        assert await send(world, "slow", 1) == ["closed"]
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        await set_clocks(world, NODES, 0)
+        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await rebuild_each(world)
+        assert not (await back_up(world, tmp_path / "next.db", monkeypatch)).without_late
+        await add_node(world)
+        assert len(await taken_over(world)) == 1 + has_late
+
+    run(scenario)
