@@ -7,12 +7,10 @@ import numpy as np
 import pytest
 
 from clippool import pool
-from clippool.protocol.late import LateRows
 from clippool.simulate.chaos import damage
 from clippool.storage.archive import DiskArchive
 from tests.pooling.test_readings import SHARDS, passes
-from tests.seeded.archive import MemoryArchive
-from tests.storage.jobs import fill, key_of, reports_of
+from tests.storage.jobs import fill, key_of
 
 
 def known(reason):
@@ -34,19 +32,6 @@ def test_the_honest_workers_mean_is_met_exactly_beside_a_degraded_worker_that_ou
     taken = np.random.default_rng(1).random(2000) < 0.6
     (x, p), workers = passes(np.where(taken, 0.3, 0.6)), np.where(taken, 0, 1 + SHARDS % 300)
     assert pool(x, p, 20, workers=workers, assignment="random").estimate == pytest.approx(x[~taken].mean())
-
-
-@known("late reports are appended without a read of those that are there")
-def test_a_repeat_of_a_late_report_takes_no_space():
-    async def sizes():
-        archive, found = MemoryArchive(), []
-        for _ in range(2):
-            await archive.put_late([LateRows.of(key_of(0), 2000, reports_of(5, [5]))])
-            found.append(sum(archive.disk.folders["late"].sizes().values()))
-        return found
-
-    first, second = asyncio.run(sizes())
-    assert first == second
 
 
 @known("small jobs' reports are packed so closely that a page of 16 kB has more")

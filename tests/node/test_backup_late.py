@@ -9,11 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from clippool.model.cluster import Tuning
-from clippool.model.errors import Expired
+from clippool.model.errors import Expired, Unavailable
 from clippool.model.spec import key_of
 from clippool.node import backup, backup_file
 from clippool.protocol.layout import reducers_of
 from clippool.server import supervised
+from clippool.storage.archive import Archive
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_reports
 from tests.reducer.staging import finish, run, submit
 from tests.reducer.test_late_gaps import set_clocks
@@ -171,3 +172,46 @@ def test_a_loss_is_restored_over_the_open_copy_of_its_own_job_only(tmp_path, mon
     made = []
     run(make)
     run(scenario)
+
+
+def test_a_job_is_not_taken_over_until_its_restore_has_stored_its_late_reports(tmp_path, monkeypatch):
+    async def make(world):
+        await with_a_chain(world)
+        await back_up(world, tmp_path / "backup.db", monkeypatch)
+
+    async def cut_short(*_):
+        raise Unavailable("the restore dies here")
+
+    async def restore(world):
+        await asyncio.sleep(20)  # so that its clocks are past the backup's
+        [saved] = backup_file.read(tmp_path / "backup.db")
+        with monkeypatch.context() as patch:
+            patch.setattr(Archive, "restore_late", cut_short)
+            await world.call(lambda reducer: supervised._restore_all(reducer, [saved.packed]))
+        assert await send(world, "slower", 1) == ["closed"]
+        with pytest.raises(Unavailable, match="a restore has yet"):
+            await taken_over(world)
+        assert (await back_up(world, tmp_path / "early.db", monkeypatch)).without_late == ["old"]
+        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        assert len(await taken_over(world)) == 5
+        assert not (await back_up(world, tmp_path / "next.db", monkeypatch)).without_late
+
+    run(make)
+    run(restore)
+
+
+def test_a_shorter_setting_in_the_operators_file_costs_a_backup_nothing(tmp_path, monkeypatch):
+    async def make(world):
+        await with_a_chain(world)
+        with monkeypatch.context() as patch:
+            patch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+            assert not (await back_up(world, tmp_path / "backup.db", monkeypatch, keep_s=60)).without_late
+
+    async def restore(world):
+        assert not (
+            await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        ).without_late
+        assert len(await taken_over(world)) == 5
+
+    run(make)
+    run(restore)

@@ -88,8 +88,10 @@ class _Backup:
         self._open: dict[int, str] = {}
         self._written = array("Q")  # the key of each row of the file
         self._closed_ms = array("Q")  # when each closed
+        self._has_counted = array("B")  # so it had not expired, whatever the operator's setting and clock say
         # Whether its counted reports are whole. If not, a `from_job` is refused whatever the late ones are.
         self._is_usable = array("B")
+        self._was_restored = array("B")  # with late reports, perhaps by a restore that was cut short
         self._late = LateCopies()
 
     async def run(self) -> Summary:
@@ -124,6 +126,8 @@ class _Backup:
         self._written.extend(jobs)
         for closed, packed, _ in jobs.values():
             self._closed_ms.append(closed.closed_ms)
+            self._has_counted.append(bool(packed.counted))
+            self._was_restored.append(bool(closed.late_before_ns))
             self._is_usable.append(bool(packed.counted) or closed.digest == NO_REPORTS)
 
     async def _copy_late(self, homes: dict[str, Home], partition_map: PartitionMap) -> list[str]:
@@ -143,18 +147,23 @@ class _Backup:
                     self._note_late(name, _checked(page))
                     keys = keys[len(page) :]
         closed_ms = np.frombuffer(self._closed_ms, np.uint64).take(order)
-        has_expired = closed_ms < _expired_before_ms(self._operator)
-        is_short = self._late.are_short(ascending, closed_ms, partition_map) & ~has_expired
-        is_usable = np.frombuffer(self._is_usable, np.bool_).take(order)
+        has_counted, is_usable, was_restored = (
+            np.frombuffer(one, np.bool_).take(order)
+            for one in (self._has_counted, self._is_usable, self._was_restored)
+        )
+        has_expired = (closed_ms < _expired_before_ms(self._operator)) & ~has_counted
+        is_short = self._late.are_short(ascending, closed_ms, partition_map)
+        for at in np.flatnonzero(was_restored & ~is_short).tolist():
+            is_short[at] = self._writer.awaits_late(int(order[at]) + 1)
         # The cluster that restores an expired job may keep reports for longer.
-        self._writer.header.lacking_late = (order[is_short | (has_expired & is_usable)] + 1).tolist()
-        return [self._writer.closed(number).summary.id for number in (order[is_short] + 1).tolist()]
+        self._writer.header.lacking_late = (order[is_short & (is_usable | ~has_expired)] + 1).tolist()
+        return [
+            self._writer.closed(number).summary.id for number in (order[is_short & ~has_expired] + 1).tolist()
+        ]
 
     def _note_late(self, name: str, jobs: dict[int, CheckedJob | None]) -> None:
         for key, job in jobs.items():
-            if job and (
-                job.packed.late or self._late.may_have_none(name) or _has_expired(self._operator, job.closed)
-            ):
+            if job and (job.packed.late or self._late.may_have_none(name)):
                 self._late.note_copied(name, key)
 
     async def _copy_from(self, name: str, home: Home) -> set[int]:
@@ -168,7 +177,7 @@ class _Backup:
         keys = np.frombuffer(b"".join(page.keys for page in pages), np.uint64)
         places = np.frombuffer(b"".join(page.places for page in pages), np.uint64)
         voting = set(pages[0].partitions).intersection(*(page.partitions for page in pages))
-        self._late.note_listing(name, keys, pages, voting)
+        self._late.note_listing(name, keys, pages, voting, max(int(_expired_before_ms(self._operator)), 0))
         is_new = ~np.isin(keys, self._seen, assume_unique=True)
         keys, done = keys[is_new][places[is_new].argsort()], 0
         fetching = asyncio.create_task(self._fetch(home, keys[:PAGE_JOBS].tolist()))

@@ -32,14 +32,17 @@ class LateCopies:
     def reducers(self) -> list[str]:
         return list(self._listed)
 
-    def note_listing(self, reducer: str, keys: Keys, pages: Sequence[Listing], voting: set[int]) -> None:
+    def note_listing(
+        self, reducer: str, keys: Keys, pages: Sequence[Listing], voting: set[int], expired_ms: int
+    ) -> None:
+        """`expired_ms` stands in for what a release before 0.7 does not say."""
         if is_exact := all(page.late is not None for page in pages):
             digests = np.frombuffer(b"".join(page.late or b"" for page in pages), np.uint64)
         else:  # a digest that no other replica shares
             digests = np.full(len(keys), hash(reducer) % 2**63 | 1, np.uint64)
         keys, digests = keys[digests != 0], digests[digests != 0]
         vouches = set() if any(page.doubts_late for page in pages) else voting
-        from_ms = max(page.late_from_ms for page in pages)
+        from_ms = max(expired_ms if page.late_from_ms is None else page.late_from_ms for page in pages)
         restored = np.array(pages[0].restored_late, np.uint64)
         self._listed[reducer] = _Listed(keys, mixed(keys) ^ digests, vouches, is_exact, from_ms, restored)
 

@@ -18,6 +18,7 @@ from clippool.model.report import Refusal, RefusalCode, packed
 from clippool.model.rows import report_dtype
 from clippool.model.spec import key_of
 from clippool.protocol._place import split
+from clippool.protocol.crowding import FULL, Crowded, are_full
 from clippool.protocol.health import PeerHealth, has_lost_quorum
 from clippool.protocol.messages import Ack, Append, Forward, Reconcile, Vote
 from clippool.protocol.names import distinct
@@ -175,9 +176,11 @@ class Batch:
         ]
 
     def _well_formed(self, places: Places) -> Places:
-        """Of all the batch's places. The other rows are refused."""
+        """The other rows are refused."""
         metrics = len(self._metrics) or 1
-        if not (bad := malformed(self._bytes, metrics)):
+        if (bad := malformed(self._bytes, metrics)) and len(places) < len(self.rows):
+            bad = np.intersect1d(bad, places).tolist()
+        if not bad:
             return places
         rows = [
             packed(metrics).unpack_from(self._bytes, at * self.rows.itemsize) for at in bad[:MAX_EXPLAINED]
@@ -185,7 +188,13 @@ class Batch:
         details = [why_malformed(row, self._metrics) for row in rows]
         details += repeat(MALFORMED, len(bad) - len(details))
         self._refuse(bad, ["invalid"] * len(bad), details)
-        return np.delete(places, bad)
+        return np.setdiff1d(places, bad, assume_unique=True)
+
+    def refuse_for_full_shards(self, crowded: Crowded) -> None:
+        """Call before the first try, so that no replica has what is refused."""
+        if len(full := are_full(crowded, self.rows).nonzero()[0]):
+            self._refuse(full.tolist(), ["invalid"] * len(full), [FULL] * len(full))
+            self.unsent = [np.delete(self.unsent[0], full)]
 
     def _appends(
         self, version: int, rows: bytes, keys: bytes, teams: bytes, runs: list[tuple[Part, int, int]]

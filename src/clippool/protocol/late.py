@@ -11,7 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
-from clippool.protocol.values import CONFLICTING, Reports, row_dtype
+from clippool.protocol.values import CONFLICTING, Closed, Reports, row_dtype
+
+AWAITED_FORMAT = 6  # an earlier release would store a restored job without its `late_before_ns`
 
 LateOfJob = tuple[int, int, Reports]  # a job's key, when it closed, and reports
 
@@ -57,6 +59,17 @@ class Grouped:
         self.names: dict[int, str] = {}
         for one in batches:
             self.names |= one.names
+
+    def keep(self, is_kept: NDArray[np.bool_]) -> None:
+        """Drop the other rows, and the jobs that are left with none."""
+        if not is_kept.all():
+            counts, places = np.add.reduceat(is_kept, self.starts, dtype=np.intp), is_kept.nonzero()[0]
+            self.rows, self.stamps = (
+                _taken(self.rows.tobytes(), places, self.metrics),
+                self.stamps.take(places),
+            )
+            self.starts = (counts.cumsum() - counts)[counts > 0]
+            self.keys, self.closed_ms = self.keys[counts > 0], self.closed_ms[counts > 0]
 
     def reports(self, start: int, end: int) -> Reports:
         rows, stamps = self.rows[start:end].tobytes(), self.stamps[start:end].tobytes()
@@ -107,6 +120,18 @@ def ranked(parts: Sequence[Reports]) -> Reports:
     workers = set(rows["worker"].tolist())
     names = {worker: part.names[worker] for part in parts for worker in part.names.keys() & workers}
     return Reports(rows.tobytes(), names, metrics, stamps.tobytes() if stamps.any() else b"")
+
+
+def awaiting(closed: Closed, late: Reports) -> Closed:
+    """The job as a restore decides it, before it stores these late reports, all at once."""
+    if closed.late_before_ns or not late.rows:
+        return closed
+    return msgspec.structs.replace(closed, late_before_ns=int(stamps_of([late]).min()) + 1)
+
+
+def are_awaited(closed: Closed, late: Reports) -> bool:
+    """Whether these late reports lack those of the backup that the job came from."""
+    return bool(closed.late_before_ns) and not (stamps_of([late]) < closed.late_before_ns).any()
 
 
 def stamps_of(parts: Sequence[Reports | LateRows]) -> NDArray[np.uint64]:

@@ -74,6 +74,7 @@ class Ack(Message, tag=2):
     details: list[str] = []
     conflicting: list[int] = []  # saved rows that differ from the report that their shard had
     fence_ns: int = 0  # if a closed job's may be why some rows must be retried. See `fences`
+    crowded: dict[int, bytes] = {}  # as in `crowding`. An earlier release ignores it
 
 
 class Late(Message, tag=3):

@@ -107,6 +107,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     redo_requests: list[str] = []  # of each of the result's `redone`, so that a repeat gets the same answer
     only_task_code: str = ""  # if all its workers ran the same, which the result then does not show
     fence_ns: int = 0  # no frame that was sent by then adds a late report to it. See `fences`
+    late_before_ns: int = 0  # it came from a backup, which has a late report with an earlier stamp
 
     @property
     def job(self) -> Job:

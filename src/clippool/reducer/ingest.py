@@ -11,6 +11,7 @@ from functools import partial
 
 from clippool.model.errors import Overloaded, Unavailable
 from clippool.model.report import Receipt, Refusal, packed
+from clippool.protocol import crowding
 from clippool.protocol.batch import VOTES, Batch, Routes
 from clippool.protocol.fences import SendingClock
 from clippool.protocol.linger import MAX_GATHER_S, PAUSE_S, Linger, round_s
@@ -75,6 +76,7 @@ class Ingest:
         self._window_bytes = 0
         self._parts: deque[tuple[Batch, Gathered]] = deque()  # of wide requests. Only the first is on its way
         self._retrying: set[Batch] = set()
+        self._crowded: dict[int, bytes] = {}
         self._is_gathering, self._sent_at = False, -math.inf
         self._last_batch: Batch | None = None
         self._forwarded_at: dict[str, float] = {}  # by sender
@@ -238,6 +240,8 @@ class Ingest:
         are_owners_checked = gathered.is_forwarded or not self._map or self._map.known_format >= 3
         teams = gathered.teams if are_owners_checked else []
         batch = Batch(*kind, chunks, gathered.names, self._stamp, self._now(), gathered.name_counts, teams)
+        if self._crowded:
+            batch.refuse_for_full_shards(self._crowded)
         self.backlog_bytes += batch.rows.nbytes
         if not gathered.is_forwarded:
             self.reports_received += len(batch.rows)
@@ -307,6 +311,8 @@ class Ingest:
     def _on_answer(self, batch: Batch, reducer: str, parts: list[Part], answer: object) -> None:
         if isinstance(answer, Ack | Nothing) and answer.fence_ns:
             self._sending.pass_fence(answer.fence_ns, self._clock.wall_ns())
+        if isinstance(answer, Ack) and answer.crowded:
+            crowding.learn(self._crowded, answer.crowded)
         if batch in self._batches:
             if parts[0].is_relayed and isinstance(answer, Ack):
                 self._relays.note_answer(self._now() - parts[0].sent_at)

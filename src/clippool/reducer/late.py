@@ -11,7 +11,7 @@ from functools import partial
 
 from clippool.model.errors import Expired, Unavailable
 from clippool.protocol import values
-from clippool.protocol.late import by_job, ranked
+from clippool.protocol.late import are_awaited, by_job, ranked
 from clippool.protocol.messages import Fetch, Fetched
 from clippool.protocol.replica import Replica
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S, TRANSFER_S_PER_SHARD
@@ -87,7 +87,13 @@ class LateReads:
         whole = [answer.reports or Reports() for answer in answers if not answer.is_lost]
         if len(whole) >= placement.quorum:
             distinct_sets = [one for at, one in enumerate(whole) if one not in whole[:at]]
-            return await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
+            late = await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
+            if are_awaited(closed, late):
+                raise Unavailable(
+                    f"a restore has yet to store the late reports of job {closed.summary.id}; "
+                    "if it was cut short, run it again"
+                )
+            return late
         job_id = closed.summary.id
         if len(placement.reducers) - sum(answer.has_expired for answer in answers) < placement.quorum:
             raise Expired(f"any late reports of job {job_id} have passed the cluster's keep_reports_s")

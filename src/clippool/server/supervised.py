@@ -11,12 +11,14 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Container
+from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
+from clippool.protocol.late import AWAITED_FORMAT, awaiting
 from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Reports
@@ -59,7 +61,8 @@ class Listing(msgspec.Struct):
     # uint64: for each key, a digest of the job's late reports, or 0. None from a release before 0.6
     late: bytes | None = None
     doubts_late: bool = False  # it may lack some, after damage
-    late_from_ms: int = 0  # those of jobs that closed before then may have expired
+    # Those of jobs that closed before then may have expired. None from a release before 0.7
+    late_from_ms: int | None = None
     restored_late: list[int] = []  # except these, which a backup gave back. In the first listing
 
 
@@ -205,6 +208,11 @@ async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct, lost_late:
     if was_here and await archive.is_lost_copy_of(key, closed):
         await archive.put([(key, closed, reports)])
         outcome = "mended"
+    if job.late and not was_here and reducer.replica.map.known_format >= AWAITED_FORMAT:
+        late_reports = partial(unpack_reports, job.late)
+        closed = awaiting(
+            closed, late_reports() if is_one_slice(job.late) else await asyncio.to_thread(late_reports)
+        )
     standing = await reducer.jobs.restore(closed, reports)
     if not isinstance(standing, Closed) or standing.body != closed.body:
         return "conflicts"

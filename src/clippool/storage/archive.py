@@ -15,6 +15,7 @@ from typing import Literal, Protocol, TypeVar
 
 from clippool.model.files import is_for_lack_of_room
 from clippool.protocol import values
+from clippool.protocol.crowding import Crowded
 from clippool.protocol.late import LateGaps, LateOfJob, LateRows
 from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unreadable
 from clippool.storage.counted import Counted
@@ -257,6 +258,10 @@ class Archive:
 
     async def restored_late(self) -> list[int]:
         return await self._read(self._late.restored)
+
+    @property
+    def crowded(self) -> Crowded:
+        return self._late.crowded
 
     def take_offered_late(self) -> set[int]:
         return self._late.take_offered()

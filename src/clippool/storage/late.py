@@ -1,6 +1,6 @@
 """Reports that came after their job closed.
 
-They trickle in, so they are appended as they come, and sorted when they are read. Each record has a job's
+They trickle in, so those that are new are appended, and sorted when they are read. Each record has a job's
 new rows, and the place of its previous record. The tag is a digest of all its rows so far, with
 their stamps and repeats, so two replicas whose tags agree hold the same. Where they differ, `merge` drops
 the repeats.
@@ -23,10 +23,12 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from clippool.protocol.crowding import full_shards
 from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, ranked
 from clippool.protocol.partitions import PARTITIONS, partition_of
 from clippool.protocol.values import Reports
-from clippool.storage.index import MASK, Index
+from clippool.storage.index import MASK, Index, row_hashes
+from clippool.storage.late_seen import RecentlySeen, Seen
 from clippool.storage.late_tags import UNKNOWN_TAG, hashes, tag_for_all, tag_of, unfound
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore
@@ -91,6 +93,8 @@ class LateReports:
         self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.expired_before_ms = 0
         self._broken: dict[int, int] = {}  # by key, when the job closed
+        self._seen = RecentlySeen()
+        self.crowded: dict[int, bytes] = {}  # as in `crowding`. Replaced, never changed
         self._offered: set[int] = set()  # broken chains that a whole copy did not mend
         self._doubted_partitions = frozenset(() if store.intact else range(PARTITIONS))
         self._inherited = 0
@@ -257,21 +261,39 @@ class LateReports:
         self.read(key)
 
     def add(self, batches: Iterable[LateRows]) -> None:
-        """Append the batches, without reading from the disk."""
+        """Append the rows that their chains lack."""
         for group in grouped(batches):
+            keys, is_new = group.keys.tolist(), np.zeros(len(group.rows), bool)
+            hashed, shards, seen = row_hashes(group.rows), group.rows["shard"], self._seen_of(keys)
+            for key, (start, end) in zip(keys, group.spans(), strict=True):
+                more = Seen(hashed[start:end], group.stamps[start:end], shards[start:end])
+                seen[key], new = seen[key].plus(more)
+                is_new[start + new] = True
+            group.keep(is_new)
             if len(group.rows):
-                digests = self.digests.get_many(group.keys) + np.add.reduceat(
-                    hashes(group.rows, group.stamps), group.starts
-                )
+                added = np.add.reduceat(hashes(group.rows, group.stamps), group.starts)
+                tags = (self.digests.get_many(group.keys) + added).tolist()
                 self._append(
-                    map(
-                        Record,
-                        group.keys.tolist(),
-                        group.closed_ms.tolist(),
-                        digests.tolist(),
-                        self._links(group),
-                    )
+                    map(Record, group.keys.tolist(), group.closed_ms.tolist(), tags, self._links(group))
                 )
+            for key, one in seen.items():
+                if place := self.store.index.get(key):
+                    self._seen.put(key, place, one)
+                if full := full_shards(one.shards):
+                    self.crowded = self.crowded | {key: full}
+
+    def _seen_of(self, keys: Sequence[int]) -> dict[int, Seen]:
+        seen, unknown = dict[int, Seen](), list[int]()
+        for key in keys:
+            if not (place := self.store.index.get(key)):
+                seen[key] = Seen()
+            elif key not in self._broken and (known := self._seen.get(key, place)):
+                seen[key] = known
+            else:
+                unknown.append(key)
+        for key, found in zip(unknown, self.read_many(unknown), strict=True):
+            seen[key] = Seen.of(found.reports) if found else Seen()
+        return seen
 
     def _links(self, group: Grouped) -> list[bytes]:
         """A record may name more workers than its rows have, but never more than it has rows."""
