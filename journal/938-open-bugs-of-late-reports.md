@@ -1,6 +1,6 @@
-# Open: two things that late reports still lack
+# Two things that late reports lacked in 0.7
 
-Both were found while [930](930-late-reports-lost-whole.md) to [933](933-late-rivals-in-one-frame.md) were fixed, and have a test in `tests/known_issues/test_storage.py`.
+Both were found while [930](930-late-reports-lost-whole.md) to [933](933-late-rivals-in-one-frame.md) were fixed. They are fixed in [1230](1230-a-whole-copy-hid-a-loss.md) and [1232](1232-a-looping-worker-on-a-closed-job.md).
 
 **A loss on two disks of three can go unsaid.** Both holders of a late report lose it at once, and the third replica has only the job's other late reports. Its whole copy mends
 their broken chains, and a `from_job` lacks the report with no 410. This takes two bad disks where one is promised, within the seconds before the third would have copied it.

@@ -6,6 +6,6 @@
 
 **Fix.** An inherited loss breaks a chain that is already there, and keeps its rows. Until a replica has been rebuilt, it marks the chains that it gives out as unsure, and those mend nothing.
 
-[938](938-open-bugs-of-late-reports.md) is still open: there, the replica with the whole chain was never told of the loss.
+[938](938-open-bugs-of-late-reports.md) was left for [1230](1230-a-whole-copy-hid-a-loss.md): there, the replica with the whole chain was never told of the loss.
 
 **Test:** `tests/reducer/test_late_gaps.py`.

@@ -8,7 +8,7 @@
 for a quorum, the answer is 410. A recovery inherits that time: as far as its own clock agrees, or all its donors do, so that one clock that was ahead does not spread.
 A restore marks the chains that it gives back, and those are served again.
 
-**Limits.** The time is one for the whole archive, so a job that had expired once stays refused even if it had no late reports. A restore's mark is not copied to a rebuilt replica, so the 410 can return: that is open, and has a test in `tests/known_issues/test_storage.py`. What expired under 0.6.0 left no trace.
+**Limits.** The time is one for the whole archive, so a job that had expired once stays refused even if it had no late reports. A restore's mark was not copied to a rebuilt replica until [1233](1233-a-restores-mark-was-not-copied.md). What expired under 0.6.0 left no trace.
 
 **Dropped:** storing the clock's time, since a clock that was far ahead would then refuse jobs that are yet to come. Also trusting any whole chain that is left, since it may have missed a report that the others have dropped.
 

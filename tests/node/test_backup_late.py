@@ -215,3 +215,22 @@ def test_a_shorter_setting_in_the_operators_file_costs_a_backup_nothing(tmp_path
 
     run(make)
     run(restore)
+
+
+def test_a_loss_is_not_restored_while_some_node_could_not_note_it(tmp_path, monkeypatch):
+    async def make(world):
+        await with_a_chain(world)
+        with backup_file.writing(tmp_path / "backup.db") as writer:
+            await backup._Backup(operator_of(world, monkeypatch), writer).run()
+            writer.header.lacking_late = [1]
+
+    async def restore(world):
+        async def mixed(_):
+            return reducers_of(world.membership.nodes), replace(world.map, known_format=4)
+
+        operator = operator_of(world, monkeypatch)
+        monkeypatch.setattr(backup, "_cluster", mixed)
+        assert (await backup.restore(operator, tmp_path / "backup.db")).too_new == ["old"]
+
+    run(make)
+    run(restore)

@@ -35,6 +35,7 @@ PAGE_SHARDS = 200_000  # shards in one page of a restore
 LIST_TIMEOUT_S = 5
 RESTART_TIMEOUT_S = 30  # for reducers that are restarting
 RESTART_POLL_S = 0.5
+LOST_LATE_FORMAT = 5  # an earlier release ignores `Restore.lost_late`
 
 Home = tuple[Node, int]
 
@@ -248,7 +249,8 @@ async def restore(operator: Operator, path: Path) -> Summary:
         homes, partition_map = await _cluster(operator)
         groups: dict[tuple[str, ...], list[CheckedJob]] = {}
         for saved in page:
-            if not partition_map.all_know(saved.closed.spec):
+            would_hide_loss = saved.lacks_late and partition_map.known_format < LOST_LATE_FORMAT
+            if would_hide_loss or not partition_map.all_know(saved.closed.spec):
                 summary.too_new.append(saved.closed.summary.id)
                 continue
             groups.setdefault(
