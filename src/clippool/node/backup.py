@@ -23,11 +23,12 @@ from clippool.node import backup_file, backup_ledger
 from clippool.node.backup_file import Writer
 from clippool.node.backup_late import LateCopies
 from clippool.node.operations import Operator
+from clippool.protocol.late import are_awaited
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, majority
 from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, Listing, ListJobs, LostLate, Outcome, Restore
-from clippool.storage.encoding import CheckedJob, PackedJob, checked
+from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed
 from clippool.storage.index import Keys
 
 PAGE_JOBS = 1000
@@ -73,6 +74,12 @@ def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
     return {key: job and checked(job) for key, job in jobs.items()}
 
 
+def _as_first_closed(job: CheckedJob) -> PackedJob:
+    if not job.closed.late_before_ns:
+        return job.packed
+    return job.packed._replace(closed=pack_closed(msgspec.structs.replace(job.closed, late_before_ns=0)))
+
+
 async def back_up(operator: Operator, path: Path) -> Summary:
     with backup_file.writing(path) as writer:
         summary = await _Backup(operator, writer).run()
@@ -92,7 +99,7 @@ class _Backup:
         self._has_counted = array("B")  # so it had not expired, whatever the operator's setting and clock say
         # Whether its counted reports are whole. If not, a `from_job` is refused whatever the late ones are.
         self._is_usable = array("B")
-        self._was_restored = array("B")  # with late reports, perhaps by a restore that was cut short
+        self._late_before_ns = array("Q")  # not in the file, since each restore sets it anew
         self._late = LateCopies()
 
     async def run(self) -> Summary:
@@ -123,12 +130,12 @@ class _Backup:
         return summary
 
     def _add(self, jobs: dict[int, CheckedJob]) -> None:
-        self._writer.add([job.packed for job in jobs.values()])
+        self._writer.add([_as_first_closed(job) for job in jobs.values()])
         self._written.extend(jobs)
         for closed, packed, _ in jobs.values():
             self._closed_ms.append(closed.closed_ms)
             self._has_counted.append(bool(packed.counted))
-            self._was_restored.append(bool(closed.late_before_ns))
+            self._late_before_ns.append(closed.late_before_ns)
             self._is_usable.append(bool(packed.counted) or closed.digest == NO_REPORTS)
 
     async def _copy_late(self, homes: dict[str, Home], partition_map: PartitionMap) -> list[str]:
@@ -148,14 +155,13 @@ class _Backup:
                     self._note_late(name, _checked(page))
                     keys = keys[len(page) :]
         closed_ms = np.frombuffer(self._closed_ms, np.uint64).take(order)
-        has_counted, is_usable, was_restored = (
-            np.frombuffer(one, np.bool_).take(order)
-            for one in (self._has_counted, self._is_usable, self._was_restored)
-        )
+        has_counted = np.frombuffer(self._has_counted, np.bool_).take(order)
+        is_usable = np.frombuffer(self._is_usable, np.bool_).take(order)
+        before_ns = np.frombuffer(self._late_before_ns, np.uint64).take(order)
         has_expired = (closed_ms < _expired_before_ms(self._operator)) & ~has_counted
         is_short = self._late.are_short(ascending, closed_ms, partition_map)
-        for at in np.flatnonzero(was_restored & ~is_short).tolist():
-            is_short[at] = self._writer.awaits_late(int(order[at]) + 1)
+        for at in np.flatnonzero(before_ns).tolist():  # its restore may have been cut short
+            is_short[at] |= are_awaited(int(before_ns[at]), self._writer.late(int(order[at]) + 1))
         # The cluster that restores an expired job may keep reports for longer.
         self._writer.header.lacking_late = (order[is_short & (is_usable | ~has_expired)] + 1).tolist()
         return [

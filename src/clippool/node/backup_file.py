@@ -17,7 +17,7 @@ from clippool.migration.values import OldClosed, load, sound_reports
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
 from clippool.model.spec import key_of
-from clippool.protocol.late import are_awaited, ranked
+from clippool.protocol.late import ranked
 from clippool.protocol.values import Closed, Reports
 from clippool.storage.encoding import (
     CheckedJob,
@@ -74,9 +74,8 @@ class Writer:
     def closed(self, number: int) -> Closed:
         return unpack_closed(self._read_back(number, "closed"))
 
-    def awaits_late(self, number: int) -> bool:
-        late = self._read_back(number, "late")
-        return are_awaited(self.closed(number), unpack_reports(late) if late else Reports())
+    def late(self, number: int) -> Reports:
+        return unpack_reports(late) if (late := self._read_back(number, "late")) else Reports()
 
     def _read_back(self, number: int, column: str) -> bytes:
         [[stored]] = self._db.execute(f"SELECT {column} FROM jobs WHERE number = ?", [number])

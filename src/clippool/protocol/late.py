@@ -124,14 +124,14 @@ def ranked(parts: Sequence[Reports]) -> Reports:
 
 def awaiting(closed: Closed, late: Reports) -> Closed:
     """The job as a restore decides it, before it stores these late reports, all at once."""
-    if closed.late_before_ns or not late.rows:
+    if not late.rows:
         return closed
     return msgspec.structs.replace(closed, late_before_ns=int(stamps_of([late]).min()) + 1)
 
 
-def are_awaited(closed: Closed, late: Reports) -> bool:
-    """Whether these late reports lack those of the backup that the job came from."""
-    return bool(closed.late_before_ns) and not (stamps_of([late]) < closed.late_before_ns).any()
+def are_awaited(before_ns: int, late: Reports) -> bool:
+    """Whether these late reports lack those of the backup that a job with this `late_before_ns` came from."""
+    return bool(before_ns) and not (stamps_of([late]) < before_ns).any()
 
 
 def stamps_of(parts: Sequence[Reports | LateRows]) -> NDArray[np.uint64]:

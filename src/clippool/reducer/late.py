@@ -88,7 +88,7 @@ class LateReads:
         if len(whole) >= placement.quorum:
             distinct_sets = [one for at, one in enumerate(whole) if one not in whole[:at]]
             late = await self._offload(partial(ranked, distinct_sets)) if distinct_sets[1:] else whole[0]
-            if are_awaited(closed, late):
+            if are_awaited(closed.late_before_ns, late):
                 raise Unavailable(
                     f"a restore has yet to store the late reports of job {closed.summary.id}; "
                     "if it was cut short, run it again"
