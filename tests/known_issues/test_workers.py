@@ -82,6 +82,17 @@ def test_workers_that_are_slightly_off_count_in_no_job():
     assert not any(job.wins[worker] for job in fleet.jobs.values() for worker in range(4))
 
 
+@known("another job's `params` may name another suite, or only another checkpoint")
+def test_a_worker_does_not_pass_probation_on_an_undeclared_suite_that_it_runs_well():
+    def plan(worker, job, shard):
+        return Plan(1, RECORDS[0] if (worker, job.spec.params) == (0, "swe") else record(shard))
+
+    fleet = Fleet([Machine(4) for _ in range(5)], plan)
+    fleet.submit(shards=400, params="swe")
+    fleet.submit(at=fleet.run().now, shards=2000, params="math")
+    assert "0" in fleet.run().verdicts
+
+
 @known("a job with a few short shards and many that need nearly all of its deadline looks the same")
 def test_a_job_of_long_shards_finishes_though_most_of_them_hang():
     fleet = fleet_of([Machine() for _ in range(8)], 250, 250, *[math.inf] * 6, 250)

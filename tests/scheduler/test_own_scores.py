@@ -125,3 +125,16 @@ def test_none_reruns_a_banned_workers_shard_only_once_it_has_had_time_to_stop():
     fleet.at(5, lambda: fleet.scheduler.set_verdicts(ban.values(), fleet.now))
     fleet.run()
     assert max(starts.values()) > 5 + 3  # a heartbeat, and the time that a function has to stop
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_probation_is_on_the_group_that_convicted(is_mended):
+    def plan(worker, job, shard):
+        is_broken = worker == 0 and "swe" in job.spec.groups and not (is_mended and fleet.convictions)
+        return Plan(1, RECORDS[0 if is_broken else Random(shard).randint(5, 15)])
+
+    fleet = Fleet([Machine(4) for _ in range(5)], plan)
+    for group, shards, is_out in ("swe", 400, True), ("math", 2000, True), ("swe", 2000, not is_mended):
+        fleet.submit(at=max(fleet.now, 0), shards=shards, groups={group: [(0, shards - 1)]})
+        assert (group, "0" in fleet.run().verdicts) == (group, is_out)
+        fleet.move_scheduler()

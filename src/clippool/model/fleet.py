@@ -3,7 +3,7 @@
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from clippool.model import limits
 
@@ -21,6 +21,7 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     metric: str = ""
     bet: int = 0  # the index of the reputation test's bet that convicted it; its probation uses the same bet
     team: str | None = None  # of a convicted worker's token. Other teams' jobs are not affected
+    group: str | UnsetType = UNSET  # of the shards that convicted it, if their job declared groups
 
 
 Subject = tuple[str, str | None]  # a worker's name, and its team if the ruling is for that team's jobs

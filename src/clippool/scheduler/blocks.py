@@ -27,6 +27,7 @@ class BlockEntry:
 
 @dataclass(slots=True, eq=False)
 class Block:
+    group: int = 0
     entries: list[BlockEntry] = field(default_factory=list)
     workers: set[Worker] = field(default_factory=set)
     awaited: int = 0
@@ -65,7 +66,7 @@ class Blocks:
     def note_dealt(self, shard: int, worker: Worker, fleet_workers: int) -> None:
         self.note_outcome(shard)
         group = self._group_of[shard] if self._group_of else 0
-        block = self._filling.get(group) or self._filling.setdefault(group, Block())
+        block = self._filling.get(group) or self._filling.setdefault(group, Block(group))
         block.entries.append(entry := BlockEntry(shard, worker))
         block.workers.add(worker)
         block.awaited += 1

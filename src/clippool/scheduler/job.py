@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from functools import cached_property
 from itertools import islice, takewhile
 
-from msgspec import Raw
+from msgspec import UNSET, Raw, UnsetType
 
 from clippool.model.codec import to_json
 from clippool.model.job import Failure
@@ -74,6 +74,10 @@ class TaskJob:
     @cached_property
     def blocks(self) -> Blocks:
         return Blocks(self.spec.group_index().tolist() if self.spec.groups else None)
+
+    @cached_property
+    def group_names(self) -> list[str | UnsetType]:
+        return [*(self.spec.groups or [UNSET])]
 
     @cached_property
     def _adviser(self) -> Adviser | None:

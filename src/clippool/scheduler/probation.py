@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from random import Random
 
 import numpy as np
+from msgspec import UnsetType
 
 from clippool.model.fleet import Verdict
 from clippool.scheduler.blocks import BlockEntry
@@ -60,6 +61,9 @@ class Probation:
 
     def end(self, worker: str) -> None:
         self._rounds.pop(worker, None)
+
+    def needs(self, group: str | UnsetType) -> bool:
+        return any(each.verdict.group == group for each in self._rounds.values())
 
     def is_under_way(self, worker: str) -> bool:
         return worker in self._rounds and self._rounds[worker].shards > 0

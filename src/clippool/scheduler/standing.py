@@ -81,7 +81,12 @@ class Standings:
             self._fleet.has_grown |= not verdict
 
     def score(
-        self, block: Sequence[BlockEntry], metrics: Mapping[str, int], eligibility: Eligibility, now: float
+        self,
+        block: Sequence[BlockEntry],
+        group: str | msgspec.UnsetType,
+        metrics: Mapping[str, int],
+        eligibility: Eligibility,
+        now: float,
     ) -> None:
         """The test tells only who differs, so it never quarantines half of a job's workers."""
         for id, metric, bet in self.reputation.score(block, metrics):
@@ -97,6 +102,7 @@ class Standings:
                     metric=metric,
                     bet=bet,
                     team=team,
+                    group=group,
                 )
                 self._find(id, verdict, now)
 

@@ -6,6 +6,8 @@ from collections.abc import Hashable, Iterable, Iterator, Sequence
 from functools import cache
 from random import Random
 
+from msgspec import UNSET, UnsetType
+
 from clippool.model import limits
 from clippool.model.fleet import Verdict
 from clippool.model.report import Refusal
@@ -59,7 +61,8 @@ class TaskScheduler:
         self._urgent: dict[str, TaskJob] = {}  # of those, the ones that should not wait for the next flush
         self._held: dict[str, tuple[TaskJob, int]] = {}  # with the number of deals when the hold began
         self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
-        self._references: dict[str, list[BlockEntry]] = {}  # by job: a scored block, for trials
+        # A scored block for trials, by job, and by group if a probation needs that one.
+        self._references: dict[tuple[str, str | UnsetType], list[BlockEntry]] = {}
         self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
         self._flush_at, self._deals = now, 0
@@ -107,8 +110,9 @@ class TaskScheduler:
             if not job.shards.is_settled:
                 self._witnesses.stop(id)
             self._order.file(job, is_ready=False)
-        for by_job in (self._unread, self._active, self._owing, self._held, self._recheck, self._references):
+        for by_job in (self._unread, self._active, self._owing, self._held, self._recheck):
             by_job.pop(id, None)
+        self._references = {key: block for key, block in self._references.items() if key[0] != id}
         self._closed[id] = None
         if len(self._closed) > MAX_CLOSED_JOBS:
             self._closed.popitem(last=False)
@@ -255,7 +259,9 @@ class TaskScheduler:
         probation = self.standings.probation
         if not (worker.verdict and probation.is_due(worker.id, now)):
             return None
-        for id, block in reversed(self._references.items()):
+        for (id, group), block in reversed(self._references.items()):
+            if worker.verdict.group not in (UNSET, group):  # it may run other suites well
+                continue
             job = self.jobs[id]
             column = job.judged.get(worker.verdict.metric)
             if column is None or job.shards.undealt <= 1 or not job.invited.admits(info):
@@ -343,12 +349,14 @@ class TaskScheduler:
 
     def _score(self, job: TaskJob, now: float) -> None:
         while job.blocks.complete:
-            entries = job.blocks.complete.pop(0).entries
-            self.standings.score(entries, job.judged, job.invited, now)
+            block = job.blocks.complete.pop(0)
+            group = job.group_names[block.group]
+            self.standings.score(block.entries, group, job.judged, job.invited, now)
             if self.jobs.get(job.id) is not job:
                 continue
-            self._references.pop(job.id, None)
-            self._references[job.id] = entries
+            key = job.id, group if self.standings.probation.needs(group) else UNSET
+            self._references.pop(key, None)
+            self._references[key] = block.entries
             if len(self._references) > MAX_REFERENCES:
                 del self._references[next(iter(self._references))]
 
