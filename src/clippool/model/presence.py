@@ -13,15 +13,9 @@ class Presence:
         """Raises `Unavailable` if the caller has gone.
 
         What has reached this machine shows a hang-up from while the process was paused. One that is still on
-        its way takes a round trip, which only a thorough look waits for.
+        its way takes a round trip, which a look that is not thorough skips if the call is too new to have
+        timed out.
         """
-
-    async def confirm_unless_recent(self) -> None:
-        """For reports, the bulk of all calls. Thorough, unless the call is too new to have timed out."""
-        await self.confirm(is_thorough=not self.is_recent())
-
-    def is_recent(self) -> bool:
-        return False
 
     def briefly(self) -> "Presence":
         """The same caller, for a call that needs no thorough look."""

@@ -57,7 +57,7 @@ class AwaitingHttp(Connected):
 
     async def confirm(self, *, is_thorough: bool = True) -> None:
         self._check()
-        if not is_thorough:
+        if not is_thorough and self.is_recent():
             return
         if not self._transport or self.sent_bytes == len(ANY_ANSWER):
             raise Unavailable("other calls keep changing what this one is for", 0)

@@ -211,10 +211,10 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         batch, team = await work_on(request.body, partial(_decode, request.body)), request.caller.team_key
         check_count(len(batch.reports))
         if plain := await work_on(request.body, partial(_pack_plain, batch.reports)):
-            await request.presence.confirm_unless_recent()
+            await request.presence.confirm(is_thorough=False)
             return _answer(await ingest.save(batch.worker, plain, (), team=team))
         refused, alike = await work_on(request.body, partial(_sorted_out, batch, secret))
-        await request.presence.confirm_unless_recent()
+        await request.presence.confirm(is_thorough=False)
         if alike:
             ingest.check_room()
         saving = [
@@ -235,7 +235,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         except (ValueError, RecursionError) as error:
             raise Malformed(f"the body is not a Records message: {error}") from None
         check_records(records)
-        await request.presence.confirm_unless_recent()
+        await request.presence.confirm(is_thorough=False)
         saved = await save_recounted(reducer, records, request.caller.team_key)
         return Response(encode(saved), content_type="application/msgpack")
 
