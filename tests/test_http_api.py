@@ -302,3 +302,13 @@ def test_overload_and_a_lost_quorum_carry_a_retry_hint(tmp_path):
             assert_problem(reply := api(*call), 503, "unavailable")
             assert int(reply.headers["Retry-After"]) >= 1
         assert api("GET", "/healthz").status == 503
+
+
+def test_no_request_passes_a_teams_redo_off_as_the_services_own(api):
+    job = api.submit(3, close="hold")
+    api.post([report(job, 0)])
+    for generation, request in enumerate(["scheduler verdict 1", " scheduler verdict 1"], 1):
+        for _ in range(2):
+            redo = {"shards": [0], "workers": ["w"], "request": request}
+            assert api("POST", f"/v1/jobs/{job}/redo", redo).json["generation"] == generation
+    assert api("POST", f"/v1/jobs/{job}/cancel").json["result"]["convicted_workers"] == []

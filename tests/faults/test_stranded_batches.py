@@ -1,4 +1,4 @@
-"""A batch that a link delivers late, and ahead of its sender's hang-up."""
+"""A request that a link delivers late, and ahead of its sender's hang-up."""
 
 import asyncio
 import http.client
@@ -12,8 +12,8 @@ import pytest
 from clippool.client.address import Access
 from clippool.client.plain import PlainHttp
 from clippool.server.presence import LEAST_TIME_OUT_S
-from clippool.wire.stream import Call
-from tests.plain_http import Api, report
+from clippool.wire.stream import NONCE_HEADER, Call
+from tests.plain_http import Api, new_id, report
 from tests.reducer.test_presence import DROP_ALL, DROP_NONE, drop
 
 FAST_PATH, GENERAL_SERVER = {}, {"Content-Encoding": "identity"}
@@ -71,3 +71,30 @@ def test_the_sdk_repeats_a_request_whose_node_stopped_after_the_first_byte_of_it
         return answer.status
 
     assert asyncio.run(run()) == 200
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("/v1/jobs/{job}/redo", {"shards": [0], "request": "again"}),
+        ("/v1/jobs/{job}/close", {"generation": 0}),
+        ("/v1/jobs/{job}/failures", {"shard": 1, "error": "old", "generation": 0}),
+        ("/v1/workers/ban", {}),
+    ],
+)
+def test_nor_is_a_change_that_has_a_name(cluster, path, body):
+    api = Api(cluster)
+    job, connection = api.submit(3), http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc, timeout=60)
+    api.save(job, [0])
+    connection.connect()
+    drop(connection.sock, DROP_ALL)
+    headers = {"Authorization": f"Bearer {cluster.token}", NONCE_HEADER: "once"}
+    connection.request("POST", path.format(job=job), json.dumps(body or {"worker": job}).encode(), headers)
+    api.urls = cluster.urls[:1]
+    for _ in range(3):  # these are read after it, and wait for the same replicas and ledger
+        assert api("POST", "/v1/workers/clear", {"worker": new_id()}).status == 200
+        assert api("POST", f"/v1/jobs/{api.submit()}/redo", {"shards": [0]}).status == 200
+    progress, workers = api.read(job)["progress"], api("GET", "/v1/workers").json["workers"]
+    connection.close()
+    assert (progress["generation"], progress["map_ended"], progress["failures"]) == (0, False, [])
+    assert job not in [one["name"] for one in workers]

@@ -11,7 +11,7 @@ import uvloop
 
 from clippool.client.dial import hang_up
 from clippool.model.errors import Unavailable
-from clippool.server.presence import AwaitingHttp
+from clippool.server.presence import AwaitingHttp, has_hung_up
 from clippool.wire.stream import ANY_ANSWER
 
 SO_ATTACH_FILTER = 26
@@ -49,7 +49,7 @@ def with_caller(scenario):
 @with_caller
 async def test_a_round_trip_finds_a_hang_up_that_is_still_on_its_way(presence, caller):
     caller.close()
-    await presence.confirm(is_thorough=False)
+    assert not has_hung_up(presence._transport)
     with pytest.raises(Unavailable, match="has gone"):
         await presence.confirm()
 

@@ -10,6 +10,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.values import CONFLICTING
 from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import Team
+from tests.reducer.test_late_reports import taken_over
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -111,5 +112,26 @@ def test_a_redo_that_names_only_workers_with_no_report_is_refused_and_changes_no
         for process in world.processes.values():
             process.reducer.state.names.by_key.pop(key_of("w88"))
         assert (await team.call("redo", [], ["w88"])).generation == 2
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("attempt", [0, 1])
+def test_a_from_job_takes_the_late_rerun_before_the_redone_workers_older_late_report(attempt):
+    async def scenario(world):
+        team = await Team(world, "old").submit(shards=5, close="hold")
+        await team.report([0], worker="broken")
+        await team.call("redo", [0], ["broken", "silent"])
+        await team.call("cancel")
+        await team.report([1, 3], worker="broken")
+        await team.report([2], worker="silent")
+        await team.report([4], generation=1, worker="broken")
+        await team.report([1, 2, 4], attempt, generation=1, worker="good")
+        await asyncio.sleep(15)
+        for node in "n0", "n1", "n2":
+            restart(world, node)
+        await asyncio.sleep(1)
+        await until(lambda: not world.waiting())
+        assert await taken_over(world) == {1: "good", 2: "good", 3: "broken", 4: "broken"}
 
     run(scenario)

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 from clippool.protocol.names import distinct, worker_key
 from clippool.protocol.values import CONFLICTING, RedoDecision
 
+OUTDATED_RESULT_FORMAT = 6  # an earlier release would store the result without its redone workers
+
 Cells = NDArray[np.void]  # with no fields, since numpy copies such items far faster
 
 
@@ -29,11 +31,14 @@ class Outdated(NamedTuple):
         began = enumerate((one for one in redos if one.request), first)
         return cls({worker_key(name): at for at, one in began if one.outdates for name in one.without})
 
-    def among(self, cells: NDArray[np.void], places: NDArray[np.int64]) -> NDArray[np.bool_]:
+    def are_older(self, rows: NDArray[np.void]) -> NDArray[np.bool_]:
         keys, generations = np.array(sorted(self.generations.items()), np.uint64).T
-        at = keys.searchsorted(workers := cells["row"]["worker"]).clip(max=len(keys) - 1)
-        is_older: NDArray[np.bool_] = (keys[at] == workers) & (cells["row"]["generation"] < generations[at])
-        return is_older & (places >= self.start) & (places < self.end)
+        at = keys.searchsorted(workers := rows["worker"]).clip(max=len(keys) - 1)
+        is_older: NDArray[np.bool_] = (keys[at] == workers) & (rows["generation"] < generations[at])
+        return is_older
+
+    def among(self, cells: NDArray[np.void], places: NDArray[np.int64]) -> NDArray[np.bool_]:
+        return self.are_older(cells["row"]) & (places >= self.start) & (places < self.end)
 
 
 def differ(ones: Cells, others: Cells) -> NDArray[np.bool_]:

@@ -18,6 +18,7 @@ from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.redo import Holders, decide_redos
 from clippool.protocol.register import Ballot, Proposal
 from clippool.protocol.replica import Replica
+from clippool.protocol.rivals import OUTDATED_RESULT_FORMAT, Outdated
 from clippool.protocol.setbacks import Step
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.protocol.values import Closed, Entry, RedoDecision, Reports
@@ -331,6 +332,8 @@ class Round:
         else:
             if self._replica.map.known_format >= RESULT_FENCE_FORMAT:
                 closed = replace(closed, fence_ns=max(one.heard_ns for one in self._promises.values()))
+            if self._replica.map.known_format >= OUTDATED_RESULT_FORMAT:
+                closed = replace(closed, outdated=Outdated.by(self._sealed.redos).generations)
             is_unchanged = self.job.table.edit == self._prepared_edit
             self.propose(Proposal(closed, self._sealed.reports), now, self._checksum if is_unchanged else b"")
 

@@ -14,7 +14,7 @@ from clippool.model.takeover import are_taken_over
 from clippool.protocol import values
 from clippool.protocol.names import distinct
 from clippool.protocol.packing import pack_slice
-from clippool.protocol.rivals import differ
+from clippool.protocol.rivals import Outdated, differ
 from clippool.protocol.state import column_ranges
 from clippool.protocol.values import NO_REPORTS, Reports
 
@@ -31,7 +31,9 @@ class TakenOver(NamedTuple):
     workers: frozenset[str] = frozenset()
 
 
-def taken_over(spec: Spec, counted: Reports, late: Reports, known_format: int = 0) -> TakenOver:
+def taken_over(
+    spec: Spec, counted: Reports, late: Reports, known_format: int = 0, outdated: Outdated | None = None
+) -> TakenOver:
     """For each shard its counted report, or else its best late one, of those that `spec` allows.
 
     `late` is `ranked`. A shard whose allowed late reports differ is flagged, as in an open job.
@@ -40,9 +42,13 @@ def taken_over(spec: Spec, counted: Reports, late: Reports, known_format: int = 
         return TakenOver()
     shards = np.concatenate([array["shard"] for array in arrays])
     allowed = np.concatenate([_are_allowed(spec, array) for array in arrays]).nonzero()[0]
-    places = allowed.take(np.unique(shards.take(allowed), return_index=True)[1])
     first, last, dtype = arrays[0], arrays[-1], arrays[0].dtype
     late_from = len(shards) - len(late.array)
+    best_first = allowed
+    if late.rows and outdated and outdated.generations:
+        is_last = np.append(np.zeros(late_from, bool), outdated.are_older(late.array)).take(allowed)
+        best_first = np.append(allowed[~is_last], allowed[is_last])
+    places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
     keys = distinct(np.concatenate([array["worker"] for array in arrays]).take(places)).tolist()
     known = {0: ""} | counted.names | late.names

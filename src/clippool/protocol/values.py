@@ -108,6 +108,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     only_task_code: str = ""  # if all its workers ran the same, which the result then does not show
     fence_ns: int = 0  # no frame that was sent by then adds a late report to it. See `fences`
     late_before_ns: int = 0  # it came from a backup, which has a late report with an earlier stamp
+    outdated: dict[int, int] = {}  # the `generations` of `rivals.Outdated`, which rank its late reports too
 
     @property
     def job(self) -> Job:

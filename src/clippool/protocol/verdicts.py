@@ -88,6 +88,11 @@ def redo_request(generation: int, *, is_verdict: bool) -> str:
     return f"{_FOR_VERDICT if is_verdict else _FOR_TEAM}{generation}"
 
 
+def teams_request(text: str) -> str:
+    """As it is stored. One that could pass for the service's own gets a space in front."""
+    return f" {text}" if text.lstrip(" ").startswith(OWN_REDO) else text
+
+
 def kept_out(redos: Sequence[RedoDecision]) -> list[str]:
     """The workers that the job's team has named in a redo."""
     return [name for one in redos if not one.request.startswith(OWN_REDO) for name in one.without]

@@ -46,6 +46,7 @@ from clippool.protocol.redo import ORDERING_FORMAT
 from clippool.protocol.redone import fields_of
 from clippool.protocol.refused_ids import stamped
 from clippool.protocol.register import Proposal
+from clippool.protocol.rivals import Outdated
 from clippool.protocol.state import State
 from clippool.protocol.taking_over import TakenOver, taken_over
 from clippool.protocol.timing import (
@@ -254,7 +255,8 @@ class Jobs:
         workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
         spec = spec_taking_over(asked, old.spec, [names[key] for key in workers])
         check_rollouts(spec, old.spec, [counted.array, late.array])
-        taken = await self._offload(partial(taken_over, spec, counted, late, self._maps.current.known_format))
+        known_format, outdated = self._maps.current.known_format, Outdated(old.outdated)
+        taken = await self._offload(partial(taken_over, spec, counted, late, known_format, outdated))
         return spec, taken, task_code_of(old, taken.workers)
 
     async def _offer(self, key: int, proposal: Proposal, presence: Presence) -> Entry | Closed:

@@ -18,6 +18,7 @@ from clippool.model.tokens import may_report, why_not_theirs
 from clippool.model.views import Close, FailedAttempt, Noted, Redo
 from clippool.protocol.outcome import without_unused
 from clippool.protocol.values import Closed, Entry, Search
+from clippool.protocol.verdicts import teams_request
 from clippool.reducer.jobs import owner_of
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
@@ -148,7 +149,9 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
 
     async def redo(request: Request) -> Response:
         asked, job_id = from_json(request.body, Redo), await owned(request)
-        done = await jobs.redo(job_id, asked.shards, asked.workers, asked.request, request.presence)
+        done = await jobs.redo(
+            job_id, asked.shards, asked.workers, teams_request(asked.request), request.presence
+        )
         return Response(to_json(done))
 
     async def fail(request: Request) -> Response:
