@@ -29,7 +29,7 @@ SMALL = {
     "held frame, close, restart": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=1",
     "held frame, redo": f"{REDO} {HELD_FRAME}",
     "ban, close": f"{RESULT} {BAN}",
-    "close, redo": f"{REDO} CLOSE NO_READ",
+    "close, redo": f"{REDO} CLOSE HELD NO_READ",
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
 }
 
@@ -121,6 +121,7 @@ BUGS = {
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
     "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ", "one_decision"),
+    "ANY_REDO_KEEPS_CLOSE": (f"{REDO} CLOSE HELD NO_READ", "redo_undoes_close"),
     "CLOSE_IN_ANY_GENERATION": (f"{REDO} CLOSE NO_READ", "redo_undoes_close"),
     "RESULT_WITHOUT_FENCE": (f"{RESULT} {HELD_FRAME} ROUNDS=1", "answered_frame_is_spent"),
     "NEWS_WITHOUT_EPOCH": (LARGE["held frame, two restarts"], "answered_frame_is_spent"),

@@ -54,6 +54,7 @@
 #define REOPEN 2 /* a redo that leaves the watched shard alone */
 #define REDO 3
 #define CLOSED 4
+#define OWN_REDO 5 /* with HELD: one that the service asked for, which keeps a `close` */
 
 #define BLANK 0
 #define UNSURE 1
@@ -156,6 +157,12 @@ byte fenced_at = NOBODY;
 
 /* With CLOSE, the step that the job was at when its team called `close`. Any message of that call names one up to it. */
 byte close_asked_at;
+#ifdef HELD
+byte own_redos[LAST_STEP + 2]; /* how many in a row led up to each step */
+#define CLOSES_FROM(step) ((step) - own_redos[step])
+#else
+#define CLOSES_FROM(step) (step)
+#endif
 
 /* With BAN: it is in the ledger, and then it returns, once a quorum of one epoch has obeyed. */
 #define STORED 1
@@ -230,7 +237,10 @@ inline learn_bare(n, known) {
     if
     :: disk[n].step < known ->
         disk[n].rows = (IS_CLOSED(known) || FLOOR(known) > FLOOR(disk[n].step) -> 0 : disk[n].rows);
-        disk[n].step = known; disk[n].ended = 0;
+#ifndef BUG_ANY_REDO_KEEPS_CLOSE
+        disk[n].ended = disk[n].ended && CLOSES_FROM(known) <= disk[n].step;
+#endif
+        disk[n].step = known;
         disk[n].promised = 0; disk[n].accepted = 0; disk[n].value = 0;
         process[n].skipped = 0
     :: else
@@ -352,7 +362,7 @@ inline accept_value(r, n) {
 #define IS_BARRED(r) (round[r].banned && round[r].rows != 0)
 
 inline make_up(r, its_kind) {
-    REQUIRE(redo_undoes_close, its_kind != CLOSED || !round[r].ended || round[r].step <= close_asked_at);
+    REQUIRE(redo_undoes_close, its_kind != CLOSED || !round[r].ended || CLOSES_FROM(round[r].step) <= close_asked_at);
     round[r].value = r + 1; round[r].kind = its_kind;
     round[r].rows = (its_kind == CLOSED -> round[r].rows : 0)
 }
@@ -366,6 +376,9 @@ inline propose(r) {
     :: round[r].value == 0 && IS_BARRED(r) -> round[r].withdrawn = 1 /* the redo is one of those below */
     :: round[r].value == 0 && MAY_REOPEN(r) -> make_up(r, REOPEN)
     :: round[r].value == 0 && MAY_REOPEN(r) && REDO_IS_DUE(r) -> make_up(r, REDO)
+#ifdef HELD
+    :: round[r].value == 0 && MAY_REOPEN(r) -> make_up(r, OWN_REDO)
+#endif
 #ifdef BUG_REDO_BYPASSES_REGISTER
     :: MAY_REOPEN(r) && REDO_IS_DUE(r) -> make_up(r, REDO)
 #endif
@@ -409,6 +422,9 @@ inline decide(r) {
         :: KIND(round[r].value) == CLOSED ->
             closed_at = steps; REQUIRE(ban_is_obeyed, ban != RETURNED || COUNTED == 0)
         :: KIND(round[r].value) == REDO -> REQUIRE(redo_applies_once, redone_at == 0); redone_at = steps
+#ifdef HELD
+        :: KIND(round[r].value) == OWN_REDO -> own_redos[steps + 1] = own_redos[steps] + 1
+#endif
         :: else
         fi;
         steps++;
@@ -432,7 +448,7 @@ inline decide(r) {
 #ifdef BUG_CLOSE_IN_ANY_GENERATION
 #define IS_NAMED(n) (close_asked_at != 0)
 #else
-#define IS_NAMED(n) (disk[n].step <= close_asked_at)
+#define IS_NAMED(n) (CLOSES_FROM(disk[n].step) <= close_asked_at)
 #endif
 #define TAKES_CLOSE(n) (IS_VOTER(n) && disk[n].step > 0 && !IS_CLOSED(disk[n].step) && !IS_SEALED(n) && IS_NAMED(n))
 #define IS_ASKED(n, in_call) (call == in_call && VOTES_IN(n, call_epoch) && !HAS(call_votes, n))
