@@ -31,11 +31,15 @@ async def submit(world, job_id="j", owner=None, **spec):
     await world.call(lambda reducer: reducer.jobs.submit(job_id, asked, owner), "n1/0")
 
 
-async def report(world, workers, job_id="j"):
+async def report(world, workers, job_id="j", generation=0):
     """With tickets, so that no scheduler knows."""
     for shard, worker in enumerate(workers):
-        row = packed().pack(key_of(job_id), shard, 0, 0, 0, 0, 0.5, math.inf, 1)
+        row = packed().pack(key_of(job_id), shard, 0, generation, 0, 0, 0.5, math.inf, 1)
         await world.call(lambda reducer, w=worker, r=row: reducer.ingest.save(w, r, (), True), "n1/0")
+
+
+def generations(world):
+    return {one.reducer.state.jobs[key_of("j")].table.generation for one in world.processes.values()}
 
 
 async def close(world, job_id="j"):
@@ -157,5 +161,37 @@ def test_a_clear_by_release_0_5_holds_though_it_is_read_between_its_two_writes(i
             world.ledger.commit(Txn({}, {}, [b"scheduling/verdicts/w"]))
         await asyncio.sleep(3)
         assert await banned(world) == ([] if is_clear_last else ["w"])
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_close_late", [False, True])
+@pytest.mark.parametrize("cause", ["ban", "redo"])
+def test_the_services_own_redo_keeps_the_close_of_a_held_job(cause, is_close_late):
+    """No scheduler would end it again."""
+
+    async def scenario(world):
+        async def call(verb, *arguments):
+            return await world.call(lambda reducer: getattr(reducer.jobs, verb)("j", *arguments), "n1/0")
+
+        await submit(world, close="hold")
+        await call("redo", [], ["bad" if cause == "redo" else "other"])
+        if not is_close_late:
+            await call("end_map", None, 1)
+        await report(world, ["bad"], generation=1)
+        await route(world, "/v1/workers/ban", {"worker": "bad" if cause == "ban" else "other"})
+        await until(lambda: generations(world) == {2})
+        if is_close_late:
+            await call("end_map", None, 1)
+        for node in "n0", "n1", "n2":
+            restart(world, node)
+        await asyncio.sleep(1)
+        await until(lambda: not world.waiting())
+        await report(world, ["a", "a"], generation=2)
+        closed = await call("wait", 5)
+        assert closed and (list(closed.job.result.counted), closed.job.result.closed_by) == (
+            [0, 1],
+            "map_ended",
+        )
 
     run(scenario)

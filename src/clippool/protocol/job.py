@@ -46,6 +46,7 @@ class JobReplica:
         self.key, self.partition = key, partition_of(key)
         self.entry: Entry | None = None
         self.redos: list[RedoDecision] = []
+        self._closes_from = 0  # the least generation whose `close` stands
         self.step = 0
         self.register = Register()
         self.register_changed_at = now
@@ -84,11 +85,15 @@ class JobReplica:
             if one.request:
                 self.table.redo(shards_of(one), now)
                 self.table.outdate(Outdated.by([one], self.table.generation))
+                self._closes_from = self._closes_from if one.keeps_close else self.table.generation
         if self.table.generation > before:
             self.notes.drop_redos(self.redos)
             self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
             self.setbacks.clear()
+            ending = self.ending
             self.start_map(now)
+            if ending.ended_at is not None and self._closes_from <= before:
+                self.ending.end(now, ending.expect)
 
     def _next_step(self) -> None:
         self.step += 1
@@ -150,8 +155,8 @@ class JobReplica:
     def take_note(self, note: Note, now: float) -> None:
         if note.generation < self.table.generation:
             standing = [one for one in note.failures if self._failures_from(one.shard) <= note.generation]
-            note = replace(note, map_ended=False, failures=standing)
-        if note.map_ended:
+            note = replace(note, failures=standing)
+        if note.map_ended and note.generation >= self._closes_from:
             self.ending.end(now, note.expect)
         self.notes.add(note)
         self.noted_at, self._fingerprint = now, _NO_FINGERPRINT

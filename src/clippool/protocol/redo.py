@@ -13,10 +13,12 @@ from clippool.protocol.redone import fields_of, paint, shards_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.tables import Table
 from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
+from clippool.protocol.verdicts import OWN_REDO
 
 BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
 EXACT_FORMAT = 4  # an earlier release would drop a redo's reports, so their shards are redone too
 ORDERING_FORMAT = 5  # an earlier release would ignore `outdates` and `asked_ms`
+KEEPING_FORMAT = 6  # an earlier release would ignore `keeps_close`
 # A decision takes redos until their work reaches this. Work is in shards passed over.
 MAX_BATCH_WORK, REDO_WORK, RANGE_WORK = 50_000_000, 50_000, 500
 
@@ -49,6 +51,7 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
     count. So such winners go with the proposal, and whoever accepts it keeps them.
     """
     is_batch, is_exact = known_format >= BATCH_FORMAT, known_format >= EXACT_FORMAT
+    is_held = job.spec.close == "hold" and known_format >= KEEPING_FORMAT
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count = None, job.table.count
     decisions, work = list[RedoDecision](), 0
@@ -75,6 +78,7 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
                 packed=packed,
                 outdates=known_format >= ORDERING_FORMAT,
                 asked_ms=request.asked_ms,
+                keeps_close=is_held and request.request.startswith(OWN_REDO),
             )
         )
         work += REDO_WORK + end - first + RANGE_WORK * (shards.range_count + len(request.workers))

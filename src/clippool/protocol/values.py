@@ -87,6 +87,7 @@ class RedoDecision(msgspec.Struct, frozen=True, tag=2):
     packed: bytes = b""  # in place of many `shards`. See `redone`
     outdates: bool = False  # the earlier reports of `without`. See `rivals.Outdated`
     asked_ms: int = 0  # the request's
+    keeps_close: bool = False  # the service asked for it in a held job, which only its team can close
 
 
 class _WithSpec(msgspec.Struct):
