@@ -9,12 +9,11 @@ import errno
 import mmap
 import os
 import socket
-import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import suppress
 
-if sys.platform != "win32":  # now, since a line may be made in a fork's hook
+with suppress(ModuleNotFoundError):  # Windows has no lines. Elsewhere, one may be made in a fork's hook
     import fcntl
 
 READ_BYTES = 2**20  # at a time, and the unit in which the file's space is given back
