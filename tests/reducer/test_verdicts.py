@@ -11,6 +11,7 @@ from clippool.model.errors import ClippoolError
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
+from clippool.protocol.verdicts import Rulings
 from clippool.server.routing import Request
 from tests.reducer.staging import links_of, restart, run, until
 
@@ -193,5 +194,24 @@ def test_the_services_own_redo_keeps_the_close_of_a_held_job(cause, is_close_lat
             [0, 1],
             "map_ended",
         )
+
+    run(scenario)
+
+
+def test_a_replica_that_missed_a_clear_voids_nothing_for_the_ban():
+    async def scenario(world):
+        await route(world, "/v1/workers/ban", {"worker": "mended"})
+        replica = world.processes["n2/0"].reducer.replica
+        stale = Rulings()
+        stale.merge(replica.rulings.latest.values())
+        await route(world, "/v1/workers/clear", {"worker": "mended"})
+        await submit(world, close="hold")
+        await report(world, ["mended"] * 3)
+        await asyncio.sleep(1)
+        latest, replica.rulings = replica.rulings, stale  # as just after a pause
+        replica.enforce_verdicts(replica.state.jobs[key_of("j")], asyncio.get_running_loop().time())
+        replica.rulings = latest
+        await asyncio.sleep(15)
+        assert await asyncio.wait_for(close(world), 60) == ([0, 1, 2], [])
 
     run(scenario)

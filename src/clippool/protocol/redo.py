@@ -13,7 +13,7 @@ from clippool.protocol.redone import fields_of, paint, shards_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.tables import Table
 from clippool.protocol.values import CONFLICTING, RedoDecision, Reports
-from clippool.protocol.verdicts import OWN_REDO
+from clippool.protocol.verdicts import OWN_REDO, Rulings
 
 BATCH_FORMAT = 3  # an earlier release would apply only the first of a decision's redos, and drop `without`
 EXACT_FORMAT = 4  # an earlier release would drop a redo's reports, so their shards are redone too
@@ -43,7 +43,9 @@ class Holders(NamedTuple):
         return cls(has, worker)
 
 
-def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_format: int) -> Proposal:
+def decide_redos(
+    job: JobReplica, names: Names, promised: list[Holders], known_format: int, rulings: Rulings
+) -> Proposal:
     """The waiting redo requests as one decision, with the same effect as deciding each in turn.
 
     The job's table has every report of the replicas that promised. A redone worker's saved report may have
@@ -55,7 +57,8 @@ def decide_redos(job: JobReplica, names: Names, promised: list[Holders], known_f
     left, worker = Holders.of(job.table)  # `left` loses each redo's shards
     is_unsure, count = None, job.table.count
     decisions, work = list[RedoDecision](), 0
-    for request in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
+    for asked in sorted(job.notes.redos.values(), key=lambda one: (one.asked_ms, one.request)):
+        request = rulings.in_force(asked, job.entry.owner if job.entry else None)
         named = shards_of(request)
         first, end = (0, job.spec.shards) if request.workers or not named else _span(named)
         void = np.zeros(end - first, bool)

@@ -264,9 +264,11 @@ class Round:
         if self._reason != "redo":
             self.end()
             return
-        promised = list(self._holders.values())
+        promised, replica = list(self._holders.values()), self._replica
         try:
-            proposal = decide_redos(self.job, self._names, promised, self._replica.map.known_format)
+            proposal = decide_redos(
+                self.job, self._names, promised, replica.map.known_format, replica.rulings
+            )
         except Exception as error:
             self._set_back("redo", error, now)
         else:

@@ -26,6 +26,9 @@ class _Names:
         self._names = sorted(set(names))
         self._keys = np.array([key_of(name) for name in self._names], np.uint64)
 
+    def __contains__(self, name: str) -> bool:
+        return name in self._names
+
     def with_reports_in(self, job: JobReplica) -> list[str]:
         if not self._names:
             return []
@@ -60,6 +63,14 @@ class Rulings:
         if owner not in self._barred:
             self._barred[owner] = _Names(one.worker for one in self.verdicts if may_report(one.team, owner))
         return self._barred[owner]
+
+    def in_force(self, request: RedoRequest, owner: str | None) -> RedoRequest:
+        """Less the workers whose verdict has been lifted, which the replica that asked may not have known."""
+        if not request.request.startswith(_FOR_VERDICT):
+            return request
+        ruled, barred = {worker for worker, _ in self.latest}, self.barred_from(owner)
+        workers = [name for name in request.workers if name in barred or name not in ruled]
+        return msgspec.structs.replace(request, workers=workers)
 
     def turn_of(self, worker: str) -> int:
         """The first number in the order of an operator's last ruling."""
@@ -112,5 +123,5 @@ def voiding_note(job: JobReplica, rulings: Rulings) -> Note | None:
     ):
         if found := names.with_reports_in(job):
             request = RedoRequest(redo_request(job.table.generation, is_verdict=is_verdict), [], found)
-            return Note(redos=[request], convicted_workers=found if is_verdict else [])
+            return Note(redos=[request])
     return None
