@@ -7,11 +7,13 @@ import pytest
 from clippool.model.errors import Expired
 from clippool.node import backup
 from clippool.protocol.messages import Heartbeat
+from clippool.storage.late_tags import UNKNOWN_TAG
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import restart, run
 from tests.reducer.test_catching_up import drop_frames
 from tests.reducer.test_late_gaps import add_node, healthy, set_clocks
 from tests.reducer.test_late_reports import (
+    KEY,
     NODES,
     close_with_shard_0,
     drop_logs,
@@ -21,6 +23,7 @@ from tests.reducer.test_late_reports import (
     taken_over,
     with_a_chain,
 )
+from tests.seeded.archive import MemoryArchive
 
 
 async def lose(world, nodes, what="folder"):
@@ -156,3 +159,12 @@ def test_expired_late_reports_that_a_restore_brought_back_outlast_rebuilds_and_m
         assert len(await taken_over(world)) == 1 + has_late
 
     run(scenario)
+
+
+def test_word_of_a_loss_puts_no_job_in_doubt_that_has_expired():
+    async def scenario():
+        (archive := MemoryArchive()).note_expired(3000)
+        await archive.note_lost_late([(KEY, 2000, UNKNOWN_TAG)])
+        assert not archive.doubts_late
+
+    asyncio.run(scenario())

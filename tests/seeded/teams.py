@@ -6,7 +6,7 @@ from itertools import chain
 from msgspec.structs import replace
 
 from clippool.model.codec import to_json
-from clippool.model.errors import ClippoolError, Conflict, Invalid, NotFound, Overloaded, Unavailable
+from clippool.model.errors import ClippoolError, Conflict, Expired, Invalid, NotFound, Overloaded, Unavailable
 from clippool.model.job import Failure
 from clippool.model.report import packed
 from clippool.model.submission import Submission
@@ -167,7 +167,15 @@ class Teams:
 
     async def _inspect(self, story):
         shard = self._random.randrange(story.spec.shards)
-        await self._ask(story, lambda one: one.reading.explain(story.id, shard), answers.check_explanation)
+
+        async def explain(reducer):
+            try:
+                return await reducer.reading.explain(story.id, shard)
+            except Expired as error:
+                require(story.may_lose_counted, "lost late report", story, repr(error))
+                raise
+
+        await self._ask(story, explain, answers.check_explanation, allowed=[Expired])
         peek = await self._ask(
             story, lambda one: one.reading.peek(story.id), answers.check_peek, allowed=[Conflict]
         )

@@ -361,8 +361,8 @@ class LateReports:
                 records.append(_rewritten(old._replace(lost=[*old.lost, tag]), tag_for_all([*old.lost, tag])))
         self._append(records)
         for record in records:
+            self._broken.pop(record.key, None)  # so that the read finds it anew
             self.read(record.key)
-            self._doubt(record.key, record.tag)
 
     def _append(self, records: Iterable[Record]) -> None:
         records = list(records)
