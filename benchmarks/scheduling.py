@@ -52,7 +52,6 @@ def run_wave(wave):
             workers=[report.worker for report in reports],
             rollouts_per_shard=ROLLOUTS,
             value_range=(0, 1),
-            assignment="random",
             groups={name: range(first, last + 1) for name, ((first, last),) in job.spec.groups.items()}
             if job.spec.groups
             else None,

@@ -6,6 +6,9 @@ from random import Random
 
 import pytest
 
+from clippool.model.spec import key_of
+from clippool.scheduler import tickets
+from clippool.wire.work import News, Tell
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_no_stalls import record
 
@@ -236,3 +239,21 @@ def test_a_redo_does_not_wait_for_an_attempt_that_was_given_up():
     job = fleet.submit(shards=8, deadline_s=400)
     fleet.at(200, lambda: (job.redo([0]), fleet.announce(job)))
     assert fleet.run(until=205) and job.closed_at
+
+
+def test_a_sound_shard_runs_on_through_several_long_silences():
+    def plan(_worker, _job, shard):
+        return Plan(1, record(shard)) if shard else Plan(390, ends=[25, 130, 260])
+
+    fleet = Fleet([Machine(16)], plan)
+    job = fleet.submit(shards=8, deadline_s=400)
+    assert fleet.run(until=400) and job.closed_at
+
+
+def test_a_worker_that_is_draining_does_not_wait_for_an_attempt_that_was_given_up():
+    fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(1 if shard else math.inf))
+    job = fleet.submit(shards=8)
+    scheduler, info = fleet.run(until=30).scheduler, fleet.infos[0]
+    news = News(job.id, 0, 0, tickets.sign("secret", key_of(job.id), 0, 0, "0", 0), "running", 0, 30)
+    answers = [scheduler.tell(Tell(info, [news], leaving=each), fleet.now) for each in (False, True)]
+    assert [bool(orders[0].beat_s) for orders in answers] == [True, False]

@@ -128,7 +128,7 @@ class TaskJob:
                 self.blocks.note_all_dealt()
             is_drawn, worker.copies_in_a_row = True, 0
         else:
-            shard.backups += self._hedges and bool(shard.live)
+            shard.backups += self._hedges and bool(shard.live) and not shard.wants_second
             is_drawn, worker.copies_in_a_row = False, worker.copies_in_a_row + bool(shard.live)
         self.paces.members[worker.name] = member
         attempt = Attempt(shard.next_attempt, worker, member, info.zone, now, now, now, self._beat_s)
@@ -226,8 +226,9 @@ class TaskJob:
         if news.record or (is_running and attempt.hear(news.steps, now)):
             shard.ended.remove(id)
             self._start(self.shards.opened(shard.index), attempt, now)
-        elif is_running and not self._shortage.is_shown and self._shared.spares.keep(attempt, now):
-            shard.aside = attempt
+            shard.live.sort(key=lambda each: each.started_at)
+        elif is_running and attempt.worker.id in self._shared.fleet.live and not self._shortage.is_shown:
+            shard.aside = attempt if self._shared.spares.keep(attempt, now) else None
         return bool(shard.aside)
 
     def hear_running(self, attempt: Attempt, news: News, now: float) -> bool:
