@@ -16,7 +16,15 @@ No rule stops a first try that 0.7.0 let run.
 
 **Tried.** Letting attempts keep a tenth of the slots against their own job: a trial's rerun then had no slot, and 8 tests failed.
 
+**Figures.** 1,500 random jobs with deadlines of 100 to 400 s ran in virtual time, under `none`, `hedge` and `replicate:2`. Many could not finish under any rule.
 
+| Jobs | Finished by both | Only now | Only by 0.7.0 | By neither |
+|---|---|---|---|---|
+| 590 sound, with some very long shards | 425 | 23 | 0 | 142 |
+| 599 with hangs | 359 | 27 | 0 | 213 |
+| 311 with a shard that always hangs | 264 | 0 | 0 | 47 |
+
+**Cost.** The sound jobs were dealt 2% more attempts. An attempt that really hangs keeps a free slot until its rerun ends, or until the job does.
 
 **Still open,** where a shard can have only one slot: under `none`, or when no slot is free. Two histories: of eight shards, seven end at 250 s, and one is silent at 3,300 s of 3,600. It hangs, and only a restart
 now saves it. Or it ends at 3,500 s, and a restart loses it. Every message until then is the same. Pausing it for the rerun would not help, since it needs that time too. The choice is as in 0.7.0: a few

@@ -76,6 +76,17 @@ def test_replicate_does_not_favour_the_quick_outcome_if_only_some_shards_ignore_
     assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) > 0.45
 
 
+@known("with one shard each, a worker with a slow outcome looks like a slow or hung one")
+def test_hedge_does_not_favour_a_quick_outcome_that_ignores_its_seed_in_a_job_of_one_wave():
+    def plan(*_):
+        passes = fleet.random.random() < 0.7
+        return Plan(0.3 if passes else 4.5, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine() for _ in range(300)], plan)
+    job = fleet.submit(shards=300, rollouts_per_shard=1)
+    assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) < 0.78
+
+
 @known("so small a shift needs about 600 shards to be told from chance")
 def test_workers_that_are_slightly_off_count_in_no_job():
     fleet = Wave(workers=40, jobs=2, fault="+0.25 sd", broken=4).run().fleet

@@ -169,3 +169,41 @@ def test_an_outcome_that_takes_far_longer_counts_once_one_has_been_seen(times, e
     assert fleet.run() and job.closed_at and not fleet.convictions
     error = statistics.fmean(report.values[0] for report in job.reports.values()) - 0.2
     assert abs(error) < 3 * 0.4 / 1000**0.5
+
+
+@pytest.mark.parametrize("policy", ["hedge", "parity:2+1"])
+@pytest.mark.parametrize(("workers", "slots", "shards"), [(8, 4, 100), (2, 16, 100), (32, 1, 100)])
+def test_backups_do_not_replace_slow_outcomes_that_ignore_their_seeds(policy, workers, slots, shards):
+    def plan(*_):
+        passes = fleet.random.random() < 0.7
+        return Plan((0.3 if passes else 4.5) * fleet.random.uniform(0.9, 1.1), RECORDS[20 * passes], [])
+
+    fleet, scores = Fleet([Machine(slots) for _ in range(workers)], plan), []
+    for _ in range(20):
+        job = fleet.submit(at=max(fleet.now, 0), shards=shards, redundancy=policy, rollouts_per_shard=1)
+        assert fleet.run() and job.closed_at
+        scores += [report.values[0] for report in job.reports.values()]
+    assert abs(statistics.fmean(scores) - 0.7) < 3 * (0.21 / len(scores)) ** 0.5
+
+
+@pytest.mark.parametrize("score", [record, lambda _: RECORDS[0], None])
+def test_slow_workers_do_not_hold_a_job_in_which_many_shards_lag(score):
+    def plan(worker, _job, shard):
+        length_s = 12 if fleet.random.random() < 0.1 else 1
+        return Plan(
+            length_s if worker >= 3 else 200, score(shard) if score else fleet.random.choice(RECORDS), []
+        )
+
+    fleet = Fleet([Machine(4) for _ in range(100)], plan)
+    job = fleet.submit(shards=400, rollouts_per_shard=1)
+    assert fleet.run(until=30) and job.closed_at
+
+
+@pytest.mark.parametrize(("hangs", "within_s"), [(3, 5), (30, 25)])
+def test_backups_wait_for_hung_first_attempts_only_if_they_are_many_and_only_until_the_limit(hangs, within_s):
+    fleet = Fleet(
+        [Machine(4) for _ in range(25)],
+        lambda _, __, shard: Plan(math.inf if shard < hangs and fleet.now < 1 else 1, record(shard), []),
+    )
+    job = fleet.submit(shards=100, rollouts_per_shard=1)
+    assert fleet.run(until=within_s) and job.closed_at

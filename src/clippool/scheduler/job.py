@@ -247,7 +247,8 @@ class TaskJob:
         attempt.beat_s = self._beat_s
         if not self._hedges:
             return True
-        if len(shard.live) > 1 and hedging.has_lost(attempt, shard, self.paces, lateness, now):
+        may_lose = len(shard.live) > 1 and not self._races.outranks_backups(attempt, shard, now)
+        if may_lose and hedging.has_lost(attempt, shard, self.paces, lateness, now):
             self.release(attempt, now)
             return False
         if shard.index in shards.wanting or hedging.lags(attempt, self.paces, shard.leeway):
@@ -257,9 +258,10 @@ class TaskJob:
     def _review_backup(self, shard: OpenShard, now: float) -> None:
         shards = self.shards
         may_try = shards.is_last_wave and now >= shard.retry_at and not shards.is_out_of_tries(shard)
-        lateness = self._shared.lateness
+        may_try, lateness = may_try and shard.index not in self._races.waiting, self._shared.lateness
         if may_try and (shard.wants_second or hedging.needs_backup(shard, self.paces, lateness, now)):
             shards.wanting[shard.index] = shard
+            self._races.note_lag(shard, now)
         else:
             shards.wanting.pop(shard.index, None)
 
@@ -305,11 +307,12 @@ class TaskJob:
                 rival.worker.note_time(ratio)
 
     def finish(self, attempt: Attempt, report: ShardReport, now: float) -> None:
-        if self.policy.copies == 1:
+        shard = self.shards.attempts[attempt]
+        self._races.note_score(self._estimate(report.values))
+        if self.policy.copies == 1 and len(shard.live) == 1:
             self.accept(attempt.worker, attempt, report, now)
             return
-        shard = self.shards.attempts[attempt]
-        self._races.note_record(shard, attempt, self._estimate(report.values))
+        self._races.note_record(shard, attempt)
         attempt.report = report
         if attempt.is_drawn:
             self.blocks.note_outcome(shard.index, attempt.worker, report.values)

@@ -1,9 +1,12 @@
-"""Whose record counts under `replicate`. Being quicker may decide only between equal scores.
+"""Whose record counts. Being quicker may decide only between equal scores.
 
 Quick outcomes would win if rollouts ignore their seeds, and so would a quick broken worker. So the attempt
 that was dealt first counts, until the job's rivals have shown that they agree. A worker that is far quicker
 than the others gives way to its rival, until rivals have confirmed its scores. A record that waits stays on
 its attempt, which stays live, so its shard still wants its other copies and its worker still repeats it.
+
+A backup is there not to wait, so it counts at once while few are needed. But if many shards lag on workers
+that are not slow, the lag may go with the outcome. Those first attempts are then awaited too.
 """
 
 import math
@@ -25,6 +28,7 @@ MAX_CHANCE = 1e-4  # that a job's rivals would have agreed so often, if its roll
 MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 MAX_UNANSWERED = 2  # records that waited in vain for a rival's
 MIN_WAIT_S = 1.0
+MIN_LAGGING_WORKERS = 3
 LONGER = 2  # times the longest finished shard: the wait in a job that is known to ignore its seeds
 SAVING = 0.05  # of the deadline: no record waits in this last part
 
@@ -63,6 +67,11 @@ class Races:
         self._records = 0
         self._chance, self._is_disputed = 1.0, False
         self._copied_at = -math.inf
+        self._has_copies = spec.policy.copies > 1
+        # Fewer cannot move the mean by more than the standard error of as many tosses of a coin.
+        self._many_laggards = math.sqrt(spec.shards) / 2
+        self._laggards: set[int] = set()
+        self._lagging_workers: set[str] = set()
 
     def _of(self, worker: str) -> _Opinions:
         return self._opinions.get(worker) or self._opinions.setdefault(worker, _Opinions())
@@ -80,10 +89,36 @@ class Races:
         if shard.index in self.waiting:
             self._copied_at = now
 
-    def note_record(self, shard: OpenShard, attempt: Attempt, estimate: float) -> None:
+    def _is_sound(self, attempt: Attempt, now: float) -> bool:
+        """Its worker is heard from, and has run another shard of the job in ordinary time."""
+        is_ordinary = attempt.member.quickest_s <= SLOW * self._paces.shard_s
+        return is_ordinary and not self._shared.lateness.is_silent(attempt, now)
+
+    def note_lag(self, shard: OpenShard, now: float) -> None:
+        if shard.live and self._is_sound(first := shard.live[0], now):
+            self._laggards.add(shard.index)
+            self._lagging_workers.add(first.worker.name)
+
+    def outranks_backups(self, attempt: Attempt, shard: OpenShard, now: float) -> bool:
+        """One whose worker may be slow does so only while the job waits for a sound one anyway."""
+        enough_workers = min(MIN_LAGGING_WORKERS, len(self._paces.members))
+        if len(self._laggards) < self._many_laggards or len(self._lagging_workers) < enough_workers:
+            return False
+        if (
+            attempt is not shard.live[0]
+            or self._follows_seeds
+            or self._shared.lateness.is_silent(attempt, now)
+        ):
+            return False
+        firsts = (each.live[0] for each in self._shards.open.values() if each.live)
+        return self._is_sound(attempt, now) or any(self._is_sound(each, now) for each in firsts)
+
+    def note_score(self, estimate: float) -> None:
         if not (self._follows_seeds or self._is_disputed):
             self._scores[estimate] += 1
             self._records += 1
+
+    def note_record(self, shard: OpenShard, attempt: Attempt) -> None:
         self._of(attempt.worker.name).firsts += not any(each.report for each in shard.live)
         self.waiting[shard.index] = shard
 
@@ -119,6 +154,14 @@ class Races:
         wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), MIN_WAIT_S)
         wait_s = min(wait_s, most_s := best.elapsed_s + self._patience_s)
         ahead = [each for each in ranked[: ranked.index(best)] if not each.gives_way]
+        if not self._has_copies:
+            until_s = (
+                min(max(wait_s, LONGER * self._paces.longest_s), most_s) if self._is_disputed else most_s
+            )
+            is_due = any(
+                self.outranks_backups(each, shard, now) and each.elapsed_s < until_s for each in ahead
+            )
+            return None if is_due else best
         if any(self._is_awaited(each, best, wait_s, most_s, now) for each in ahead):
             return None
         if best.gives_way:

@@ -338,6 +338,8 @@ class TaskScheduler:
         if not job or not (report := self._assemblies.add(job, fragment)):
             return
         attempt = job.shards.attempt(report.shard, (report.attempt, report.generation, report.worker))
+        if attempt and attempt.report:  # it waits for a rival
+            return
         team = job.owner if id_of(report.worker, job.owner) in self.fleet.known else None
         worker = attempt.worker if attempt else self.fleet.named(report.worker, team)
         self.standings.apply_to(worker)
