@@ -24,7 +24,7 @@ from clippool.storage.folder import DiskFolder, Folder
 from clippool.storage.index import Index
 from clippool.storage.late import Chain, Doubts, LateReports
 from clippool.storage.old_rows import have_digest
-from clippool.storage.results import Matches, Results
+from clippool.storage.results import LostResult, Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
 from clippool.storage.witness import Witness
@@ -364,6 +364,13 @@ class Archive:
         """Whether `closed` is this job's corrupt result, so that a backup may repair it but not replace
         it."""
         return await self._read(lambda: self._results.is_lost_copy_of(key, closed))
+
+    async def times_of(self, keys: Sequence[int]) -> list[LostResult]:
+        """What is still known of these jobs, whose results cannot be read."""
+        return await self._read(lambda: self._results.times_of(keys))
+
+    async def note_lost_results(self, jobs: Sequence[LostResult]) -> None:
+        await self._write(lambda: self._results.note_lost(jobs))
 
     def corrupt_keys(self) -> list[int]:
         """The jobs whose `Closed` is known to be unreadable."""

@@ -24,6 +24,7 @@ from clippool.storage.archive import Archive, Item, Kind
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Index, Keys
 from clippool.storage.parcels import Parcels, joined
+from clippool.storage.results import LostResult
 from clippool.storage.segment import Slice
 
 RANGE_KEYS = 64
@@ -90,6 +91,7 @@ class FetchedItems(msgspec.Struct):
     # Keys of late reports: it is being rebuilt, and may yet learn that some are lost. Release 0.7 needs that.
     unsure: list[int] = []
     restored: list[int] = []  # keys of late reports that a backup gave back after they had expired
+    lost: list[LostResult] = []  # no holder can read them. An earlier release ignores that, and waits
 
 
 class AskNews(msgspec.Struct):
@@ -172,6 +174,7 @@ class Repair:
         self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
         # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
         self.told_broken: dict[int, tuple[int, int, int]] = {}
+        self._lost_results: set[int] = set()  # the keys of those that no holder could read
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
 
     async def answer(self, body: bytes) -> bytes:
@@ -208,7 +211,11 @@ class Repair:
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
         told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
         has_more_later = not coming.isdisjoint(lacking)
-        return seal(FetchedItems(items, done, has_more_later, large, told, parcels, unsure, restored))
+        lost = list[LostResult]()
+        if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
+            with _unless_disk_fails():
+                lost = await self._archive.times_of(keys)
+        return seal(FetchedItems(items, done, has_more_later, large, told, parcels, unsure, restored, lost))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -268,6 +275,11 @@ class Repair:
                 raise body
             reply = unseal(body, FetchedItems)
             items, restored = reply.items, reply.restored
+            if lost := [
+                job for job in reply.lost if job[0] not in self._archive and not self._is_on_its_way(job[0])
+            ]:
+                with _unless_disk_fails():
+                    await self._archive.note_lost_results(lost)
             if reply.broken and inherits:
                 with _unless_disk_fails():
                     await self._archive.note_lost_late(reply.broken)
@@ -417,14 +429,17 @@ class Repair:
         """
         silent: set[str] = set()
         rest, lost = await self._copy_from_any("results", self._archive.corrupt_keys(), holders_of, silent)
+        self._lost_results = set(lost)
         waiting = len(rest) + await self.mend_late(holders_of)
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
                 rest, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
                 waiting, lost = waiting + len(rest), lost + more_lost
-        if lost > self.lost:
-            logger.error("no replica has a good copy of the result or the reports of %d closed jobs", lost)
-        self.lost = lost
+        if len(lost) > self.lost:
+            logger.error(
+                "no replica has a good copy of the result or the reports of %d closed jobs", len(lost)
+            )
+        self.lost = len(lost)
         return waiting
 
     async def copy_all_late(self, holders_of: Holders) -> None:
@@ -442,12 +457,12 @@ class Repair:
 
     async def _copy_from_any(
         self, kind: Kind, keys: list[int], holders_of: Holders, silent: set[str]
-    ) -> tuple[list[int], int]:
-        """Returns the keys that wait for a silent holder, and how many no holder has."""
+    ) -> tuple[list[int], list[int]]:
+        """Returns the keys that wait for a silent holder, and those that no holder has."""
         groups: dict[tuple[str, ...], list[int]] = {}
         for key in keys:
             groups.setdefault(tuple(holders_of(key >> PARTITION_SHIFT)), []).append(key)
-        waiting, lost = list[int](), 0
+        waiting, lost = list[int](), list[int]()
         for holders, rest in groups.items():
             for holder in holders:
                 if rest and holder not in silent:
@@ -459,5 +474,5 @@ class Repair:
             if silent.intersection(holders):
                 waiting += rest
             elif holders:
-                lost += len(rest)
+                lost += rest
         return waiting, lost

@@ -3,7 +3,7 @@
 import logging
 import threading
 from array import array
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -22,6 +22,8 @@ from clippool.storage.store import SegmentStore, file_name, places
 from clippool.storage.terms import Terms, TermsBuilder
 
 MAX_RECENT_KEYS = 2**16  # a sibling that falls further behind may have to compare whole archives
+
+LostResult = tuple[int, int, int]  # a key, when its job closed, and when it was accepted
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +87,18 @@ class Results:
         self.note_corrupt(key, place)
         rows = self.store.row_at(place)
         return bool(((rows["closed_ms"] == closed.closed_ms) & (rows["tag"] == closed.accepted_ms)).any())
+
+    def times_of(self, keys: Iterable[int]) -> list[LostResult]:
+        rows = (self.store.row_at(place) for key in keys if (place := self.store.index.get(key)))
+        return [one[:3] for some in rows for one in some.tolist()]
+
+    def note_lost(self, jobs: Sequence[LostResult]) -> None:
+        """Keep a record that cannot be read for each, so that its job is not taken for one that never was."""
+        if new := [Record(*job, b"") for job in jobs if self.store.index.get(job[0]) is None]:
+            self.store.append(new)
+            self.store.seal()  # or a start could take them for a torn write
+            for record in new:
+                self.note_corrupt(record.key, self.store.index.get(record.key) or 0)
 
     def add(self, jobs: Sequence[tuple[int, Closed, bytes]]) -> None:
         """Each is a key, its value, and the same value packed."""

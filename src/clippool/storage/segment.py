@@ -20,6 +20,7 @@ _HEADER = struct.Struct("<QQQII")  # key, closed_ms, tag, the payload's size and
 MARK_BYTES = len(twice(bytes(_MARK.size)))
 HEADER_BYTES = len(twice(bytes(_HEADER.size)))
 SEARCH_BYTES = 2**16
+_FAILING = 1  # the checksum of a record with no payload, which stands for one that is lost
 FIRST_READ_BYTES = 8192  # most results need no second read
 
 # A segment's table has a row for each record.
@@ -49,7 +50,8 @@ def pack(records: Sequence[Record], at: int) -> tuple[Rows, bytes]:
     """Their rows, and the bytes to write at that offset."""
     keys, closed_ms, tags, payloads = zip(*records, strict=True)
     sizes = list(map(len, payloads))
-    fields = map(_HEADER.pack, keys, closed_ms, tags, sizes, map(crc32c, payloads))
+    checksums = [crc32c(payload) if payload else _FAILING for payload in payloads]
+    fields = map(_HEADER.pack, keys, closed_ms, tags, sizes, checksums)
     table = np.empty(len(records), TABLE)
     table["key"], table["closed_ms"], table["tag"], table["size"] = keys, closed_ms, tags, sizes
     lengths = table["size"] + HEADER_BYTES
