@@ -9,7 +9,7 @@ import pytest
 from clippool.model.cluster import Tuning
 from clippool.model.spec import Metric, Spec, StoredSpec
 from clippool.protocol.admission import Admission, Led
-from clippool.protocol.capacity import FIRST_SPEED_PER_CORE, Capacity, Usage
+from clippool.protocol.capacity import FIRST_SPEED_PER_CORE, WORK_PER_SYSTEM_CALL, Capacity, Usage
 from clippool.protocol.messages import Decide, Pace
 from clippool.protocol.state import State
 from clippool.protocol.values import NO_REPORTS, Entry
@@ -145,6 +145,21 @@ def test_the_busiest_replica_sets_the_pace_but_a_sick_one_only_halves_it():
 def test_a_new_reducer_refuses_nothing_below_its_capacity(machine):
     capacity = machine * USUAL_CAPACITY
     assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0
+
+
+# From a new reducer's trace, every 2 s: thousands of reports' work done and lost a second, and its busy share.
+FIRST_SECONDS = [(0, 2, 0.1), (0, 2, 0.04), (10, 7, 0.16), (13, 9, 0.19), (8, 8, 0.16), (20, 12, 0.28)]
+FIRST_SECONDS += [(57, 122, 0.53), (127, 161, 0.54), (176, 158, 0.72), (230, 158, 0.67), (253, 162, 0.5)]
+
+
+def test_submits_that_come_before_their_reports_do_not_pull_the_speed_down():
+    capacity, full_load = Capacity(cores=1), [(364, 161, 0.95)] * 20
+    speeds = []
+    for done, lost, busy in FIRST_SECONDS + full_load:
+        capacity.observe(Usage(2, 2000 * done, busy, 2000 * lost // WORK_PER_SYSTEM_CALL, 0))
+        speeds.append(capacity.speed)
+    assert speeds[-1] == pytest.approx((364 + 161) * 1000 / 0.95, rel=0.01)
+    assert min(speeds) > 0.95 * speeds[-1]
 
 
 def test_a_long_surge_with_short_queues_does_not_use_up_the_slack():

@@ -52,7 +52,9 @@ class Capacity:
         queued = min(self.delay_s / LONG_DELAY_S, 1)  # behind a long queue, messages grow no larger
         guessed = max(max(1 - self.busy, 0) ** 2, 0.02)  # never 0, or work that is not counted could stop it
         measured = self.done + self._lost * (1 - queued**2)
-        self.speed = (measured + guessed * self._first_speed) / (self.busy + guessed)
+        # Time that went to small messages, such as a new cluster's first submits, is no evidence of speed.
+        shown = self.done / measured if measured else 1
+        self.speed = (shown * measured + guessed * self._first_speed) / (shown * self.busy + guessed)
 
         used = min(self.done / self.speed, 1)
         change = used + STEP * (1 - used) * (1 - queued) - self._safe_share
