@@ -6,10 +6,9 @@ import pytest
 
 from clippool.model.errors import Overloaded
 from clippool.protocol import values
-from clippool.protocol.replica import Replica
 from clippool.protocol.tables import Table
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
-from tests.reducer.staging import restart, run, submit, until
+from tests.reducer.staging import run, submit
 from tests.reducer.test_large_jobs import ROW_BYTES
 from tests.reducer.test_parcels import fill_with_scores_that_do_not_compress, most_calls_at_one_instant
 
@@ -44,17 +43,4 @@ def test_a_large_job_is_sealed_with_other_work_in_between(monkeypatch):
         assert slices() < 9
 
     monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
-    run(scenario)
-
-
-@known("a new epoch visits every open job in one step")
-def test_a_restart_reaches_the_open_jobs_with_other_work_in_between(monkeypatch):
-    async def scenario(world):
-        for number in range(100):
-            await submit(world, f"job{number}")
-        most = most_calls_at_one_instant(monkeypatch, Replica, "touch")
-        restart(world, "n0")
-        await until(lambda: not world.waiting())
-        assert most() < 100
-
     run(scenario)

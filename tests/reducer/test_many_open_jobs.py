@@ -4,12 +4,14 @@ import asyncio
 from collections import Counter
 
 from clippool.model.errors import Overloaded
-from clippool.protocol import admission
+from clippool.protocol import admission, proposer
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.messages import Ages, decode_record
+from clippool.protocol.proposer import Proposer
+from clippool.protocol.replica import Replica
 from clippool.reducer import tasks
 from clippool.reducer.process import UPKEEP_S
-from tests.reducer.staging import run, submit
+from tests.reducer.staging import report, restart, run, submit, until
 from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
 from tests.seeded import fakes
 
@@ -29,6 +31,24 @@ def test_fingerprints_and_ages_go_a_few_jobs_at_a_time(monkeypatch):
         assert len(logged) == JOBS and min(logged.values()) >= 3
 
     monkeypatch.setattr(tasks, "SWEPT_JOBS", 10, raising=False)
+    run(scenario)
+
+
+def test_a_restart_reaches_the_open_jobs_with_other_work_in_between(monkeypatch):
+    async def scenario(world):
+        for number in range(100):
+            await submit(world, f"job{number}", shards=1)
+        touches = most_calls_at_one_instant(monkeypatch, Replica, "touch")
+        reviews = most_calls_at_one_instant(monkeypatch, Proposer, "_turn")
+        restart(world, "n0")
+        await until(lambda: not world.waiting())
+        world.shut_down(world.machines["n2"])  # so that each report needs the restarted replica's vote
+        for number in range(100):
+            assert await report(world, f"job{number}", 0) == []
+            assert await world.call(lambda reducer, at=number: reducer.jobs.wait(f"job{at}", 5), "n1/0")
+        assert touches() < 100 and reviews() < 100
+
+    monkeypatch.setattr(proposer, "MAX_REVIEWS", 10, raising=False)
     run(scenario)
 
 

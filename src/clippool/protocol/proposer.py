@@ -29,6 +29,7 @@ from clippool.protocol.values import Entry
 # pooled soon. Heavy jobs are pooled in another process, and do not queue here.
 MAX_SEALED_WORK_S = 0.06
 WORKING_EVERY_S = TAKEOVER_S / 3
+MAX_REVIEWS = 500  # in one step, since a new epoch or a common deadline can change every open job
 MAX_DOUBLINGS = 3  # of any wait
 # Heavy pooling can stall a proposer's heartbeats, so wait this share of the pooling's time for a silent one.
 STALL_SHARE = 0.5
@@ -94,7 +95,13 @@ class Proposer:
 
     @property
     def next_wake_at(self) -> float:
+        if self._has_more_to_review:
+            return -math.inf
         return self._timers[0][0] if self._timers else math.inf
+
+    @property
+    def _has_more_to_review(self) -> bool:
+        return bool(self._out.changed or (self._queue and self._sealing.has_room))
 
     def delay_s(self, now: float) -> float:
         """How long the oldest job in the queue has waited to be sealed."""
@@ -235,7 +242,9 @@ class Proposer:
     def review(self, now: float) -> None:
         """Act on each job that has changed, or make sure to look at it again in time."""
         changed, jobs = self._out.changed, self._state.jobs
-        while changed or (self._queue and self._sealing.has_room):
+        for _ in range(MAX_REVIEWS):
+            if not self._has_more_to_review:
+                break
             if changed:
                 key, job = changed.popitem()
                 if jobs.get(key) is job:

@@ -52,7 +52,7 @@ class Effects:
     messages: list[tuple[str, Message]] = field(default_factory=list)  # may be sent at once
     votes: list[tuple[str, Message]] = field(default_factory=list)  # may be sent once the log is on disk
     decided: list[tuple[int, Decision]] = field(default_factory=list)
-    changed: dict[int, JobReplica] = field(default_factory=dict)  # jobs for the proposer to review
+    changed: dict[int, JobReplica] = field(default_factory=dict)  # to review, the last one first
     wanted: set[int] = field(default_factory=set)  # jobs to pull, since another replica may know more
 
 
@@ -147,9 +147,17 @@ class Replica:
         self.held_partitions = len(held)
         self.abstains = sum(1 << partition for partition in held if self.epochs[partition] == NEVER)
         if self.epochs != before:
-            for job in self.state.jobs.values():
-                if self.epochs[job.partition] != before[job.partition]:
-                    self.touch(job)
+            self._enter_epochs(before)
+
+    def _enter_epochs(self, before: list[int]) -> None:
+        """`touch` for many jobs. Their gates change at once, and the sealed ones are reviewed first."""
+        jobs, epochs = self.state.jobs, self.epochs
+        unsealed = {key: epochs[job.partition] for key, job in jobs.items() if job.entry and not job.is_sealed}
+        for tables in self.state.tables.values():
+            tables.open_from(unsealed)
+        moved = {key: job for key, job in jobs.items() if epochs[job.partition] != before[job.partition]}
+        self.out.changed |= {key: job for key, job in moved.items() if key in unsealed}
+        self.out.changed |= moved
 
     def touch(self, job: JobReplica) -> None:
         """Call after any change to a job other than new reports."""

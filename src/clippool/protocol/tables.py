@@ -178,6 +178,10 @@ class Tables:
         gate: np.void = self._gates[bisect.bisect_left(self.keys, key)]
         return gate
 
+    def open_from(self, versions: dict[int, int]) -> None:
+        """`Table.open_from` for all at once, by key. Those that it does not name take no frames."""
+        self._gates["open_from"][: len(self.keys)] = [versions.get(key, NEVER) for key in self.keys]
+
     def place(
         self,
         rows: bytes,
@@ -249,7 +253,6 @@ class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
     __slots__ = (
-        "_open_from",
         "_packed",
         "_snapshot",
         "_summed",
@@ -264,7 +267,7 @@ class Table:
 
     def __init__(self, tables: Tables, key: int, handle: int, base: int, shards: int) -> None:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
-        self.generation, self._open_from = 0, NEVER
+        self.generation = 0
         self.outdated = Outdated({}, base, base + shards)
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
@@ -286,8 +289,7 @@ class Table:
         self.tables.wake_at_count[self.handle], self.tables._asleep_at[self.handle] = count, self.edit
 
     def open_from(self, version: int) -> None:
-        if version != self._open_from:
-            self._open_from = self.tables.gate(self.key)["open_from"] = version
+        self.tables.gate(self.key)["open_from"] = version
 
     @property
     def required_column(self) -> int:
