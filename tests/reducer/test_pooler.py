@@ -3,6 +3,7 @@ from types import SimpleNamespace
 
 from clippool.protocol.values import Reports
 from clippool.reducer import pooler
+from clippool.simulate.team import SUBMIT_TRY_S
 from tests.protocol.cluster import entry_of
 
 
@@ -22,3 +23,22 @@ def test_a_crowd_of_jobs_leaves_the_loop_its_turns_and_unwanted_ones_are_not_poo
 
     asyncio.run(main())
     assert "".join(events).strip("|").split("|") == ["xxxx"] * 5
+
+
+def test_a_busy_loop_with_a_crowd_to_pool_still_has_the_turns_for_a_submit_before_its_repeat(monkeypatch):
+    spent_s, turns_of_a_submit = [], 12
+    monkeypatch.setattr(pooler, "conclude", lambda *_: spent_s.append(0.004))
+    clock = SimpleNamespace(now=lambda: sum(spent_s), wall_ns=lambda: 0)
+
+    async def main():
+        one = pooler.Pooler(lambda *_: None, SimpleNamespace(clock=clock), None)
+        asker = SimpleNamespace(job=SimpleNamespace(key=0), needs=lambda _: True)
+        for _ in range(200):
+            one.add(asker, SimpleNamespace(entry=entry_of(), reports=Reports()))
+        for _ in range(turns_of_a_submit):
+            spent_s.append(0.05)  # reports and refusals
+            await asyncio.sleep(0)
+        assert clock.now() < SUBMIT_TRY_S
+        assert spent_s.count(0.004) >= 3 * turns_of_a_submit
+
+    asyncio.run(main())

@@ -8,6 +8,7 @@ longer after each round that failed. Any replica finishes a register that anothe
 import heapq
 import math
 from collections import OrderedDict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from clippool.protocol import costs
@@ -30,6 +31,7 @@ from clippool.protocol.values import Entry
 MAX_SEALED_WORK_S = 0.06
 WORKING_EVERY_S = TAKEOVER_S / 3
 MAX_REVIEWS = 500  # in one step, since a new epoch or a common deadline can change every open job
+SHARED_SUCCESSION_FORMAT = 6  # an earlier release leaves all of them to the next slot
 MAX_DOUBLINGS = 3  # of any wait
 # Heavy pooling can stall a proposer's heartbeats, so wait this share of the pooling's time for a silent one.
 STALL_SHARE = 0.5
@@ -366,6 +368,13 @@ class Proposer:
         self._due.add(job.key)
         return max(self._own_turn_at(job, turn, now), turn.not_before)
 
+    def _succession(self, job: JobReplica, reducers: Sequence[str]) -> Sequence[str]:
+        """The order in which replicas propose. All the others share the closes of a first that is down."""
+        if not job.entry or self._replica.map.known_format < SHARED_SUCCESSION_FORMAT:
+            return reducers
+        heir = 1 + job.key % max(len(reducers) - 1, 1)
+        return [reducers[0], *reducers[heir:], *reducers[1:heir]]
+
     def _own_turn_at(self, job: JobReplica, turn: Turn, now: float) -> float:
         """When to propose for a due or sealed job: after the replicas ahead of this one have had time to."""
         name, placement = self._replica.name, self._replica.map.placement_of(job.key)
@@ -374,7 +383,8 @@ class Proposer:
         # Without a quorum, do not bid. Others may still hear us, and we would outbid one that can finish.
         if len(able) < placement.quorum:
             return now + TAKEOVER_S
-        ahead, since, failed = set(reducers[: reducers.index(name)]), turn.due_since, 0
+        order = self._succession(job, reducers)
+        ahead, since, failed = set(order[: order.index(name)]), turn.due_since, 0
         if turn.submitted and not job.entry:  # its sender passed them over, so they may know nothing of it
             ahead.clear()
         if turn.working:

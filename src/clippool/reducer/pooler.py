@@ -11,7 +11,8 @@ from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import Tasks
 
 # Pooling gets the loop for as long as other work has had it since the last turn, within these limits.
-MIN_TURN_S, MAX_TURN_S = 0.005, 0.05
+# A submit takes a dozen turns of the loop, and its caller repeats it if they are long. See journal/1260.
+MIN_TURN_S, MAX_TURN_S = 0.005, 0.015
 MIN_LONG_S = 0.5  # longer jobs queue apart, so that the others need not wait for them
 
 
