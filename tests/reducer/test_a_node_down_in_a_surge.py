@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from clippool.client.aio import DEFAULT_TIMEOUT_S
 from clippool.model.errors import NotFound, Overloaded
 from clippool.model.spec import FORMAT, key_of
 from clippool.protocol import proposer
@@ -72,5 +73,6 @@ def test_every_submit_gets_201_or_a_true_429_while_the_queues_grow(longest_turn_
         return Busy("a surge", 2) if is_paced and len(asked) % 5 else None
 
     asked = []
+    monkeypatch.setattr("tests.seeded.world.CLIENT_TIMEOUT_S", DEFAULT_TIMEOUT_S)
     monkeypatch.setattr(Admission, "refusal", refusal)
     run(scenario)

@@ -152,7 +152,9 @@ class Replica:
     def _enter_epochs(self, before: list[int]) -> None:
         """`touch` for many jobs. Their gates change at once, and the sealed ones are reviewed first."""
         jobs, epochs = self.state.jobs, self.epochs
-        unsealed = {key: epochs[job.partition] for key, job in jobs.items() if job.entry and not job.is_sealed}
+        unsealed = {
+            key: epochs[job.partition] for key, job in jobs.items() if job.entry and not job.is_sealed
+        }
         for tables in self.state.tables.values():
             tables.open_from(unsealed)
         moved = {key: job for key, job in jobs.items() if epochs[job.partition] != before[job.partition]}

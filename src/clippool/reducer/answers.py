@@ -28,7 +28,7 @@ from clippool.protocol.timing import SLOW_TICK_S
 from clippool.protocol.values import Closed, Decision, Entry, Listed, Reports, Unreadable
 from clippool.reducer.driver import Driver
 from clippool.reducer.late import LateReads
-from clippool.reducer.peers import Peers, Reply
+from clippool.reducer.peers import FORGET_CALL_AFTER_S, Peers, Reply
 from clippool.reducer.ports import Ports
 from clippool.reducer.tasks import SWEPT_JOBS
 
@@ -40,9 +40,10 @@ class Answers:
         self._driver, self._replica, self._state = driver, driver.replica, driver.replica.state
         self._admission, self._late, self._peers = admission, late, peers
         self._archive, self._now = ports.archive, ports.clock.now
-        # Each has a newer and an older generation. The older is dropped, since callers that still wait ask
-        # again.
+        # Each has a newer and an older generation. The older is dropped once its watchers have asked again,
+        # or its submitters have forgotten their calls.
         self._submitters: tuple[dict[int, list[Reply]], ...] = {}, {}
+        self._submitters_since = self._now()
         self._watchers: tuple[dict[int, set[str]], ...] = {}, {}
         self._reads: dict[int, asyncio.Future[Reports | None]] = {}
         self._read_timers: dict[int, asyncio.TimerHandle] = {}
@@ -56,7 +57,9 @@ class Answers:
         self._peers.answer(Find, self._on_find)
 
     def forget_old_callers(self) -> None:
-        self._submitters, self._watchers = ({}, self._submitters[0]), ({}, self._watchers[0])
+        self._watchers = {}, self._watchers[0]
+        if self._now() - self._submitters_since > FORGET_CALL_AFTER_S:
+            self._submitters, self._submitters_since = ({}, self._submitters[0]), self._now()
 
     def _on_submit(self, _sender: str, submit: Submit, reply: Reply) -> None:
         key, job = submit.key, self._state.jobs.get(submit.key)

@@ -363,7 +363,7 @@ class Poll(AsyncIterator[Any]):
     """Answers in order of arrival, with None for each that will not come."""
 
     def __init__(self, peers: Peers, until: float, now: Callable[[], float]) -> None:
-        self._peers, self._until, self._now = peers, until, now
+        self._peers, self.until, self._now = peers, until, now
         self.awaited: set[str] = set()
         self._answers: list[Any] = []
         self._arrived: asyncio.Future[None] | None = None
@@ -379,13 +379,13 @@ class Poll(AsyncIterator[Any]):
             resolve(self._arrived)
 
     def has_time(self) -> bool:
-        return self._now() < self._until
+        return self._now() < self.until
 
     async def wait(self, timeout_s: float) -> bool:
         """Whether an answer is ready within that time."""
         if self.awaited and not self._answers and timeout_s > 0:
             self._arrived = asyncio.get_running_loop().create_future()
-            await within(max(min(timeout_s, self._until - self._now()), 0), self._arrived)
+            await within(max(min(timeout_s, self.until - self._now()), 0), self._arrived)
         return bool(self._answers)
 
     async def __anext__(self) -> Any:

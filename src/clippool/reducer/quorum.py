@@ -23,7 +23,9 @@ from clippool.reducer.tasks import resolve, within
 
 WATCH_AGAIN_S = 4 * SLOW_TICK_S
 RECONCILE_FROM_TRY = 2
-MAX_QUEUED_S = CALL_TIMEOUT_S * 3 / 4
+QUEUED_SHARE = 3 / 4  # of a patient call's time
+LAGS_PER_TRIP = 8  # a request and its answer each wait for several turns of a loop
+TRIPS_IN_TURN = 3  # the one replica that is asked then asks the others, twice
 
 
 class Quorum:
@@ -91,6 +93,7 @@ class Call:
     They are asked at once, or `in_turn`: the first that can vote, and the next whenever one declines or is
     silent for long. `size_s` is the time that the request takes to travel. In a surge, a live replica's
     silence is its queue, so a call that `is_patient` asks no other for a while: that would add to theirs.
+    Any call is patient with replicas that say that they lag.
     """
 
     def __init__(
@@ -106,7 +109,7 @@ class Call:
         self._quorum, self._peers, self._now = quorum, quorum.peers, quorum.now
         self._key, self._request, self._in_turn, self._size_s = key, request, in_turn, size_s
         self._started_at, self.tries = self._now(), 0
-        self._queued_until = self._started_at + MAX_QUEUED_S * is_patient
+        self._is_patient, self._lag_s = is_patient, 0.0
         self.may_have_acted = False  # a replica that never answered may have acted on the request
         self._try()
 
@@ -117,10 +120,9 @@ class Call:
         self.is_split = False  # the replicas disagree, so retry without waiting for a silent one
         lag_s = max(map(self._peers.lag_s, reducers))
         self.silence_s = FAILURE_TIMEOUT_S + self._size_s + 3 * lag_s
-        self._give_up_at = self._started_at + CALL_TIMEOUT_S + 2 * self._size_s + 8 * lag_s
         self._patient_until = self._now() + self.tries * self.silence_s
         self._message = self._request(self.version)
-        self.poll = self._peers.poll((), self._message, self._give_up_at - self._now())
+        self.poll = self._peers.poll((), self._message)
         if self._in_turn:
             self.unasked.sort(key=lambda name: not self._peers.is_able(name, partition_of(self._key)))
             if self._must_give_up():  # fail before sending, so that no half-accepted job is left behind
@@ -128,11 +130,18 @@ class Call:
         for _ in range(1 if self._in_turn else len(reducers)):
             self.poll.ask(self.unasked.pop(0), self._message)
 
+    def _allowed_s(self) -> float:
+        """The time for the whole call. It grows with the live replicas' queues, which are no failure."""
+        live = filter(self._peers.is_live, self.placement.reducers)
+        self._lag_s = max([self._lag_s, *map(self._peers.lag_s, live)])
+        lags = LAGS_PER_TRIP * (TRIPS_IN_TURN if self._in_turn else 1)
+        return CALL_TIMEOUT_S + 2 * self._size_s + lags * self._lag_s
+
     def _must_give_up(self) -> bool:
         """Even with no quorum, one replica that is still to answer may have the job's result."""
         may_answer = not self._in_turn and not all(map(self._peers.is_lost, self.poll.awaited))
         is_hopeless = not may_answer and has_lost_quorum(self._peers, self.placement.reducers)
-        return is_hopeless or self._now() >= self._give_up_at
+        return is_hopeless or self._now() >= self._started_at + self._allowed_s()
 
     def _is_stuck(self) -> bool:
         """Whether this try is unlikely to succeed. A busy replica gets time to answer: a new try drops the
@@ -142,7 +151,9 @@ class Call:
 
     def is_queued_at(self, reducers: Iterable[str]) -> bool:
         """Whether to go on waiting for them."""
-        return self._now() < self._queued_until and all(map(self._peers.is_live, reducers))
+        has_time = self._now() < self._started_at + QUEUED_SHARE * self._allowed_s()
+        is_patient = self._is_patient or self._lag_s > FAILURE_TIMEOUT_S
+        return is_patient and has_time and all(map(self._peers.is_live, reducers))
 
     def _has_new_epoch(self) -> bool:
         return self._quorum.maps.current.epoch(self._quorum.placement(self._key)) > self.version
@@ -150,6 +161,7 @@ class Call:
     async def answer(self) -> Any:
         """The next answer other than `Nothing`. Raises `Unavailable`."""
         while True:
+            self.poll.until = self._started_at + self._allowed_s()
             if is_answered := await self.poll.wait(self.silence_s if self.unasked else TICK_S):
                 answer = await anext(self.poll)
                 if answer is not None and not isinstance(answer, Nothing):
