@@ -147,7 +147,7 @@ def test_a_new_reducer_refuses_nothing_below_its_capacity(machine):
     assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0
 
 
-# From a new reducer's trace, every 2 s: thousands of reports' work done and lost a second, and its busy share.
+# A new reducer's trace, every 2 s: work done and lost, in thousands a second, and its busy share.
 FIRST_SECONDS = [(0, 2, 0.1), (0, 2, 0.04), (10, 7, 0.16), (13, 9, 0.19), (8, 8, 0.16), (20, 12, 0.28)]
 FIRST_SECONDS += [(57, 122, 0.53), (127, 161, 0.54), (176, 158, 0.72), (230, 158, 0.67), (253, 162, 0.5)]
 
