@@ -5,12 +5,8 @@ import asyncio
 import pytest
 
 from clippool.model.errors import Overloaded
-from clippool.protocol import values
-from clippool.protocol.tables import Table
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
 from tests.reducer.staging import run, submit
-from tests.reducer.test_large_jobs import ROW_BYTES
-from tests.reducer.test_parcels import fill_with_scores_that_do_not_compress, most_calls_at_one_instant
 
 
 def known(reason):
@@ -32,15 +28,3 @@ def test_every_submit_is_accepted_or_refused_while_the_replicas_queues_are_secon
 def test_a_new_reducer_on_a_fast_machine_refuses_nothing_below_its_capacity():
     capacity = 2.5 * USUAL_CAPACITY
     assert Reducer(capacity).run(0.95 * capacity, 60)[1] == 0
-
-
-@known("a table's checksum reads all of its slices in one step")
-def test_a_large_job_is_sealed_with_other_work_in_between(monkeypatch):
-    async def scenario(world):
-        await fill_with_scores_that_do_not_compress(world)
-        slices = most_calls_at_one_instant(monkeypatch, Table, "_rows")
-        await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
-        assert slices() < 9
-
-    monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
-    run(scenario)

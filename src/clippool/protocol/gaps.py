@@ -43,7 +43,8 @@ class Gaps:
             job = self._state.jobs.get(key)
             if not job or not job.entry or now - max(job.table.changed_at, job.noted_at) < quiet_s:
                 continue
-            fingerprint = self._fingerprint(job)
+            if (fingerprint := self._fingerprint(job)) is None:
+                continue
             if self._told.get(key) == (job.table.edit, fingerprint) and not again:
                 continue
             self._told[key] = job.table.edit, fingerprint
@@ -60,7 +61,7 @@ class Gaps:
                 if not self._tell_result(sender, key):
                     wanted.append(key)
             elif job.step < step or (
-                job.step == step and not job.is_sealed and self._fingerprint(job) != fingerprint
+                job.step == step and not job.is_sealed and self._fingerprint(job) not in (fingerprint, None)
             ):
                 wanted.append(key)
         self._pull(dict.fromkeys(wanted, (sender,)), now, with_rows=True)
@@ -69,7 +70,11 @@ class Gaps:
     def _compares_contents(self) -> bool:
         return self._replica.map.known_format >= CONTENTS_FORMAT
 
-    def _fingerprint(self, job: JobReplica) -> int:
+    def _fingerprint(self, job: JobReplica) -> int | None:
+        """None until a large table's checksum is ready. Fingerprints are sent again until the job closes."""
+        if self._compares_contents and not job.table.has_quick_checksum:
+            self._out.to_sum[job.key] = job
+            return None
         return job.fingerprint(self._compares_contents)
 
     def _tell_result(self, to: str, key: int) -> bool:

@@ -58,6 +58,7 @@ class Turn:
     asked_ms: int = 0  # when the latest submit was made
     refused_ms: int = 0  # the latest refusal that another replica told of, and when the first one did
     fenced_at: float = math.inf
+    is_summed: bool = False  # the next round has waited for its table's checksum
 
 
 class _Sealing:
@@ -234,6 +235,11 @@ class Proposer:
                 own.pooled = turn.pooled
                 own.propose_if_pooled(now)
 
+    def on_summed(self, job: JobReplica) -> None:
+        if job.key in self._due:
+            self._turns[job.key].is_summed = True
+            self._out.changed.setdefault(job.key, job)
+
     def on_read(self, job: JobReplica, reading: Reading, may_be_met: bool) -> None:
         if job.looks:
             job.looks.on_read(reading, may_be_met)
@@ -271,7 +277,10 @@ class Proposer:
         if turn.round:
             at = self._keep_going(turn, turn.round, now)
         elif (at := self._start_at(job, turn, now)) <= now:
-            if may_seal or job.is_sealed or not _is_light(job):
+            if job.entry and not job.table.has_quick_checksum and not turn.is_summed:
+                self._out.to_sum[key] = job
+            elif may_seal or job.is_sealed or not _is_light(job):
+                turn.is_summed = False
                 self._start(job, turn, now)
             else:
                 self._queue.setdefault(key, now)

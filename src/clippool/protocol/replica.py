@@ -53,6 +53,8 @@ class Effects:
     votes: list[tuple[str, Message]] = field(default_factory=list)  # may be sent once the log is on disk
     decided: list[tuple[int, Decision]] = field(default_factory=list)
     changed: dict[int, JobReplica] = field(default_factory=dict)  # to review, the last one first
+    # Run each table's `checksum_in_slices`, then call `Proposer.on_summed`.
+    to_sum: dict[int, JobReplica] = field(default_factory=dict)
     wanted: set[int] = field(default_factory=set)  # jobs to pull, since another replica may know more
 
 

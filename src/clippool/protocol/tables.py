@@ -31,6 +31,8 @@ WHOLE = slice(None)
 _NO_SNAPSHOT, _NOT_PACKED = (-1, Reports(), b""), (-1, b"", np.zeros(0, np.uint64))
 MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
 BUSY_SWEEPS = 5
+SUMMED_SLICES = 6  # in one step of a checksum
+FREED_BYTES = 2**24  # in one step
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 FIRST_WIDE_CELLS = 2**16  # for each number of metrics over one, since address space may have a limit
 
@@ -80,8 +82,10 @@ class Tables:
         self._duplicates: list[bytes] = []  # cells whose shard already had a report
         self._duplicate_bases: list[int] = []  # of each one's table
         self._with_duplicates: set[int] = set()  # the handles of those tables
+        self._never_short: set[int] = set()  # the keys of large tables that were offered no short report
         self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
         self._free = [(0, cells)]
+        self._closed: list[tuple[int, int]] = []  # cells that are yet to be freed
         self._edit = 0
         self.keys: list[int] = []  # ascending, as the first of `_gates` are
         self._keys = np.zeros(FIRST_JOBS, np.uint64)
@@ -117,6 +121,8 @@ class Tables:
         self._gates[at] = key, base, shards, 0, kind, NEVER, headline, handle, owner, ranges
         self.changed_at[handle], table = now, Table(self, key, handle, base, shards)
         self.by_handle[handle] = table
+        if shards * self.dtype.itemsize > values.SLICE_BYTES:
+            self._never_short.add(key)
         return table
 
     def close(self, table: "Table") -> None:
@@ -126,12 +132,22 @@ class Tables:
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
         del self.by_handle[handle]
+        self._never_short.discard(table.key)
         self._spare_handles.append(handle)
-        self._cells.clear(start, start + table.shards, needs_zeros=False)
         self._seen.clear(start, start + table.shards)
         if table.generation:
             self._floors.clear(start, start + table.shards)
-        self._release(start, start + table.shards)
+        self._closed.append((start, start + table.shards))
+        self.free_some()
+
+    def free_some(self) -> None:
+        """Call now and then. The kernel takes 0.1 s to free the largest table, so that goes in pieces."""
+        if self._closed:
+            start, end = self._closed.pop()
+            if (stop := start + FREED_BYTES // self.cell_dtype.itemsize) < end:
+                self._closed.append((stop, end))
+            self._cells.clear(start, min(stop, end), needs_zeros=False)
+            self._release(start, min(stop, end))
 
     def _shift(self, start: int, end: int, to: int) -> None:
         for array in self._keys, self._gates:
@@ -158,6 +174,9 @@ class Tables:
                 if end - start >= shards:
                     self._free[at : at + 1] = [(start + shards, end)] if end - start > shards else []
                     return start
+            if self._closed:
+                self.free_some()
+                continue
             cells = len(self._seen.array)
             for column in self._cells, self._floors, self._seen:  # if one fails, `_seen` keeps the old size
                 column.grow(2 * cells)
@@ -209,6 +228,9 @@ class Tables:
         left, duplicates, conflicting = place(
             *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
         )
+        if self._never_short:
+            offered = np.frombuffer(rows, self.dtype)  # each has its job's key in place of its worker's
+            self._never_short.difference_update(offered["worker"][_are_short(offered)].tolist())
         size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
         for at, handle in zip(duplicates[::2], duplicates[1::2], strict=True):
             self._duplicates.append(
@@ -243,6 +265,10 @@ class Tables:
         handles = ((self.edits > self._swept) & ((self.changed_at < since) | is_turn)).nonzero()[0]
         self._swept[handles] = self.edits[handles]
         return [self.by_handle[handle].key for handle in handles.tolist()]
+
+
+def _are_short(rows: Rows) -> NDArray[np.bool_]:
+    return are_short(rows["values"][:, :, 2], rows["unscored"])
 
 
 def _doubled(array: NDArray[Any]) -> NDArray[Any]:
@@ -306,15 +332,16 @@ class Table:
         self._settle()
         rows = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][part]
         short = np.zeros(self.shards, bool)
-        short[part] = are_short(rows["values"][:, :, 2], rows["unscored"])
+        short[part] = _are_short(rows)
         short &= self._own(self.tables._seen)
         return short
 
     def has_short(self) -> bool:
         """For a job that is about to close if it has none."""
+        if self.key in self.tables._never_short:
+            return False
         if self._is_small:
-            rows = np.frombuffer(self._pack()[0], self.tables.dtype)
-            if not np.count_nonzero(are_short(rows["values"][:, :, 2], rows["unscored"])):
+            if not np.count_nonzero(_are_short(np.frombuffer(self._pack()[0], self.tables.dtype))):
                 return False
             self._packed = _NOT_PACKED
         return bool(self.short().any())
@@ -350,6 +377,8 @@ class Table:
         tables, cells = self.tables, _cells_of(reports)
         rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)
         shards = rows["shard"]
+        if self.key in tables._never_short and _are_short(rows).any():
+            tables._never_short.remove(self.key)
         if self.generation:
             is_valid = rows["generation"] >= self._own(tables._floors)[shards]
             cells, shards = cells[is_valid], shards[is_valid]
@@ -438,6 +467,22 @@ class Table:
         if wanted is None:
             self._summed = self.edit, total.digest()
         return total.digest()
+
+    @property
+    def has_quick_checksum(self) -> bool:
+        size = self.count * self.tables.dtype.itemsize
+        return size <= SUMMED_SLICES * values.SLICE_BYTES or self._summed[0] == self.edit
+
+    def checksum_in_slices(self) -> Iterator[None]:
+        """Compute `checksum` ahead, yielding now and then. Gives up if the table changes."""
+        edit, total = self.edit, xxhash.xxh3_128()
+        for number, part in enumerate(self.slices()):
+            if not number % SUMMED_SLICES:
+                yield
+                if self.edit != edit:
+                    return
+            total.update(self._rows(None, part).view(np.uint8).data)
+        self._summed = edit, total.digest()
 
     @property
     def has_quick_snapshot(self) -> bool:

@@ -108,7 +108,6 @@ class Driver:
 
         steps: dict[type, Callable[[str, Any, Reply, float], None]] = {
             AddNote: answer(replica.on_note),
-            Prepare: vote(replica.on_prepare),
             Promise: hear(proposer.on_promise),
             Accepted: hear(proposer.on_accepted),
             Reject: hear(proposer.on_reject),
@@ -123,6 +122,7 @@ class Driver:
             self._peers.handle(
                 kind, partial(self._step_to_open if kind in (Accepted, Copy) else self._step, step)
             )
+        self._peers.handle(Prepare, partial(self._step_with_checksum, vote(replica.on_prepare)))
         self._peers.handle(Accept, partial(self._step_with_value, vote(replica.on_accept)))
         self._peers.handle(Decide, partial(self._step_with_value, hear(self._on_decide)))
         self._peers.handle(Append, self._on_append)
@@ -148,6 +148,12 @@ class Driver:
         step(sender, message, reply, self._now())
         self.flush_soon()
 
+    def _step_with_checksum(
+        self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
+    ) -> None:
+        self._take_frames()
+        self._snapshots.when_summed(message.key, partial(self._step, step, sender, message, reply))
+
     def _step_with_value(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
     ) -> None:
@@ -165,6 +171,10 @@ class Driver:
     ) -> None:
         """The message may open its job, so wait until the table has the reports that it takes over."""
         self._fillings.when_ready(message.key, partial(self._step, step, sender, message, reply))
+
+    def _on_summed(self, job: JobReplica) -> None:
+        self.proposer.on_summed(job)
+        self.flush_soon()
 
     def _on_snapshot(self, asker: Round) -> None:
         asker.on_copied(self._now())
@@ -246,6 +256,9 @@ class Driver:
             self._log.when_durable(partial(_send, answers))
         while proposer.work.withdrawn:
             self.on_withdrawn(proposer.work.withdrawn.pop())
+        while out.to_sum:
+            key, job = out.to_sum.popitem()
+            self._snapshots.when_summed(key, partial(self._on_summed, job))
         while proposer.work.to_copy:
             asker = proposer.work.to_copy.pop()
             self._snapshots.when_ready(asker.job.key, partial(self._on_snapshot, asker))

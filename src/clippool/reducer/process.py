@@ -217,6 +217,8 @@ class Reducer:
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
         self.ingest.tick()
+        for tables in self.state.tables.values():
+            tables.free_some()
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
         self._catch_up.tick(lost)
         is_cut_off = self.status.check_links()

@@ -1,0 +1,87 @@
+"""No step on the way to a large job's result reads all of its table."""
+
+import asyncio
+
+import pytest
+
+from clippool.model.spec import key_of
+from clippool.protocol import tables, values
+from clippool.protocol.columns import Column
+from clippool.protocol.tables import Table
+from clippool.reducer.process import UPKEEP_S
+from tests.reducer.staging import links_of, run, submit
+from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
+from tests.reducer.test_parcels import (
+    fill_with_scores_that_do_not_compress,
+    most_calls_at_one_instant,
+    spy_on,
+)
+
+CELL_BYTES = tables.cell_dtype(1).itemsize
+
+
+@pytest.fixture(autouse=True)
+def small_slices(monkeypatch):
+    monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
+
+
+@pytest.mark.parametrize("quiet_s", [0, UPKEEP_S])
+def test_a_large_job_is_sealed_with_other_work_in_between(quiet_s, monkeypatch):
+    async def scenario(world):
+        await fill_with_scores_that_do_not_compress(world)
+        slices = most_calls_at_one_instant(monkeypatch, Table, "_rows")
+        await asyncio.sleep(quiet_s)
+        await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
+        assert slices() < 9
+
+    run(scenario)
+
+
+def test_a_table_that_was_offered_no_short_report_is_not_searched_for_one(monkeypatch):
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        searches = spy_on(monkeypatch, Table, "short")
+        await report(world, range(SHARDS))
+        assert (await world.call(lambda reducer: reducer.jobs.wait("job", 2), "n1/0")).job.status == "final"
+        assert not searches
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("missed_by", ["n0", "n2"])
+def test_short_reports_keep_it_open_whether_they_came_in_frames_or_in_a_copy(missed_by):
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await report(world, range(SHARDS // 2))
+        world.cuts.update(links_of(world, missed_by))
+        await report(world, range(SHARDS // 2, SHARDS), unscored=1)
+        world.cuts.clear()
+        await asyncio.sleep(3 * UPKEEP_S)
+        for process in world.processes.values():
+            [job] = process.reducer.state.jobs.values()
+            assert job.table.count == SHARDS and not job.is_covered()
+
+    run(scenario)
+
+
+def test_its_memory_is_freed_a_piece_at_a_time_and_then_serves_the_next_job(monkeypatch):
+    def clear(column, start, end, **options):
+        if column.array.itemsize == CELL_BYTES:
+            freed.append(end - start)
+        real(column, start, end, **options)
+
+    async def scenario(world):
+        await fill_with_scores_that_do_not_compress(world)
+        await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
+        await asyncio.sleep(1)
+        assert freed == [100] * (3 * SHARDS // 100)
+        await submit(world, "next", shards=2 * SHARDS)
+        await asyncio.sleep(1)
+        assert [one.reducer.state.jobs[key_of("next")].table.base for one in world.processes.values()] == [
+            0
+        ] * 3
+
+    freed, real = [], Column.clear
+    monkeypatch.setattr(Column, "clear", clear)
+    monkeypatch.setattr(tables, "FREED_BYTES", 100 * CELL_BYTES, raising=False)
+    run(scenario)
