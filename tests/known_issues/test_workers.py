@@ -45,6 +45,13 @@ def test_a_majority_that_gives_one_score_at_once_does_not_count():
     assert fleet.run() and job.closed_at and min(job.wins) >= 2
 
 
+@known("the only worker of a quick task sends the same")
+def test_an_instant_worker_that_starts_before_the_others_is_named():
+    fleet = Fleet([Machine(), Machine(joins_at=10)], lambda worker, *_: Plan(worker, RECORDS[10 * worker]))
+    job = fleet.submit()
+    assert fleet.run() and job.unvouched
+
+
 @known("a quick task with one slow, broken machine sends the same")
 def test_an_instant_majority_whose_scores_vary_does_not_set_the_estimate():
     fleet = instant_and_sound(2, 3, lambda shard: RECORDS[shard % 4], record)

@@ -91,3 +91,12 @@ def test_a_worker_that_nobody_comes_to_vouch_for_goes_on_late_and_is_named():
     fleet = one_instant(3, joins_at={1: math.inf, 2: math.inf}).run()
     assert (len(fleet.won), fleet.job.unvouched) == (100, {"0"})
     assert fleet.now == pytest.approx(900, abs=2)
+
+
+@pytest.mark.parametrize("instant", [1, 2])
+def test_it_is_named_in_each_job_that_it_runs_while_the_others_are_away_until_it_is_mended(instant):
+    machines = [Machine(dies_at=math.inf if worker < instant else 20) for worker in range(6)]
+    fleet = Fleet(machines, lambda worker, *_: Plan(1 if worker >= instant or fleet.now > 50 else 0))
+    jobs = [fleet.submit(at=at, shards=30) for at in (0, 30, 40, 60)]
+    fleet.run()
+    assert [len(job.unvouched) for job in jobs] == [0, instant, instant, 0]

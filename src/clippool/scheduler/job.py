@@ -337,7 +337,8 @@ class TaskJob:
         is_vouched_for = not is_past_share or self._shares.is_vouched_for(worker, member, fleet, now)
         if is_vouched_for:
             self._shares.progress_at = now
-        if not is_vouched_for or (is_past_share and self._shares.is_disputed(member)):
+        is_disputed = is_past_share and self._shares.is_disputed(member)
+        if not is_vouched_for or is_disputed or self._shares.is_unwatched(worker, member, fleet):
             self._list(worker.name, member)
         if worker.info and worker.info.code:
             self.outbox.note_code(worker.info.code, worker.name)

@@ -71,6 +71,10 @@ class Shares:
         own_s = member.shard_s or math.inf
         return own_s < INSTANT_S and self._paces.slow_shard_s > max(HASTY * own_s, 3 * INSTANT_S)
 
+    def is_unwatched(self, worker: Worker, member: Member, fleet: Census) -> bool:
+        """It is still instant, and the workers that showed it to be hasty have gone."""
+        return worker.is_hasty and fleet.hasty == fleet.workers and (member.shard_s or math.inf) < INSTANT_S
+
     def _wait_s(self, member: Member, fleet: Census, now: float) -> float:
         """How long the job may go without progress while this worker waits for the others."""
         rest_are_down = 2 * self._as_fast(member, fleet) >= len(fleet.working) - 1
@@ -87,7 +91,7 @@ class Shares:
 
     def judge(self, worker: Worker, member: Member, fleet: Census) -> None:
         """Note for other jobs what this one shows of a worker's speed."""
-        if not (member.finished and member.shard_s):
+        if not (member.finished and member.shard_s) or self.is_unwatched(worker, member, fleet):
             return
         if self._has_majority(member, fleet):
             worker.is_hasty, worker.vouched_s = False, member.shard_s
