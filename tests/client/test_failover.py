@@ -8,6 +8,8 @@ import pytest
 import clippool
 from clippool import AsyncClient
 from clippool.client import channel
+from clippool.wire.frames import with_length
+from clippool.wire.stream import encode
 from tests.client.fake_node import TOKEN, on_fakes, serving, until
 
 
@@ -207,6 +209,31 @@ async def test_a_submit_hangs_up_on_a_silent_node_before_the_try_whose_429_it_ra
         assert [call.method for call in other.calls] == ["PUT"] * 2
         paused.awake.set()
         await until(paused.writers[-1].is_closing)
+
+
+@pytest.mark.parametrize("status", [200, 429])
+@on_fakes(2)
+async def test_a_moved_submit_that_is_refused_waits_for_a_node_that_was_only_busy(nodes, status):
+    def answer_the_held_call(node, status):
+        node.hold, node.status, node.retry_after_s = False, status, 1000
+        node.writers[-1].write(with_length(encode(node.answer(node.calls.pop()))))
+
+    async with client_of(nodes) as client:
+        busy = await serving(client, nodes)
+        (other,) = set(nodes) - {busy}
+        busy.awake.clear()
+        busy.hold = other.hold = True
+        submit = asyncio.create_task(client.call("PUT", "/"))
+        await until(lambda: other.calls)
+        busy.awake.set()
+        (request,) = client._channel._requests.values()
+        await until(lambda: len(busy.calls) == 2 and not request.left_on[0]._pinging)
+        answer_the_held_call(other, 429)
+        await until(lambda: request.error)
+        answer_the_held_call(busy, status)
+        (outcome,) = await asyncio.gather(submit, return_exceptions=True)
+        assert outcome.status == status
+        assert len(other.calls) == 1 and not busy.writers[-1].is_closing()
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])

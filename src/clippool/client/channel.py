@@ -350,12 +350,19 @@ class Channel:
         for link in tried:
             link.drop("has not answered a request that another node has")
 
+    def _is_answering(self, link: Link) -> bool:
+        return bool(link.transport) and not link.unfit and link.silent_s(self._ticker.now) <= PING_TIMEOUT_S
+
     def _turned_away(self, request: Request, link: Link, error: ClippoolError) -> None:
         if not isinstance(error, Overloaded):
             self._blame(self._node_of(link), error)
             self._retry(request, error)
             return
         request.link, request.error = None, error
+        # A node that was only busy will answer its try. A hang-up would repeat all its other calls too.
+        if request.is_submit and request.left_on and self._is_answering(request.left_on[-1]):
+            request.link, request.left_on = request.left_on[-1], request.left_on[:-1]
+            return
         if request.is_submit and isinstance(call := request.message, Call):
             links = filter(None, (node.link for node in self._nodes))
             request.left_on += tuple(one for one in links if call.target in one.stranded.values())
