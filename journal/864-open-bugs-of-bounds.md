@@ -1,6 +1,14 @@
 # Open: overload, and the largest requests
 
-These bugs are open. Each has a test in `tests/known_issues/test_bounds.py` that is expected to fail.
+These bugs were open in 0.7.0. [1260](1260-a-surge-collapsed-when-a-node-died.md), [1261](1261-first-submits-lowered-the-speed.md) and [1262](1262-an-epoch-and-a-seal-in-one-step.md) mend them in part.
+What is left has a test in `tests/known_issues/test_bounds.py` that is expected to fail:
+
+- Two of a job's three replicas that stand still for over 2 s, with no lag announced before, send nothing. Nor do two that are cut off, and then 503 is what is promised. So a submit gets 503 in both.
+  Where the load stays past what the survivors can do, a 201 or a 429 still comes, but may take seconds, and closes are late.
+- A new cluster on machines much faster than its guess.
+- The long steps that 1262 lists as left.
+
+The rest of this page describes 0.7.0.
 
 **Submits with neither 201 nor 429 in a surge.** [1031](1031-submits-that-hung-in-a-surge.md) mended those that hung, and has the runs on twelve cores. What is left is the queues.
 
