@@ -14,6 +14,8 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
+from pathlib import PurePath
+from string import ascii_uppercase
 from typing import Any
 
 import inspect_ai
@@ -23,11 +25,12 @@ from inspect_ai.dataset import MemoryDataset, Sample
 from inspect_ai.hooks import Hooks, SampleEnd, hooks
 
 from clippool.client import Client, JobHandle, Reporter
+from clippool.client.errors import Undelivered, raise_together
 from clippool.client.names import job_key
 from clippool.client.wanted import Batch
 from clippool.formats import Rules, inspect_log, inspect_tasks
 from clippool.formats.checker import Checker
-from clippool.formats.inspect_metrics import Log
+from clippool.formats.inspect_metrics import Log, declared_scores, reducers_of
 from clippool.formats.inspect_scores import scores_of
 from clippool.formats.numbering import number_shards
 from clippool.formats.reports import build
@@ -49,6 +52,7 @@ SHARD_RETRIES = 2
 _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
 _DIFFERENCES = {
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
+    "answers": "other right answers or pictures under these ids",
     "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
     "reducer": "another way to reduce a sample's epochs",
 }
@@ -58,6 +62,10 @@ class _Plan:
     """The shards, groups and metrics that a task's log will have, found by a run of no samples."""
 
     def __init__(self, task: inspect_ai.Task, rules: Rules, options: dict[str, Any]) -> None:
+        if getattr(task, "sample_source", None):
+            raise Invalid(
+                "a job's shards are fixed when it is submitted, and a SampleSource adds samples later"
+            )
         if options.get("sample_shuffle") is True:  # each call would draw its own order, ids and subset
             if options.get("limit"):
                 raise Invalid(
@@ -71,12 +79,17 @@ class _Plan:
         planned = set(map(str, self.header["eval"]["dataset"].pop("sample_ids")))
         self.samples = {str(sample.id): sample for sample in task.dataset if str(sample.id) in planned}
         self.model = log.eval.model
-        self.settings = _fingerprint(_settings(self.header | {"plan": log.plan.model_dump(mode="json")}))
+        name = (reducers_of(self.header) or ["mean"])[0]
+        reducer_options = _reducer_options(
+            task, options, (log.eval.config.epochs_reducer or [name]).index(name)
+        )
+        self.settings = _fingerprint(
+            _settings(self.header, log.plan.model_dump(mode="json"), reducer_options)
+        )
         self.epochs = log.eval.config.epochs or 1
-        self.is_mean = (log.eval.config.epochs_reducer or ["mean"])[0] == "mean"
-        if _converts_epochs(task, options):
+        self.is_mean = name == "mean"
+        if reducer_options:
             self.is_mean, self.header["converts_epochs"] = False, True
-        name = (log.eval.config.epochs_reducer or ["mean"])[0]
         self.reducer = name if self.is_mean else f"{name} of {self.epochs}"
         # Any score but 0 or 1 will do here: those would show a range that the real scores may leave.
         scores = {name: {"value": 0.5} for name in rules.metrics or _declared_metrics(self.header)}
@@ -90,18 +103,21 @@ class _Plan:
         self.number_of = {name: shard for shard, name in enumerate(self.reports.names or ())}
         shards = number_shards(Checker(table), np.ones(len(table), bool), None).shard
         self.shard_of = dict(zip(table.columns["id"], shards.tolist(), strict=True))
-        self._fingerprints: dict[int, str] = {}
+        self._fingerprints: dict[int, dict[str, str]] = {}
         self.members: list[list[str]] = [[] for _ in range(self.reports.shards)]
         for id, shard in self.shard_of.items():
             self.members[shard].append(id)
 
-    def fingerprint_of_samples(self, known: Any = None) -> str:
-        """ "SHARDS:HASH", of as many shards as `known` is. A job that carries on another may have more."""
+    def fingerprints(self, known: Any = None) -> dict[str, str]:
+        """Each is "SHARDS:HASH", of as many shards as `known` is. A job that carries on may have more."""
         count = str(known).partition(":")[0]
         shards = int(count) if count.isdecimal() else len(self.members)
         if shards not in self._fingerprints:
             samples = {id: self.samples[id] for ids in self.members[:shards] for id in ids}
-            self._fingerprints[shards] = f"{shards}:{_fingerprint_of_samples(samples)}"
+            self._fingerprints[shards] = {
+                "samples": f"{shards}:{_fingerprint_of_samples(samples)}",
+                "answers": f"{shards}:{_fingerprint_of_answers(samples)}",
+            }
         return self._fingerprints[shards]
 
     def rollouts(self, shard: int) -> int:
@@ -126,14 +142,13 @@ class _Plan:
         """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
         run = {"settings": self.settings, "reducer": self.reducer}
         if type(known) is not dict or known.get("model") != self.model:
-            return {"model": self.model, "samples": self.fingerprint_of_samples(), **run}
-        fingerprints = {"samples": self.fingerprint_of_samples(known.get("samples")), **run}
-        for key, own in fingerprints.items():
-            if known.get(key, own) != own:
-                raise Conflict(
-                    f"the job differs in params: it was run with {_DIFFERENCES[key]}. Use a new id, or if "
-                    f"that changes no score, pass spec={ {'params': {key: known[key]}} }"
-                )
+            return {"model": self.model, **self.fingerprints(), **run}
+        fingerprints = self.fingerprints(known.get("samples") or known.get("answers")) | run
+        if others := {key: known[key] for key, own in fingerprints.items() if known.get(key, own) != own}:
+            raise Conflict(
+                f"the job differs in params: it was run with {_DIFFERENCES[next(iter(others))]}. Use a new "
+                f"id, or if that changes no score, pass spec={ {'params': others} }"
+            )
         return {"model": self.model} | {key: known[key] for key in fingerprints if key in known}
 
 
@@ -159,33 +174,55 @@ def _fingerprint_of_samples(samples: dict[str, Sample]) -> str:
     return _fingerprint(contents)
 
 
-def _settings(header: Log) -> list[Any]:
+def _fingerprint_of_answers(samples: dict[str, Sample]) -> str:
+    """Of each id's right choices. Paths may vary, so media count only if the questions' texts repeat."""
+    texts = {inspect_tasks.input_text(one.model_dump(include={"input"})["input"]) for one in samples.values()}
+
+    def answer(sample: Sample) -> list[Any]:
+        targets = [sample.target] if isinstance(sample.target, str) else sample.target
+        by_letter = dict(zip(ascii_uppercase, sample.choices or (), strict=False))
+        right = sorted(by_letter.get(letter, letter) for letter in targets)
+        messages = sample.input if len(texts) < len(samples) and not isinstance(sample.input, str) else []
+        parts = [part for one in messages if not isinstance(one.content, str) for part in one.content]
+        media = [str(getattr(part, part.type, "")) for part in parts if part.type != "text"]
+        return [right, [one if one.startswith("data:") else PurePath(one).name for one in media]]
+
+    return _fingerprint({id: _fingerprint(answer(sample)) for id, sample in samples.items()})
+
+
+def _settings(header: Log, plan: Log, reducer_options: dict[str, Any]) -> list[Any]:
     """Not the limits on a sample's time or tokens, which a run often raises to get past an error."""
-    setup = inspect_tasks.setup_of(header)
+    config = {key: value for key, value in plan["config"].items() if value is not None}
+    setup = inspect_tasks.setup_of(header | {"plan": plan | {"config": config}})
+    roles = {
+        f"{role} {key}": value
+        for role, one in (header["eval"].get("model_roles") or {}).items()
+        for model in (one if type(one) is list else [one])
+        for key, value in telling(model["config"] | model["args"]).items()
+    }
     return [
         telling(inspect_tasks.model_of(header)[1]),
         telling(header["eval"].get("task_args") or {}),
         {key: value for key, value in setup.items() if not key.endswith("_limit")},
         [[one["name"], one.get("options")] for one in header["eval"].get("scorers") or []],
+        *filter(None, [roles, reducer_options]),
     ]
 
 
-def _converts_epochs(task: inspect_ai.Task, options: dict[str, Any]) -> bool:
-    """Whether its reducer of epochs has options, such as its own `value_to_float`. No log shows that."""
+def _reducer_options(task: inspect_ai.Task, options: dict[str, Any], index: int) -> dict[str, Any]:
+    """Those of one of its reducers of epochs, such as its own `value_to_float`. No log shows them."""
     epochs = options.get("epochs")
     reducers = epochs.reducer if isinstance(epochs, inspect_ai.Epochs) else task.epochs_reducer
-    return bool(reducers and registry_params(reducers[0]).keys() - {"k"})
+    return (
+        {key: value for key, value in registry_params(reducers[index]).items() if key != "k"}
+        if reducers
+        else {}
+    )
 
 
 def _declared_metrics(header: Log) -> list[str]:
     """A scorer's name, or "scorer/key" for each key that it declares metrics for."""
-    names = []
-    for scorer in header["eval"].get("scorers") or []:
-        name = scorer.get("score_name") or scorer["name"].rpartition("/")[2]
-        declared = scorer.get("metrics") or []
-        parts: list[Any] = declared if type(declared) is list else [declared]
-        keys = [key for part in parts if type(part.get("name")) is not str for key in part]
-        names += [f"{name}/{key}" for key in keys] or [name]
+    names = [f"{name}/{key}" if key else name for name, key in declared_scores(header)]
     if not names or len(set(names)) < len(names) or any("*" in name for name in names):
         raise Invalid(f"the task's scorers, {names}, do not show its metrics: name them with metrics=[...]")
     return names
@@ -293,9 +330,8 @@ class _Live:
         for _, rows in reports.by_worker([job_key(self._job)], 0, metrics):
             rows["shard"] = [plan.number_of[(reports.names or [])[own]] for own in rows["shard"].tolist()]
             rows["generation"] = self._batch.generation
-            self._reporter.report_records(
-                rows[[shard not in self.sent for shard in rows["shard"].tolist()]], metrics
-            )
+            unsent = rows[[shard not in self.sent for shard in rows["shard"].tolist()]]
+            self._reporter.report_records(unsent, metrics, unscored_of=reports.metrics[0])
             self.sent.update(rows["shard"].tolist())
 
 
@@ -303,6 +339,19 @@ def _spec_of(client: Client, job: str | None) -> Spec | None:
     with suppress(NotFound):
         return client.job(job).status().spec if job else None
     return None
+
+
+def _fail_refused(reporter: Reporter) -> list[Undelivered]:
+    """A job with a goal would wait for a refused report until its deadline."""
+    try:
+        reporter.flush()
+    except Undelivered as error:
+        if error.unsent:
+            raise
+        for report in error.refused:
+            reporter.fail(report.job, report.shard, report.detail)
+        return [error]
+    return []
 
 
 def run(
@@ -329,6 +378,7 @@ def run(
         raise Invalid(
             f"the task has its own model, {task.model}, which Inspect runs in place of {options['model']}"
         )
+    metrics = metrics or (spec or {}).get("metrics") or ()
     plan = _Plan(task, Rules(metrics=tuple(metrics), group_by=group_by), options)
     client = client or Client()
     own = _spec_of(client, job)
@@ -351,12 +401,16 @@ def run(
         return handle
     if state.progress and state.progress.short:
         handle.redo(state.progress.short)
+    errors: list[Undelivered] = []
     with client.reporter() as reporter:
         for batch in handle.wanted(plan.batch_shards(options)):
             live = _Live(plan, job, batch, reporter)
             live.finish(log := _evaluate(task, plan, batch, options, live.add))
+            if state.spec.stop:
+                errors += _fail_refused(reporter)
             if log["status"] != "success":
                 break
+    raise_together(errors)
     # A job that is told of its end closes at min_coverage, which would cut short the run that resumes it.
     state = handle.status()
     if state.progress and len(state.progress.counted) >= state.spec.min_shards and state.spec.close != "hold":
@@ -397,17 +451,16 @@ class ShardFunction:
     def spec(self, model: str) -> dict[str, Any]:
         """The fields of a job for this model, all but `task`."""
         plan = self._plan(model)
-        params = {"model": model, "samples": plan.fingerprint_of_samples(), "reducer": plan.reducer}
+        params = {"model": model, **plan.fingerprints(), "reducer": plan.reducer}
         fields = plan.spec() | {"params": params}
         del fields["own_scores"]  # workers report them, and may be faulty
         return fields
 
     def __call__(self, shard: Shard) -> Iterable[Score]:
         plan = self._plan(model := shard.params["model"])
-        if (known := shard.params.get("samples")) and known != plan.fingerprint_of_samples(known):
-            raise RuntimeError(f"this worker has {_DIFFERENCES['samples']}")
-        if shard.params.get("reducer", plan.reducer) != plan.reducer:
-            raise RuntimeError(f"this worker has {_DIFFERENCES['reducer']}")
+        for key, own in (plan.fingerprints(shard.params.get("samples")) | {"reducer": plan.reducer}).items():
+            if (shard.params.get(key) or own) != own:
+                raise RuntimeError(f"this worker has {_DIFFERENCES[key]}")
         log = _evaluate(self._task(), plan, [shard.index], self._options | {"model": model})
         errors = [log["error"]["message"]] if "error" in log else []
         errors += [entry["error"] for entry in log["samples"] if entry["error"]]

@@ -260,3 +260,40 @@ def test_ids_that_are_numbers_do_not_override_a_shard_column(client, name, repor
     assert report(stdin="shard,sample_id,score\n0,0,0\n1,0,1\n")[0] == 0
     job.wait(60)
     assert [one.estimate for one in job.reports()] == [0, 1]
+
+
+def test_a_printed_spec_keeps_that_the_last_repeat_counts(submit, report, tmp_path):
+    rows = [(shard, estimate, 10, 5) for estimate in (0.1, 0.5) for shard in range(3)]
+    (path := tmp_path / "reports.csv").write_text(as_csv("shard,estimate,precision,n", rows))
+    job = submit(path, "--repeats", "last")
+    assert report(path)[0] == 0
+    assert job.result(timeout=60).estimate == pytest.approx(0.5)
+
+
+def test_a_closed_job_takes_its_own_reports_again_and_no_others(submit, report, tmp_path):
+    def file(*estimates):
+        rows = [(shard, at, one, 10, 5) for at, one in enumerate(estimates) for shard in range(3)]
+        return as_csv("shard,attempt,estimate,precision,n", rows)
+
+    (path := tmp_path / "reports.csv").write_text(file(0.1, 0.2))
+    job = submit(path)
+    assert report(path)[0] == 0
+    job.wait(60)
+    assert report(path)[0] == 0
+    code, _, error = report(stdin=file(0.9))
+    assert code and "closed with other scores" in error
+
+
+def test_a_part_does_not_pass_off_the_column_that_the_whole_left_out(submit, report, tmp_path):
+    (path := tmp_path / "all.csv").write_text(as_csv("task_id,score,judge", [("a", 0, 1), ("b", 0, 1)]))
+    submit(path, "--metric", "judge")
+    code, _, error = report(stdin=as_csv("task_id,score", [("a", 0)]))
+    assert code and "judge" in error
+    assert report(stdin=as_csv("task_id,judge", [("a", 1)]))[0] == 0
+
+
+def test_quotes_that_would_swallow_rows_of_a_tsv_are_refused():
+    rows = 'task_id\tanswer\tscore\na\t"it begins\t1\nb\tplain\t0\nc\tit is 5"\t0\n'
+    code, _, error = run("pool", stdin=rows)
+    assert code and "line 2" in error and "quote" in error
+    assert run("pool", stdin='task_id\tanswer\tscore\na\t"two\nlines"\t1\nb\tplain\t0\n')[0] == 0

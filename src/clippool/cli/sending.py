@@ -102,7 +102,7 @@ async def send(
         # With no sight of the spec, only this refusal shows that the job names its metric.
         named = await _send(reports, reports.metrics, worker, first_shard, generation)
         return named if named[0] else (saved, unsaved)
-    if part.job and part.job.status != "running" and reports.most_rollouts:
+    if part.job and part.job.status != "running":
         refused = {one.shard for one in unsaved}
         others = [one for one in await _counted_otherwise(part, first_shard or 0) if one.shard not in refused]
         return saved - len(others), unsaved + others
@@ -117,15 +117,17 @@ async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
             counted = {one.shard: one for one in await client.job(id).reports()}
         except ClippoolError:  # they were sent, and the job's reports may be gone by now
             return []
-    others = []
+    others, alike = dict[int, Unsaved](), set[int]()  # a file of reports may have a shard's rivals too
     for shard, values in zip(reports.rows["shard"].tolist(), reports.rows["values"].tolist(), strict=True):
         if report := counted.get(shard + first_shard):
             own = report.metrics.get(reports.metrics[0]) if report.metrics and part.metrics else report
             estimate, precision, n = values[0]
             if n != (own.n if own else 0) or (own and n and not math.isclose(estimate, own.estimate)):
                 detail = f"job {id} closed with other scores for this shard"
-                others.append(Unsaved(id, report.shard, 0, estimate, precision, n, "closed", detail))
-    return others
+                others[shard] = Unsaved(id, report.shard, 0, estimate, precision, n, "closed", detail)
+            else:
+                alike.add(shard)
+    return [one for shard, one in others.items() if shard not in alike]
 
 
 async def _send(

@@ -122,10 +122,23 @@ def _read_rows(text: str, header: _Header) -> tuple[list[str], list[int]]:
             if (len(row) == width and row[key] and row[key] != heading) or _fit(row, header, line):
                 cells += row
                 lines.append(line)
-            line = header.line + reader.line_num + 1
+            first, line = line, header.line + reader.line_num + 1
+            if line > first + 1 and header.separator == "\t":
+                _check_one_row(row, first)
     except csv.Error:
         raise Invalid(f"line {line}: a quote is misplaced or never closed") from None
     return cells, lines
+
+
+def _check_one_row(row: list[str], line: int) -> None:
+    """Some programs quote the cells of a TSV, and to others a quote is text."""
+    if len(row) > 1 and all(
+        one.count("\t") == len(row) - 1 for one in "\t".join(row).split("\n") if one.strip()
+    ):
+        raise Invalid(
+            f"line {line}: a quote opens a cell that takes in the next lines, though each is a whole row. "
+            "Remove the quote, or save the file as CSV"
+        )
 
 
 def _fit(row: list[str], header: _Header, line: int) -> bool:

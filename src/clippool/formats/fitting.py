@@ -6,7 +6,7 @@ The rule is that parts give what `pool` gives for the whole, or fail before anyt
 import re
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -40,6 +40,8 @@ class _ReadWith(msgspec.Struct, omit_defaults=True):
     filter: str | None = None
     where: tuple[tuple[str, str], ...] = ()
     by_sample: bool = False  # a part may lack the tasks that made it so
+    repeats: Literal["last"] | None = None
+    skips_plain: bool = False  # a plain column of scores is not the first metric
 
 
 def _read_with(spec: Spec) -> _ReadWith:
@@ -68,7 +70,10 @@ def fields_for_parts(
         together = sorted({source.fingerprint() for source in sources})[:_MAX_TOGETHER]
         fields.setdefault("params", {})[_TOGETHER] = together
     rules = rules or Rules()
-    if read_with := msgspec.to_builtins(_ReadWith(reports.filter_name, rules.where, reports.by_sample)):
+    repeats = rules.repeats if rules.repeats == "last" else None
+    skips_plain = bool(rules.metrics) and reports.has_unread_plain
+    chosen = _ReadWith(reports.filter_name, rules.where, reports.by_sample, repeats, skips_plain)
+    if read_with := msgspec.to_builtins(chosen):
         fields.setdefault("params", {})[_READ_WITH] = read_with
     least = min(metric_coverages(rows["values"][:, :, 2], rows["unscored"], reports.mentioned))
     if least < DEFAULT_MIN_COVERAGE:
@@ -116,7 +121,9 @@ def rules_for(spec: Spec, rules: Rules, by_name: bool) -> Rules:
         job_groups=frozenset(spec.groups or ()),
         job_where=read_with.where,
         job_filter=read_with.filter,
+        job_skips_plain=read_with.skips_plain,
         by_sample=read_with.by_sample,
+        repeats=rules.repeats or read_with.repeats,
     )
 
 

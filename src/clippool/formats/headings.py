@@ -53,6 +53,10 @@ def plain(heading: str) -> str:
     return _PUNCTUATION.sub("", heading).casefold()
 
 
+def is_plain_value(heading: str) -> bool:
+    return _STANDARD.get(plain(heading)) in ("estimate", "score")
+
+
 def name_columns(headings: Sequence[str], rules: Rules) -> Named:
     words = [plain(heading) for heading in headings]
     names = [_STANDARD.get(word) for word in words]
@@ -112,7 +116,8 @@ def _name_metrics(headings: Sequence[str], names: list[str | None], rules: Rules
             }
         elif scores := {at: "score" for at, heading in enumerate(headings) if plain(heading) == word}:
             found[metric] = scores
-    if rules.metrics_of_job and has_plain and rules.metrics[0] not in found:  # the headline needs no name
+    needs_no_name = rules.metrics_of_job and not rules.job_skips_plain  # the headline
+    if needs_no_name and has_plain and rules.metrics[0] not in found:
         found = {rules.metrics[0]: {at: name for at, name in enumerate(names) if name in VALUES}} | found
     if found or rules.metrics:
         names[:] = [None if name in VALUES else name for name in names]

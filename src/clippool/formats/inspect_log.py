@@ -14,6 +14,7 @@ from clippool.formats.inspect_metrics import (
     all_declared,
     converts_scores,
     figures_of,
+    headline_of,
     metric_of,
     option,
     own_headline,
@@ -212,9 +213,8 @@ def _choose_metrics(
     for name, value in (item for sample in samples for run in sample.runs.values() for item in run.items()):
         is_numeric[name] = is_numeric.get(name, True) and type(value) in (int, float) and math.isfinite(value)
     results = log.get("results") or {}
-    headline = results.get("headline") or log["eval"].get("headline_metric") or {}
     summarized = [metric_of(score) for score in results.get("scores") or []]
-    preferred = [f"{headline.get('scorer')}/{headline.get('score')}", headline.get("scorer"), *summarized]
+    preferred = [headline_of(log).metric or "", *summarized]
     names = list(dict.fromkeys(name for name in [*preferred, *is_numeric] if name in is_numeric))
     if not rules.metrics and (others := [name for name in names[1:] if not is_numeric[name]]):
         notes.append(f"left out the metrics whose scores are not all numbers: {listed(others)}")

@@ -14,6 +14,12 @@ class Figure(NamedTuple):
     name: str
     params: dict[str, Any]
     value: Any = None  # an unfinished run has none
+    key: str | None = None  # in a finished log, where it may be longer than the name
+
+    def is_named(self, key: str) -> bool:
+        if self.key is None and self.name == "grouped":
+            return key.removeprefix("grouped_") == (self.params.get("all_label") or "all")
+        return key == (self.name if self.key is None else self.key)
 
     @property
     def is_mean(self) -> bool:
@@ -24,9 +30,50 @@ class Figure(NamedTuple):
         return self.name in _MEANS
 
 
-def reducers_of(log: Log) -> list[str]:
-    """Those that the task names."""
+class Headline(NamedTuple):
+    """What the log leads with. A field is None if the task leaves that to the order of its declarations."""
+
+    metric: str | None = None
+    figure: str | None = None
+    reducer: str | None = None
+
+
+def headline_of(log: Log) -> Headline:
+    """A finished log says. Before then it follows from the task's declaration, if all of that matches."""
+    if found := (log.get("results") or {}).get("headline"):
+        summary = {"scorer": found.get("scorer"), "name": found.get("score") or found.get("scorer")}
+        return Headline(metric_of(summary), found.get("metric"), found.get("reducer"))
+    asked = log["eval"].get("headline_metric") or {}
+    figure, reducer = asked.get("metric"), asked.get("reducer")
+    if not asked or reducer not in (None, *(_declared_reducers(log) or ["mean"])):
+        return Headline()
+    for scorer, key in declared_scores(log):
+        score = asked.get("score") or key or scorer
+        metric = metric_of({"scorer": scorer, "name": score})
+        has_figure = not figure or any(one.is_named(figure) for one in _planned_figures(log, metric))
+        if has_figure and asked.get("scorer") in (None, scorer) and fnmatchcase(score, key or scorer):
+            return Headline(metric, figure, reducer)
+    return Headline()
+
+
+def declared_scores(log: Log) -> Iterator[tuple[str, str]]:
+    """Each scorer's name with each pattern of keys that it declares metrics for, or else with ""."""
+    for scorer in log["eval"].get("scorers") or []:
+        name = scorer.get("score_name") or scorer["name"].rpartition("/")[2]
+        declared = scorer.get("metrics") or []
+        parts: list[Any] = declared if type(declared) is list else [declared]
+        keys = [key for part in parts if type(part.get("name")) is not str for key in part]
+        yield from ((name, key) for key in keys or [""])
+
+
+def _declared_reducers(log: Log) -> list[str]:
     return list(log["eval"].get("config", {}).get("epochs_reducer") or [])
+
+
+def reducers_of(log: Log) -> list[str]:
+    """Those that the task names, led by its headline's."""
+    first = headline_of(log).reducer
+    return sorted(_declared_reducers(log), key=lambda name: name != first)
 
 
 def metric_of(summary: dict[str, Any]) -> str:
@@ -35,11 +82,29 @@ def metric_of(summary: dict[str, Any]) -> str:
 
 
 def figures_of(log: Log, metric: str, reducer: str) -> list[Figure]:
-    """Inspect's own figures for a metric, or those that the header says it would have had."""
+    """Inspect's own figures for a metric, or those that it would have had, led by the headline's."""
+    figures, headline = _finished_figures(log, metric, reducer), headline_of(log)
+    if figures is None:
+        figures = _planned_figures(log, metric)
+    if headline.metric == metric and (first := headline.figure):
+        figures.sort(key=lambda one: not one.is_named(first))
+    return figures
+
+
+def _finished_figures(log: Log, metric: str, reducer: str) -> list[Figure] | None:
     for summary in (log.get("results") or {}).get("scores") or []:
         if metric_of(summary) == metric and (summary.get("reducer") or "mean") == reducer:
-            found = summary["metrics"].items()
-            return [Figure(name, one.get("params") or {}, one.get("value")) for name, one in found]
+            return [_figure(key, one) for key, one in summary["metrics"].items()]
+    return None
+
+
+def _figure(key: str, entry: dict[str, Any]) -> Figure:
+    """The key of a group's figure may have a prefix or a number, and its name is the group's alone."""
+    params = entry.get("params") or {}
+    return Figure(entry.get("name", key) if "metric" in params else key, params, entry.get("value"), key)
+
+
+def _planned_figures(log: Log, metric: str) -> list[Figure]:
     name, _, key = metric.partition("/")
     for scorer in log["eval"].get("scorers") or []:
         if name in (scorer.get("score_name"), scorer["name"].rpartition("/")[2]):

@@ -10,6 +10,7 @@ import numpy as np
 
 from clippool.formats import unlike
 from clippool.formats.checker import Checker, Floats, Ints, Mask
+from clippool.formats.headings import is_plain_value
 from clippool.formats.numbering import (
     Groups,
     Ids,
@@ -47,6 +48,7 @@ class FileReports:
     names: list[str] | None  # shard i is names[i]; None if shards have no names
     mentioned: int  # the highest shard that the file mentions, plus 1
     has_reruns: bool
+    has_unread_plain: bool  # a column of scores or estimates under no metric's name
     filter_name: str | None
     has_tasks: bool  # its shards' names are within tasks, which need not be its groups
     has_own_ids: bool  # False if shards were numbered here, by name or by row
@@ -178,6 +180,7 @@ def build(table: Table, rules: Rules) -> FileReports:
         has_own_ids=numbering.has_own_ids,
         mentioned=numbering.shards,
         has_reruns=table.has_reruns,
+        has_unread_plain=any(map(is_plain_value, table.by_heading(unread_only=True))),
         filter_name=table.filter_name,
         has_tasks="task" in table.columns,
         has_loose_rollouts=has_loose_rollouts,
