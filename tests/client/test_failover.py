@@ -332,6 +332,26 @@ async def test_a_change_that_times_out_beside_reports_is_hung_up_on_and_they_are
             upload.drop("is done with")
 
 
+@pytest.mark.parametrize("has_arrived", [False, True])
+@on_fakes(1)
+async def test_a_submit_that_times_out_on_its_way_is_hung_up_on(nodes, monkeypatch, has_arrived):
+    """Another client may repeat it. What is sent after it, such as a ping, does not count."""
+    for limit in "PING_TIMEOUT_S", "DEAD_S":
+        monkeypatch.setattr(channel, limit, 60)
+    async with client_of(nodes) as client:
+        await serving(client, nodes)
+        nodes[0].hold, link = True, client._channel._current.link
+        call = asyncio.ensure_future(client.call("PUT", "/v1/jobs/a", timeout=60))
+        await until(lambda: nodes[0].calls[-1].method == "PUT")
+        [(_, end)] = next(iter(client._channel._requests.values())).ends
+        await until(lambda: link.sent_bytes > end)
+        acknowledged = end if has_arrived else end - 1
+        monkeypatch.setattr("clippool.client.link.unsent_bytes", lambda _: link.sent_bytes - acknowledged)
+        call.cancel()
+        await asyncio.wait([call])
+        assert bool(link.transport) == has_arrived
+
+
 @on_fakes(1)
 async def test_a_hang_up_arrives_though_a_forked_child_has_the_socket(nodes):
     async with client_of(nodes) as client:

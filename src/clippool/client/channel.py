@@ -51,6 +51,7 @@ class Request:
     __slots__ = (
         "deadline",
         "done",
+        "ends",
         "error",
         "left_on",
         "link",
@@ -70,6 +71,7 @@ class Request:
         self.left_on: tuple[Link, ...] = ()  # where earlier tries have had no answer
         self.error: ClippoolError | None = None  # why the last try failed
         self.on_overdue: Callable[[Request, float], None] | None = None  # at each tick, with the time waited
+        self.ends: tuple[tuple[Link, int], ...] = ()  # of a submit's tries, in each link's bytes
         self.retries = self.moves = 0
         self.sent_at = self.retry_at = 0.0
 
@@ -176,7 +178,7 @@ class Channel:
     def _hang_up_on(self, given_up: list[Request]) -> None:
         """A node acts while its caller seems to wait, so such a change could undo the caller's next call.
 
-        A submit undoes nothing but a 429 for the same id, so it is left to that repeat.
+        A submit undoes nothing but a 429 for the same id, so one that has arrived is left to that repeat.
         """
         for request in given_up:
             if isinstance(request.message, Call) and request.message.method != "GET":
@@ -184,7 +186,9 @@ class Channel:
                     is_open = link.transport and self._loop and not self._loop.is_closed()
                     if request.is_submit:
                         link.stranded[request.message.id] = request.message.target
-                    elif is_open and (request.is_unfenced or not self._is_behind_an_upload(request, link)):
+                        if not is_open or link.has_delivered(dict(request.ends).get(link, 0)):
+                            continue
+                    if is_open and (request.is_unfenced or not self._is_behind_an_upload(request, link)):
                         link.drop("has not answered a call in its time")
 
     def _is_behind_an_upload(self, request: Request, link: Link) -> bool:
@@ -260,6 +264,8 @@ class Channel:
     def _write(self, request: Request, transport: Transport) -> None:
         try:
             request.write_to(transport)
+            if request.is_submit and request.link:
+                request.ends += ((request.link, request.link.sent_bytes),)
         except (TypeError, ValueError, OverflowError) as error:  # it must hold up no other request
             refusal = Invalid(f"this call cannot be encoded: {error}")
             asyncio.get_running_loop().call_soon(self._finish, request, refusal)

@@ -16,7 +16,7 @@ from clippool.client.errors import error_of
 from clippool.client.plain import GATEWAY_STATUSES, PlainHttp
 from clippool.model import limits
 from clippool.model.errors import ClippoolError, Unauthorized, Unavailable
-from clippool.wire.frames import Framed, with_length
+from clippool.wire.frames import LENGTH, Framed, with_length
 from clippool.wire.stream import FORMAT_HEADER, Answer, Call, Ping, Records, Saved, decode_answer, encode
 
 PING_ID = 0
@@ -45,6 +45,7 @@ class _Stream(Framed):
     def __init__(self, link: "Link", transport: asyncio.Transport) -> None:
         super().__init__()
         self._link = link
+        self.sent_bytes = 0
         self._held: list[bytes] | None = None  # frames that follow a write in this turn of the loop
         self.connection_made(transport)
         transport.set_protocol(self)
@@ -52,6 +53,7 @@ class _Stream(Framed):
     def send(self, message: Records | Call | Ping) -> None:
         """A TLS transport notices a dead peer only in a later turn, and logs each write until then."""
         frame = encode(message)
+        self.sent_bytes += LENGTH.size + len(frame)
         if self._held is not None:
             self._held.append(with_length(frame))
             return
@@ -127,6 +129,18 @@ class Link:
         if self.heard:
             self.heard, self._quiet_since = False, now
         return now - self._quiet_since if self._pinging or not self.transport else 0
+
+    @property
+    def sent_bytes(self) -> int:
+        return self.transport.sent_bytes if isinstance(self.transport, _Stream) else 0
+
+    def has_delivered(self, sent_bytes: int) -> bool:
+        """Whether the node's machine has that much of the stream, as far as this system tells."""
+        stream = self.transport
+        return (
+            not isinstance(stream, _Stream)
+            or unsent_bytes(stream.transport) <= stream.sent_bytes - sent_bytes
+        )
 
     def answered(self, answer: Saved | Answer) -> None:
         self.heard = True
