@@ -1,5 +1,6 @@
 """The verb that empties a reporter's spool."""
 
+import math
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -37,7 +38,7 @@ def resend(
     import logging
 
     logging.getLogger("clippool.reporter").setLevel(logging.CRITICAL)  # the summary says it once
-    with clippool.Client() as client, client.reporter(spool=folder, wait_for_job_s=0) as reporter:
+    with clippool.Client() as client, _open(client, folder, job if to and to != job else None) as reporter:
         # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
         _flush(reporter)
         _take_late(reporter)
@@ -64,6 +65,20 @@ def resend(
             render.say("Void reports stay in the folder. If they are reruns, give their --generation.")
     if refused or left:
         raise typer.Exit(EXIT_ERROR)
+
+
+def _open(client: "clippool.Client", folder: Path, moving: str | None) -> "clippool.Reporter":
+    """A closed job calls a rival saved, though it never counts there. So those of `moving` go on too."""
+    from clippool.client.names import job_key
+
+    key = None if moving is None else job_key(moving)
+
+    async def before_it_sends() -> "clippool.Reporter":
+        reporter = client.reporter(spool=folder, wait_for_job_s=0)
+        reporter._sender.keeps_rivals_of = key
+        return reporter
+
+    return client._run(before_it_sends(), math.inf)
 
 
 def _take_late(reporter: "clippool.Reporter") -> list["Unsaved"]:

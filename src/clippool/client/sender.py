@@ -64,6 +64,7 @@ class Sender:
         self.outbox = outbox
         self.saved = self.conflicting = 0
         self.late: list[Unsaved] = []
+        self.keeps_rivals_of: int | None = None  # a job's key. The spool keeps them as it does late reports
         self.on_close: Callable[[Sender], object] = lambda _: None
         self.before_resending: Callable[[], None] = lambda: None  # which may withdraw reports
         self._channel = channel
@@ -324,6 +325,11 @@ class Sender:
             first = unsaved_at(batch, min(indexes), "", "")
             log.warning("%s shard %d already had another report, and only one counts", first.job, first.shard)
         self.conflicting += len(indexes)
+        if (key := self.keeps_rivals_of) is not None and self.outbox.spool:
+            metrics = batch.source.metrics
+            if rivals := by_job(pick(batch.records, metrics, sorted(indexes)), metrics).get(key):
+                self.outbox.spool.keep_refused(batch.source, key, "closed", bytes(rivals))
+                self.saved -= len(rivals) // record_bytes(metrics)  # they count once they are sent on
 
     def _note_refusals(self, batch: Batch, refusals: list[Refusal]) -> None:
         unsaved = [unsaved_at(batch, one.index, one.code, one.detail) for one in refusals]
