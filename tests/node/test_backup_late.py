@@ -18,7 +18,15 @@ from clippool.storage.archive import Archive
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_reports
 from tests.reducer.staging import finish, run, submit
 from tests.reducer.test_late_gaps import set_clocks
-from tests.reducer.test_late_reports import NODES, close_with_shard_0, send, spoil, taken_over, with_a_chain
+from tests.reducer.test_late_reports import (
+    KEY,
+    NODES,
+    close_with_shard_0,
+    send,
+    spoil,
+    taken_over,
+    with_a_chain,
+)
 from tests.seeded.archive import MemoryFolder
 from tests.storage.jobs import reports_of
 
@@ -234,3 +242,24 @@ def test_a_loss_is_not_restored_while_some_node_could_not_note_it(tmp_path, monk
 
     run(make)
     run(restore)
+
+
+def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatch):
+    async def make(world):
+        await with_a_chain(world)
+        await back_up(world, tmp_path / "backup.db", monkeypatch)
+
+    async def restore(world):
+        async def cluster(_):
+            return reducers_of(world.membership.nodes), maps.pop() if maps else world.map
+
+        left = sorted(world.processes.keys() - set(world.map.placement_of(KEY).reducers))
+        placement = types.SimpleNamespace(reducers=tuple(left))
+        maps = [types.SimpleNamespace(all_know=lambda _: True, placement_of=lambda _: placement)]
+        operator = operator_of(world, monkeypatch)
+        monkeypatch.setattr(backup, "_cluster", cluster)
+        assert (await backup.restore(operator, tmp_path / "backup.db")).jobs == 1
+        assert len(await taken_over(world)) == 5
+
+    run(make)
+    run(restore, nodes=5)

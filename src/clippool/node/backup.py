@@ -251,36 +251,59 @@ async def restore(operator: Operator, path: Path) -> Summary:
     """Safe to repeat. It replaces no job, and repairs lost reports of those that the cluster already has."""
     summary, silent = Summary(), set[str]()
     await backup_ledger.restore(operator.ledger, backup_file.read_ledger(path))
+    homes, partition_map = await _cluster(operator)
     for page in _pages(backup_file.read(path), summary):
-        homes, partition_map = await _cluster(operator)
-        groups: dict[tuple[str, ...], list[CheckedJob]] = {}
-        for saved in page:
-            would_hide_loss = saved.lacks_late and partition_map.known_format < LOST_LATE_FORMAT
-            if would_hide_loss or not partition_map.all_know(saved.closed.spec):
-                summary.too_new.append(saved.closed.summary.id)
-                continue
-            groups.setdefault(
-                partition_map.placement_of(key_of(saved.closed.summary.id)).reducers, []
-            ).append(saved)
-        outcomes = await asyncio.gather(
-            *(
-                _restore_to(
-                    operator, {n: homes[n] for n in names if n in homes}, majority(len(names)), jobs, silent
+        while page:
+            groups = _by_replicas(page, partition_map, summary)
+            outcomes = await asyncio.gather(
+                *(
+                    _restore_to(
+                        operator,
+                        {n: homes[n] for n in names if n in homes},
+                        majority(len(names)),
+                        jobs,
+                        silent,
+                    )
+                    for names, jobs in groups.items()
                 )
-                for names, jobs in groups.items()
             )
-        )
-        for jobs, some in zip(groups.values(), outcomes, strict=True):
-            for saved, outcome in zip(jobs, some, strict=True):
-                if outcome == "conflicts":
-                    summary.conflicting.append(saved.closed.summary.id)
-                    continue
-                summary.jobs += 1
-                if (saved.lacks_late or outcome == "lacks") and not _has_expired(operator, saved.closed):
-                    summary.without_late.append(saved.closed.summary.id)
-                if _lacks_reports(operator, saved):
-                    summary.without_reports.append(saved.closed.summary.id)
+            (homes, partition_map), page = await _cluster(operator), []
+            for (names, jobs), some in zip(groups.items(), outcomes, strict=True):
+                for saved, outcome in zip(jobs, some, strict=True):
+                    if _replicas_of(saved, partition_map) == names:
+                        _count(operator, saved, outcome, summary)
+                    else:  # what went straight into archives may have gone to replicas that had left
+                        page.append(saved)
     return summary
+
+
+def _replicas_of(saved: CheckedJob, partition_map: PartitionMap) -> tuple[str, ...]:
+    return partition_map.placement_of(key_of(saved.closed.summary.id)).reducers
+
+
+def _by_replicas(
+    page: list[CheckedJob], partition_map: PartitionMap, summary: Summary
+) -> dict[tuple[str, ...], list[CheckedJob]]:
+    """Less the jobs that must wait for an upgrade, which `summary` gets."""
+    groups: dict[tuple[str, ...], list[CheckedJob]] = {}
+    for saved in page:
+        would_hide_loss = saved.lacks_late and partition_map.known_format < LOST_LATE_FORMAT
+        if would_hide_loss or not partition_map.all_know(saved.closed.spec):
+            summary.too_new.append(saved.closed.summary.id)
+        else:
+            groups.setdefault(_replicas_of(saved, partition_map), []).append(saved)
+    return groups
+
+
+def _count(operator: Operator, saved: CheckedJob, outcome: Outcome, summary: Summary) -> None:
+    if outcome == "conflicts":
+        summary.conflicting.append(saved.closed.summary.id)
+        return
+    summary.jobs += 1
+    if (saved.lacks_late or outcome == "lacks") and not _has_expired(operator, saved.closed):
+        summary.without_late.append(saved.closed.summary.id)
+    if _lacks_reports(operator, saved):
+        summary.without_reports.append(saved.closed.summary.id)
 
 
 def _pages(jobs: Iterator[CheckedJob | None], summary: Summary) -> Iterator[list[CheckedJob]]:
