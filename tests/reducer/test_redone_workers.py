@@ -135,3 +135,19 @@ def test_a_from_job_takes_the_late_rerun_before_the_redone_workers_older_late_re
         assert await taken_over(world) == {1: "good", 2: "good", 3: "broken", 4: "broken"}
 
     run(scenario)
+
+
+def test_a_worker_of_another_job_is_refused_as_an_unknown_one_is():
+    async def scenario(world):
+        jobs = [await Team(world, f"job{number}").submit(close="hold") for number in range(12)]
+        for other in jobs[1:]:
+            await other.report([0], worker="elsewhere")
+        team = jobs[0]
+        for shard, attempt, worker in (0, 1, "displaced"), (0, 0, "won"), (0, 2, "lost"), (1, 0, "voided"):
+            await team.report([shard], attempt, worker=worker)
+        await team.call("redo", [1], [])
+        assert isinstance(await team.call("redo", [], ["elsewhere"]), Invalid)
+        for generation, worker in enumerate(["displaced", "lost", "voided", "won"], 2):
+            assert (await team.call("redo", [], [worker])).generation == generation
+
+    run(scenario)

@@ -148,7 +148,8 @@ static PyObject *place(PyObject *module, PyObject *args) {
             ((double *)b[CHANGED_AT].buf)[gate->handle] = now;
             char *cell = cells + where * (row_size + 8);
             if (seen[where]) {
-                if (repeats(row, stamp, (const Row *)cell, metrics))
+                int is_own = !memcmp(cell, (char *)b[WORKERS].buf + (start + at) * 8, 8);
+                if (is_own && repeats(row, stamp, (const Row *)cell, metrics))
                     continue;
                 failed = append(rivals, start + at) || append(rivals, gate->handle) ||
                          (differs(row, (const Row *)cell, metrics) && append(conflicting, start + at));

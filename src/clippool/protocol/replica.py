@@ -334,7 +334,10 @@ class Replica:
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
             state = JobState(job.step, entry, redos, table.count, now - job.opened_at)
             state.is_sealed = job.is_sealed
-            state.knows_workers = any(worker_key(name) in self.state.names.by_key for name in look.workers)
+            if named := set(look.workers):
+                was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)
+                keys = list(map(worker_key, named))
+                state.knows_workers = was_voided or table.has_heard_from(keys, self.state.names)
             if look.detail in ("progress", "reports"):
                 state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)
                 state.setback = job.setbacks.describe()

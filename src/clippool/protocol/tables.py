@@ -244,11 +244,17 @@ class Tables:
 
     def _settle(self) -> None:
         """Resolve all jobs' duplicates at once. That is put off until a table with one is read."""
-        duplicates, bases = b"".join(self._duplicates), np.array(self._duplicate_bases)
-        outdated = [self.by_handle[handle].outdated for handle in self._with_duplicates]
+        duplicates = np.frombuffer(b"".join(self._duplicates), self._cells.array.dtype)
+        bases = np.array(self._duplicate_bases)
+        tables = [self.by_handle[handle] for handle in self._with_duplicates]
         self._duplicates, self._duplicate_bases, self._with_duplicates = [], [], set()
-        cells = self._cells.array
-        resolve(cells, self.cell_dtype, np.frombuffer(duplicates, cells.dtype), bases, outdated)
+        cells, rows = self._cells.array, duplicates.view(self.cell_dtype)["row"]
+        held = cells.take(bases + rows["shard"]).view(self.cell_dtype)["row"]
+        rivals = {table.base: table.rivals for table in tables}
+        for workers in rows["worker"], held["worker"]:
+            for base, worker in zip(bases.tolist(), workers.tolist(), strict=True):
+                rivals[base].add(worker)
+        resolve(cells, self.cell_dtype, duplicates, bases, [table.outdated for table in tables])
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have changed and reached their `wake_at_count`, which is then cleared."""
@@ -285,8 +291,10 @@ class Table:
         "base",
         "generation",
         "handle",
+        "is_copied",
         "key",
         "outdated",
+        "rivals",
         "shards",
         "tables",
     )
@@ -295,6 +303,8 @@ class Table:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation = 0
         self.outdated = Outdated({}, base, base + shards)
+        self.rivals: set[int] = set()  # the workers whose reports have met another for their shard
+        self.is_copied = False  # in part, from a checkpoint or a peer, which hand over no beaten rivals
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
 
@@ -369,10 +379,17 @@ class Table:
         column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
         return column.compress(self._own(self.tables._seen), axis=0)
 
+    def has_heard_from(self, workers: list[int], names: Names) -> bool:
+        if self.is_copied:
+            return any(worker in names.by_key for worker in workers)
+        holds_one = np.isin(self.column("worker"), np.array(workers, np.uint64)).any()
+        return bool(holds_one) or not self.rivals.isdisjoint(workers)
+
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if not reports.rows:
             return
+        self.is_copied = True
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
         tables, cells = self.tables, _cells_of(reports)
         rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)
