@@ -1,6 +1,6 @@
 # Restored late reports got 410 again after rebuilds and moves
 
-**Found by** the work on [943](943-a-longer-keep-dropped-late-reports.md).
+**Found by** the work on [943](943-a-longer-keep-dropped-late-reports.md). An independent test of the operator's tools, run by a model, found the part about backups (`ops3-backup-after-revived-reports`).
 
 **Cause.** The mark that lifts the expiry stayed on the replicas that the restore had reached. A later backup did not know it either, and named the job as lacking.
 
