@@ -1,9 +1,12 @@
 """A request that a link delivers late, and ahead of its sender's hang-up."""
 
 import asyncio
+import fcntl
 import http.client
 import json
 import re
+import socket
+import termios
 import time
 from urllib.parse import urlsplit
 
@@ -11,8 +14,11 @@ import pytest
 
 from clippool.client.address import Access
 from clippool.client.plain import PlainHttp
+from clippool.node.local import LocalCluster
 from clippool.server.presence import LEAST_TIME_OUT_S
-from clippool.wire.stream import NONCE_HEADER, Call
+from clippool.wire.frames import with_length
+from clippool.wire.stream import NONCE_HEADER, SWITCHED, Call, encode, upgrade_request
+from tests.node.harness import eventually
 from tests.plain_http import Api, new_id, report
 from tests.reducer.test_presence import DROP_ALL, DROP_NONE, drop
 
@@ -98,3 +104,23 @@ def test_nor_is_a_change_that_has_a_name(cluster, path, body):
     connection.close()
     assert (progress["generation"], progress["map_ended"], progress["failures"]) == (0, False, [])
     assert job not in [one["name"] for one in workers]
+
+
+def test_a_node_that_stood_still_takes_no_submit_from_a_stream_that_it_cannot_reach(tmp_path):
+    with LocalCluster(tmp_path, reducers=1) as cluster:
+        api, job, address = Api(cluster), new_id(), urlsplit(cluster.urls[0])
+        with socket.create_connection((address.hostname, address.port), timeout=60) as caller:
+            caller.sendall(upgrade_request(address.netloc, cluster.token))
+            assert caller.recv(len(SWITCHED), socket.MSG_WAITALL) == SWITCHED
+            cluster.pause(cluster.names[0])
+            submit = Call(1, "PUT", f"/v1/jobs/{job}", b'{"shards": 1, "deadline_s": 600}')
+            caller.sendall(with_length(encode(submit)))
+            eventually(lambda: not any(fcntl.ioctl(caller, termios.TIOCOUTQ, bytes(4))))
+            drop(caller, DROP_ALL)
+            time.sleep(2 * LEAST_TIME_OUT_S)
+            cluster.resume(cluster.names[0])
+            cluster.wait_healthy()
+            api.urls = cluster.urls[:1]
+            for _ in range(3):  # these are read after it
+                api.submit()
+            assert api("GET", f"/v1/jobs/{job}").status == 404

@@ -4,8 +4,11 @@ import asyncio
 import fcntl
 import math
 import select
+import socket
+import struct
 import termios
 import time
+from collections.abc import Callable
 
 from clippool.model.errors import Unavailable
 from clippool.model.presence import Presence
@@ -14,6 +17,7 @@ from clippool.wire.stream import ANY_ANSWER
 
 FIRST_LOOK_S = 0.001
 LEAST_TIME_OUT_S = 0.1  # of a caller; one that sends sooner than this often delays its acknowledgements
+_LAST_HEARD = struct.Struct("52x2I")  # of Linux's `tcp_info`: the ms since data came, and an acknowledgement
 
 
 def _descriptor(transport: asyncio.Transport | None) -> int:
@@ -29,21 +33,52 @@ def has_hung_up(transport: asyncio.Transport | None) -> bool:
     return bool(events.poll(0))
 
 
-class Connected(Presence):
-    """On a stream. The SDK names the state that each call is for, so no round trip is needed."""
+async def _wait_for(is_there: Callable[[], bool]) -> None:
+    loop, looks = asyncio.get_running_loop(), 0
+    give_up_at = loop.time() + CALL_TIMEOUT_S
+    while loop.time() < give_up_at:
+        await asyncio.sleep(backoff_s(looks, CALL_TIMEOUT_S / 100) if looks else FIRST_LOOK_S)
+        if is_there():
+            return
+        looks += 1
+    raise Unavailable("the caller's machine does not answer")
 
+
+class _Connected(Presence):
     def __init__(self, transport: asyncio.Transport | None) -> None:
         self._transport = transport
 
-    async def confirm(self, *, is_thorough: bool = True) -> None:
-        self._check()
-
-    def _check(self) -> None:
-        if has_hung_up(self._transport):
+    def _check(self) -> asyncio.Transport:
+        if not self._transport or has_hung_up(self._transport):
             raise Unavailable("the caller has gone")
+        return self._transport
 
 
-class AwaitingHttp(Connected):
+class OnStream(_Connected):
+    """The SDK resets a connection that it gives up on, so it still waited when its last packet was sent.
+
+    If that is old, as after a pause of this node, `prompt` sends something for its machine to acknowledge.
+    """
+
+    def __init__(self, transport: asyncio.Transport | None, prompt: Callable[[], None]) -> None:
+        super().__init__(transport)
+        self._prompt = prompt
+
+    async def confirm(self, *, is_thorough: bool = True) -> None:
+        began = time.monotonic()
+        if not self._is_heard_since(began - LEAST_TIME_OUT_S):
+            self._prompt()
+            await _wait_for(lambda: self._is_heard_since(began - LEAST_TIME_OUT_S))
+
+    def _is_heard_since(self, at: float) -> bool:
+        connection = self._check().get_extra_info("socket")
+        ages_ms = _LAST_HEARD.unpack(
+            connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_HEARD.size)
+        )
+        return bool(time.monotonic() - min(ages_ms) / 1000 > at)
+
+
+class AwaitingHttp(_Connected):
     """The round trip is a byte of the answer, sent early. An open socket acknowledges it, and a closed one
     resets the connection. No client or proxy can tell it from an answer that comes slowly."""
 
@@ -56,20 +91,16 @@ class AwaitingHttp(Connected):
         return time.monotonic() < self._answered_at + LEAST_TIME_OUT_S
 
     async def confirm(self, *, is_thorough: bool = True) -> None:
-        self._check()
+        transport = self._check()
         if not is_thorough and self.is_recent():
             return
-        if not self._transport or self.sent_bytes == len(ANY_ANSWER):
+        if self.sent_bytes == len(ANY_ANSWER):
             raise Unavailable("other calls keep changing what this one is for", 0)
-        self._transport.write(ANY_ANSWER[self.sent_bytes :][:1])
+        transport.write(ANY_ANSWER[self.sent_bytes :][:1])
         self.sent_bytes += 1
-        loop, looks = asyncio.get_running_loop(), 0
-        give_up_at = loop.time() + CALL_TIMEOUT_S
-        while loop.time() < give_up_at:
-            await asyncio.sleep(backoff_s(looks, CALL_TIMEOUT_S / 100) if looks else FIRST_LOOK_S)
-            self._check()
-            unacknowledged = fcntl.ioctl(_descriptor(self._transport), termios.TIOCOUTQ, bytes(4))
-            if not any(unacknowledged) and not self._transport.get_write_buffer_size():
-                return
-            looks += 1
-        raise Unavailable("the caller's machine does not answer")
+        await _wait_for(self._is_acknowledged)
+
+    def _is_acknowledged(self) -> bool:
+        transport = self._check()
+        unacknowledged = fcntl.ioctl(_descriptor(transport), termios.TIOCOUTQ, bytes(4))
+        return not any(unacknowledged) and not transport.get_write_buffer_size()

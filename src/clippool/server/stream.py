@@ -17,12 +17,13 @@ from clippool.reducer.process import Reducer
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.calls import no_room
 from clippool.server.polling import READ_BYTES, Poller
-from clippool.server.presence import Connected
+from clippool.server.presence import OnStream
 from clippool.server.recounting import save_recounted
 from clippool.server.reports import check_records
 from clippool.server.routing import Response, Router, problem
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.stream import (
+    PROMPT,
     Answer,
     Call,
     Records,
@@ -194,7 +195,10 @@ class Stream(Framed):
         self.send_frame(encode(Saved(request_id, refused, conflicting)))
 
     async def _serve(self, call: Call) -> None:
-        asked, presence = (call.method, call.target, call.body), Connected(self._socket)
+        asked, presence = (
+            (call.method, call.target, call.body),
+            OnStream(self._socket, partial(self.send_frame, PROMPT)),
+        )
         response = await self._router.serve(
             self._credential, *asked, self._turn, call.nonce, presence=presence
         )

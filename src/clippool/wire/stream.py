@@ -78,6 +78,7 @@ class Answer(msgspec.Struct, array_like=True, tag=5, gc=False):
 encode = msgspec.msgpack.Encoder().encode
 decode_request = msgspec.msgpack.Decoder(Records | Call | Ping).decode
 decode_answer = msgspec.msgpack.Decoder(Saved | Answer).decode
+PROMPT = encode(Saved(-1, []))  # answers no request, so every SDK ignores it
 
 
 def around_body(request_id: int, status: int, size: int) -> tuple[bytes, bytes]:
