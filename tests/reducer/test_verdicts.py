@@ -8,9 +8,11 @@ import pytest
 
 from clippool.ledger.store import Txn
 from clippool.model.errors import ClippoolError
+from clippool.model.fleet import Verdict
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
+from clippool.protocol.tables import NEVER
 from clippool.protocol.verdicts import Rulings
 from clippool.server.routing import Request
 from tests.reducer.staging import links_of, restart, run, until
@@ -213,5 +215,27 @@ def test_a_replica_that_missed_a_clear_voids_nothing_for_the_ban():
         replica.rulings = latest
         await asyncio.sleep(15)
         assert await asyncio.wait_for(close(world), 60) == ([0, 1, 2], [])
+
+    run(scenario)
+
+
+def test_a_replica_that_does_not_vote_asks_for_no_redo():
+    """Its table may be old, and as it starts it has no map."""
+
+    async def scenario(world):
+        await submit(world, close="hold")
+        await report(world, ["bad"])
+        await asyncio.sleep(1)
+        replica = world.processes["n2/0"].reducer.replica
+        job, epochs, rulings = replica.state.jobs[key_of("j")], replica.epochs, replica.rulings
+        replica.epochs, replica.rulings = [NEVER] * len(epochs), Rulings()
+        replica.rulings.merge(
+            [rulings.by_operator("bad", Verdict(worker="bad", kind="banned", reason=""), 1)]
+        )
+        replica.enforce_verdicts(job, 0)
+        assert not job.notes.redos
+        replica.epochs = epochs
+        replica.enforce_verdicts(job, 0)
+        assert job.notes.redos
 
     run(scenario)

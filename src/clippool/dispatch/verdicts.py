@@ -7,7 +7,7 @@ so they spread while the ledger is down.
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 
 import msgspec
@@ -16,6 +16,7 @@ from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
+from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.protocol.values import Decision, Entry
 from clippool.protocol.verdicts import voiding_note
@@ -115,7 +116,7 @@ class Verdicts:
             p for p, epoch in enumerate(replica.epochs) if epoch <= message.version <= replica.map.version
         ]
         if message.must_obey:
-            await self._obey()
+            await self._obey(set(voting) if message.version else range(PARTITIONS))
         if message.version:
             return msgspec.msgpack.encode(voting)
         is_same = message.digest == self._rulings.digest
@@ -140,10 +141,14 @@ class Verdicts:
                 self._reducer.replica.enforce_verdicts(job, self._now())
         self._reducer.driver.flush_soon()
 
-    async def _obey(self) -> None:
+    async def _obey(self, partitions: Container[int]) -> None:
         """A job that is sealed may be closing on a promise that was given before the ruling came."""
         jobs, give_up_at = self._reducer.state.jobs, self._now() + OBEY_S
-        with_task = {key: job for key, job in jobs.items() if job.entry and job.spec.task}
+        with_task = {
+            key: job
+            for key, job in jobs.items()
+            if job.entry and job.spec.task and job.partition in partitions
+        }
         sealed_at = {key: job.step for key, job in with_task.items() if job.is_sealed}
         while with_task := {
             key: job

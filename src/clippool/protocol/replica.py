@@ -292,8 +292,9 @@ class Replica:
                 self.out.decided += [(job.key, value) for value in decisions[step:]]
 
     def enforce_verdicts(self, job: JobReplica, now: float) -> None:
-        """Ask for a redo, if the job holds reports that it may not count."""
-        if not job.notes.redos and (note := voiding_note(job, self.rulings)):
+        """Ask for a redo, if the job holds reports that it may not count. Only a voter's table is current."""
+        is_voter = self.epochs[job.partition] != NEVER
+        if is_voter and not job.notes.redos and (note := voiding_note(job, self.rulings)):
             self.on_copy(Copy(job.key, job.entry, job.redos[:], Reports(), note, 0), now)
 
     # Notes and reads
