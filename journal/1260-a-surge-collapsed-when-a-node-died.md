@@ -36,9 +36,13 @@ One run each, with a trace. Other tests kept the machine's other 24 cores full, 
 | The first two | 1,000 | 120 s | 4 s | 59 | 76% | 27 s |
 | All but the SDK's | 400 | 120 s | 13 s | 266 | 75% | 30 s |
 | All | 400 | 120 s | 58 s | 1,352 | 70% | 30 s |
+| All | 400 | 120 s | 65 s | 219 | 72% | 30 s |
 | All | 1,000 | 120 s | 122 s | 3,688 | 47% | 30 s |
+| All | 1,000 | 120 s | 33 s | 1,635 | 59% | 30 s |
 
-In the runs of 58 and 122 s of waiting, the speed fell to a third. Before the kill, the SDK's fix cut the calls that were lost to hang-ups from 88 to 19, in one pair of runs.
+**So it is mended only in part, and no run met the targets.** Bursts of repeats still come at a kill or a return. "30 s" means that it was not normal when the run ended.
+In most runs, of 0.7.0 too, the reducers' speed fell to about half while the node caught up. The host's waits rose then in the one run where we timed them, and we have not separated the two.
+In the runs of 58 and 122 s of waiting, it fell to a third. Before the kill, the SDK's fix cut the calls that were lost to hang-ups from 88 to 19, in one pair of runs.
 
 **Cost.** A reducer that is past its limit now delays closes in place of submits: by up to 3.7 s in the short runs, after the kill. `burst` had a p99 of 0.61 and 0.65 s, against 0.60 and 0.68 s.
 

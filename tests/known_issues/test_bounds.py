@@ -6,11 +6,13 @@ import pytest
 
 from clippool.model.errors import Overloaded
 from clippool.protocol import values
+from clippool.protocol.job import JobReplica
 from clippool.protocol.tables import Table
+from clippool.reducer import tasks
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
-from tests.reducer.staging import run, submit
+from tests.reducer.staging import restart, run, submit, until
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
-from tests.reducer.test_parcels import spy_on
+from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
 from tests.seeded import fakes
 
 
@@ -59,4 +61,18 @@ def test_a_large_job_with_an_unscored_rollout_is_searched_a_slice_at_a_time(monk
         assert "values" not in columns
 
     monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
+    run(scenario)
+
+
+@known("a restarted replica resumes the open jobs of its partitions in one step")
+def test_a_restarted_replica_resumes_its_jobs_with_other_work_in_between(monkeypatch):
+    async def scenario(world):
+        for number in range(100):
+            await submit(world, f"job{number}")
+        most = most_calls_at_one_instant(monkeypatch, JobReplica, "resume")
+        restart(world, "n0")
+        await until(lambda: not world.waiting())
+        assert most() <= 10
+
+    monkeypatch.setattr(tasks, "SWEPT_JOBS", 10)
     run(scenario)
