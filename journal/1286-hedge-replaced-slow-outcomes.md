@@ -19,7 +19,7 @@ Awaiting every first attempt was rejected unbuilt: that is `none`. Awaiting only
 | 8 of 4 slots | 0.96 | 0.998 | 0.974 | 2.3, 3.8 |
 | 100 of one slot | 0.7 | 0.909 | 0.909 | 4.9, 4.9 |
 
-**Cost.** Such a job waits for its slow outcomes. If that many attempts hang, it waits for the limit on a hang, or a quarter of the deadline. Of [599 jobs with hangs and tight deadlines](1280-a-second-try-beside-a-silent-one.md),
+**Cost.** Such a job waits for its slow outcomes. If that many attempts hang, it waits for [the limit on a hang](1290-slow-outcomes-stopped-as-hung.md), or a quarter of the deadline. Of [599 jobs with hangs and tight deadlines](1280-a-second-try-beside-a-silent-one.md),
 two that 0.7.0 finished no longer do. No sound job was lost.
 
 **Still open,** as in the last two rows. Two histories: each worker has one shard, and 30 are silent when the others have passed. Those workers are slow or hung, and must not hold the job. Or their shards are failing.

@@ -110,6 +110,17 @@ def test_hedge_does_not_favour_a_quick_outcome_that_ignores_its_seed_in_a_job_of
     assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) < 0.78
 
 
+@known("an outcome that is silent for so long looks like a hang")
+def test_a_failure_that_takes_thousands_of_times_as_long_is_not_drawn_again():
+    def plan(*_):
+        passes = fleet.random.random() < 0.7
+        return Plan(0.1 if passes else 300, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(40) for _ in range(8)], plan)
+    job = fleet.submit(shards=300, redundancy="none", rollouts_per_shard=1)
+    assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) < 0.78
+
+
 @known("so small a shift needs about 600 shards to be told from chance")
 def test_workers_that_are_slightly_off_count_in_no_job():
     fleet = Wave(workers=40, jobs=2, fault="+0.25 sd", broken=4).run().fleet

@@ -11,6 +11,7 @@ from clippool.scheduler import tickets
 from clippool.wire.work import News, Tell
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_no_stalls import record
+from tests.scheduler.waves import RECORDS
 
 
 def fleet_of(machines, *lengths_s):
@@ -257,3 +258,32 @@ def test_a_worker_that_is_draining_does_not_wait_for_an_attempt_that_was_given_u
     news = News(job.id, 0, 0, tickets.sign("secret", key_of(job.id), 0, 0, "0", 0), "running", 0, 30)
     answers = [scheduler.tell(Tell(info, [news], leaving=each), fleet.now) for each in (False, True)]
     assert [bool(orders[0].beat_s) for orders in answers] == [True, False]
+
+
+@pytest.mark.parametrize("policy", ["none", "hedge", "replicate:2"])
+@pytest.mark.parametrize(("workers", "slots"), [(8, 8), (40, 1), (1, 32)])
+def test_many_slow_failures_that_ignore_their_seeds_are_not_drawn_again(policy, workers, slots):
+    def plan(*_):
+        passes = fleet.random.random() < 0.85
+        return Plan(0.1 if passes else 15, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(slots) for _ in range(workers)], plan)
+    job = fleet.submit(shards=600, deadline_s=600, redundancy=policy, rollouts_per_shard=1)
+    assert fleet.run(until=600) and job.closed_at and not stops(job)
+    assert abs(sum(each.values[0] for each in job.reports.values()) / 600 - 0.85) < 0.045
+
+
+def test_many_real_hangs_are_waited_for_only_once():
+    fleet = Fleet(
+        [Machine(4) for _ in range(5)], lambda *_: Plan(math.inf if fleet.random.random() < 0.1 else 0.1)
+    )
+    job = fleet.submit(shards=1000, deadline_s=1200, redundancy="none", min_coverage=0.99)
+    assert fleet.run(until=250) and len(job.reports) >= 990
+
+
+def test_one_machine_that_hangs_in_all_its_slots_is_not_waited_for():
+    fleet = Fleet(
+        [Machine(32) for _ in range(4)], lambda worker, *_: Plan(1 if worker or fleet.now < 1 else math.inf)
+    )
+    job = fleet.submit(shards=400, redundancy="none")
+    assert fleet.run(until=120) and job.closed_at

@@ -138,3 +138,24 @@ def test_probation_is_on_the_group_that_convicted(is_mended):
         fleet.submit(at=max(fleet.now, 0), shards=shards, groups={group: [(0, shards - 1)]})
         assert (group, "0" in fleet.run().verdicts) == (group, is_out)
         fleet.move_scheduler()
+
+
+@pytest.mark.parametrize(("able", "max_attempts"), [(1, 3), (1, 1), (7, 1)])
+def test_shards_that_only_some_machines_can_run_convict_nobody(able, max_attempts):
+    def plan(worker, _job, shard):
+        if shard % 5:
+            return Plan(0.1, RECORDS[Random(shard).randint(13, 19)])
+        return Plan(0.1, RECORDS[Random(shard).randint(0, 4)] if worker < able else None)
+
+    fleet = Fleet([Machine(2) for _ in range(8)], plan)
+    fleet.submit(shards=6000, max_attempts=max_attempts, min_coverage=0.5)
+    assert not fleet.run(until=600).convictions
+
+
+def test_shards_that_no_machine_can_run_do_not_hide_a_broken_one():
+    def plan(worker, _job, shard):
+        return Plan(0.1, RECORDS[Random(shard).randint(5, 15) * bool(worker)] if shard % 20 else None)
+
+    fleet = Fleet([Machine(2) for _ in range(8)], plan)
+    fleet.submit(shards=400, min_coverage=0.9)
+    assert [worker for worker, *_ in fleet.run(until=600).convictions] == [0]

@@ -199,8 +199,8 @@ def test_slow_workers_do_not_hold_a_job_in_which_many_shards_lag(score):
     assert fleet.run(until=30) and job.closed_at
 
 
-@pytest.mark.parametrize(("hangs", "within_s"), [(3, 5), (30, 25)])
-def test_backups_wait_for_hung_first_attempts_only_if_they_are_many_and_only_until_the_limit(hangs, within_s):
+@pytest.mark.parametrize(("hangs", "within_s"), [(3, 5), (30, 205)])
+def test_backups_wait_for_hung_first_attempts_only_if_they_are_many_and_only_for_ten_limits(hangs, within_s):
     fleet = Fleet(
         [Machine(4) for _ in range(25)],
         lambda _, __, shard: Plan(math.inf if shard < hangs and fleet.now < 1 else 1, record(shard), []),

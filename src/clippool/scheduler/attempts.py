@@ -36,6 +36,7 @@ class Attempt:
     gives_way: bool = False  # under `replicate`: its worker is too quick for its record to count unchecked
     report: ShardReport | None = None  # it has finished, and waits for a rival
     is_noted: bool = False  # the team has been told that it may be hung
+    is_spared: bool = False  # it has passed the limit on a hang, and may be a slow outcome
     is_second: bool = False  # it was dealt because the shard's other attempts were silent
 
     @property

@@ -272,13 +272,17 @@ class TaskJob:
         if self.hangs.is_shown_hung(attempt):
             self._restart(attempt, now)
             return True
-        if attempt.stalled_s <= MIN_HANG_S:
+        if attempt.stalled_s <= MIN_HANG_S / 2:
             return False
-        if attempt.stalled_s > self.hangs.limit_s(shard, attempt, self._census(now)):
+        if self.hangs.is_past_limit(
+            shard, attempt, self._census(now), follows_seeds=self._races.follows_seeds
+        ):
             shard.hangs = max(shard.hangs, attempt.hangs_before + 1)
             self._set_aside(attempt, now)
             self.fail(attempt, f"hung: no score for {attempt.stalled_s:.0f} s", now)
             return True
+        if attempt.stalled_s <= MIN_HANG_S:
+            return False
         if self.hangs.is_last_call(shard, attempt, self._census(now), now):
             self._note(attempt, f"restarted: no score for {attempt.stalled_s:.0f} s, near the deadline")
             self._restart(attempt, now)

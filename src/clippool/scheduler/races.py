@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from clippool.model.spec import Spec
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.fleet import LEASE_S, SLOW
+from clippool.scheduler.laggards import LONGER, Laggards
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY
@@ -28,8 +29,6 @@ MAX_CHANCE = 1e-4  # that a job's rivals would have agreed so often, if its roll
 MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 MAX_UNANSWERED = 2  # records that waited in vain for a rival's
 MIN_WAIT_S = 1.0
-MIN_LAGGING_WORKERS = 3
-LONGER = 2  # times the longest finished shard: the wait in a job that is known to ignore its seeds
 SAVING = 0.05  # of the deadline: no record waits in this last part
 
 
@@ -68,16 +67,13 @@ class Races:
         self._chance, self._is_disputed = 1.0, False
         self._copied_at = -math.inf
         self._has_copies = spec.policy.copies > 1
-        # Fewer cannot move the mean by more than the standard error of as many tosses of a coin.
-        self._many_laggards = math.sqrt(spec.shards) / 2
-        self._laggards: set[int] = set()
-        self._lagging_workers: set[str] = set()
+        self._laggards = Laggards(spec.shards, paces)
 
     def _of(self, worker: str) -> _Opinions:
         return self._opinions.get(worker) or self._opinions.setdefault(worker, _Opinions())
 
     @property
-    def _follows_seeds(self) -> bool:
+    def follows_seeds(self) -> bool:
         return self._chance < MAX_CHANCE and not self._is_disputed
 
     def gives_way(self, worker: str, member: Member) -> bool:
@@ -90,23 +86,19 @@ class Races:
             self._copied_at = now
 
     def _is_sound(self, attempt: Attempt, now: float) -> bool:
-        """Its worker is heard from, and has run another shard of the job in ordinary time."""
-        is_ordinary = attempt.member.quickest_s <= SLOW * self._paces.shard_s
-        return is_ordinary and not self._shared.lateness.is_silent(attempt, now)
+        return self._laggards.is_ordinary(attempt) and not self._shared.lateness.is_silent(attempt, now)
 
     def note_lag(self, shard: OpenShard, now: float) -> None:
         if shard.live and self._is_sound(first := shard.live[0], now):
-            self._laggards.add(shard.index)
-            self._lagging_workers.add(first.worker.name)
+            self._laggards.note(shard.index, first)
 
     def outranks_backups(self, attempt: Attempt, shard: OpenShard, now: float) -> bool:
         """One whose worker may be slow does so only while the job waits for a sound one anyway."""
-        enough_workers = min(MIN_LAGGING_WORKERS, len(self._paces.members))
-        if len(self._laggards) < self._many_laggards or len(self._lagging_workers) < enough_workers:
+        if not self._laggards.are_many:
             return False
         if (
             attempt is not shard.live[0]
-            or self._follows_seeds
+            or self.follows_seeds
             or self._shared.lateness.is_silent(attempt, now)
         ):
             return False
@@ -114,7 +106,7 @@ class Races:
         return self._is_sound(attempt, now) or any(self._is_sound(each, now) for each in firsts)
 
     def note_score(self, estimate: float) -> None:
-        if not (self._follows_seeds or self._is_disputed):
+        if not (self.follows_seeds or self._is_disputed):
             self._scores[estimate] += 1
             self._records += 1
 
@@ -147,7 +139,7 @@ class Races:
         """For a shard that has a record, or None while that waits. `left_s` is the time to the deadline."""
         ranked = sorted(shard.live, key=lambda each: (each.gives_way, each.number))
         best = next(each for each in ranked if each.report)
-        if self._follows_seeds and not best.gives_way:
+        if self.follows_seeds and not best.gives_way:
             return best
         if best.worker.id not in self._shared.fleet.live or left_s < self._saving_s:
             return best

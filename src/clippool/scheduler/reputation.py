@@ -71,6 +71,22 @@ def log_payoffs(values: Floats) -> Floats:
     return logs
 
 
+def _least_winnings(values: Floats, whose: NDArray[np.int64], lost: list[int], workers: int) -> Floats:
+    """Each worker's log e for each bet. `lost` has the worker of each shard that was given up.
+
+    Some machines may fail just the hard shards. So a bet wins only what it would if those had scored lowest,
+    or highest, or had not been dealt.
+    """
+    readings = [(values, whose)]
+    for end in (-math.inf, math.inf) if lost else ():
+        readings.append((np.append(values, [end] * len(lost)), np.append(whose, lost)))
+    logs = np.zeros((len(readings), workers, BETS))
+    for own, (scores, charged) in zip(logs, readings, strict=True):
+        np.add.at(own, charged, log_payoffs(scores))
+    least: Floats = logs.min(0)
+    return least
+
+
 class Reputation:
     def __init__(self) -> None:
         self._rows: dict[str, int] = {}
@@ -124,12 +140,12 @@ class Reputation:
             rows = np.array([self._row(worker.id) for worker in workers])
             charged = np.array([places[entry.charged] for entry in sound])
             values = np.array([entry.values for entry in sound])
+            lost = [places[each.charged] for each in entries if not each.reporter and each.charged in places]
             updated = {}
             for metric, column in metrics.items():
                 is_scored = values[:, 3 * column + 2] > 0
                 if len(np.unique(whose := charged[is_scored])) >= MIN_WORKERS:
-                    logs = np.zeros((len(rows), BETS))
-                    np.add.at(logs, whose, log_payoffs(values[is_scored, 3 * column]))
+                    logs = _least_winnings(values[is_scored, 3 * column], whose, lost, len(rows))
                     stakes = np.bincount(whose, minlength=len(rows))[:, None] / len(metrics)
                     sums, e = self._sums_of(metric)[rows], np.exp(np.minimum(logs, 100))
                     grown = np.hstack([(sums[:, :BETS] + stakes) * e, np.maximum(sums[:, BETS:], 1) * e])
