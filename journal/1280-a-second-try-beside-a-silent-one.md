@@ -16,7 +16,7 @@ No rule stops a first try that 0.7.0 let run.
 
 **Tried.** Letting attempts keep a tenth of the slots against their own job: a trial's rerun then had no slot, and 8 tests failed.
 
-**Figures.** 1,500 random jobs with deadlines of 100 to 400 s ran in virtual time, under `none`, `hedge` and `replicate:2`. Many could not finish under any rule.
+**Figures,** of this fix alone. 1,500 random jobs with deadlines of 100 to 400 s ran in virtual time, under `none`, `hedge` and `replicate:2`. Many could not finish under any rule.
 
 | Jobs | Finished by both | Only now | Only by 0.7.0 | By neither |
 |---|---|---|---|---|

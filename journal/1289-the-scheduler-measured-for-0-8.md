@@ -1,7 +1,7 @@
 # The scheduler, measured for 0.8.0
 
-**A recorded load.** Seven real workers of unlike speeds ran 550 held jobs on three nodes, under five policies, with an occasional silent shard of 13 s. Meanwhile there were 883 redos, 34 bans, and 15 kills or pauses
-of a node, at random times. Every job became final. Of 7,700 counted reports, none began before its shard's redo, or came from a worker that the team had redone or that was banned at the close. A ban was in force at 388 of the closes.
+**A recorded load.** Seven real workers of unlike speeds ran 739 held jobs on three nodes, under five policies, with an occasional silent shard of 13 s. Meanwhile there were 1,046 redos, 38 bans, and 15 kills or pauses
+of a node, at random times. Every job became final. Of 10,346 counted reports, none began before its shard's redo, or came from a worker that the team had redone or that was banned at the close. A ban was in force at 557 of the closes.
 
 **No stalls.** The property in `tests/scheduler/test_no_stalls.py` held on seeds 0 to 999.
 
