@@ -68,6 +68,13 @@ def test_a_dead_slot_that_is_one_too_many_is_dropped_before_any_other_step():
     assert step(placed([*NAMES, D, E], ["a/1", B, C]), B, missed=[E]).reducers == (*NAMES, D)
 
 
+def test_beside_a_dead_slot_only_a_dead_one_moves_and_only_while_a_quorum_votes():
+    five = placed([*NAMES, D, E], [*NAMES, D, "f/0"])
+    assert step(five, "f/0", missed=[D, E]).reducers == (*NAMES, D, "f/0")
+    assert step(five, "f/0", missed=[D]) is None and step(five, "f/0", missed=[C, D, E]) is None
+    assert step(placed(NAMES, [A, B, D]), D, missed=[B, C]) is None
+
+
 def test_a_leaver_keeps_its_data_until_the_slot_is_settled():
     moving = step(placed(NAMES, [A, D, C]), D)
     assert moving.kept_since(B) == 0 and settle(moving, D).kept_since(B) is None

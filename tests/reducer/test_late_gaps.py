@@ -132,3 +132,27 @@ def test_a_lost_folder_brings_back_no_job_that_has_moved_away(caplog):
         assert len(await taken_over(world)) == 5
 
     run(scenario)
+
+
+def test_late_reports_that_have_partly_expired_are_not_logged_as_lost(caplog):
+    async def scenario(world):
+        def seal():
+            for process in world.processes.values():
+                process.reducer.ports.archive._late.store.seal()
+
+        await with_a_chain(world)
+        seal()
+        await set_clocks(world, NODES, 1000)
+        await finish(world, "newer")  # it keeps the chain's second segment
+        row = packed().pack(key_of("newer"), 0, 1, 0, 0, 0, 0.123, math.inf, 1)
+        await world.call(lambda reducer: reducer.ingest.save("slow", row, ()))
+        assert await send(world, "slower", 1) == ["closed"]
+        await drop_logs(world)
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 500)
+        await set_clocks(world, NODES, 1000)
+        with pytest.raises(Expired, match="keep_reports_s"):
+            await taken_over(world)
+        await asyncio.sleep(10)
+        assert not world.waiting() and "no replica has a good copy" not in caplog.text
+
+    run(scenario)

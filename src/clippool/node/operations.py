@@ -105,9 +105,7 @@ class Operator:
             return changed
 
         await self._change_nodes(draining)
-        urls = [self.config.url(node) for node in self.config.nodes if not node.draining]
-        ca = str(self.config.ca) if self.config.settings.tls else None
-        async with AsyncClient(",".join(urls), self.config.token, ca=ca) as client:
+        async with self._client() as client:
 
             async def drained() -> str | None:
                 partition_map = await read_map(self.ledger)
@@ -115,10 +113,15 @@ class Operator:
                     return "a reducer to start"
                 view = await client.cluster()
                 if left := _partitions_on(partition_map, name):
-                    return f"{left} partitions to move off {name}{_waiting_for(view, name)}"
+                    return f"{left} partitions to move off {name}{_waiting_for(view, partition_map, name)}"
                 return f"{name} to hear of the move" if view.open_jobs_by_node.get(name) else None
 
             await self._until(drained)
+
+    def _client(self) -> AsyncClient:
+        urls = [self.config.url(node) for node in self.config.nodes if not node.draining]
+        ca = str(self.config.ca) if self.config.settings.tls else None
+        return AsyncClient(",".join(urls), self.config.token, ca=ca)
 
     async def undrain(self, name: str) -> None:
         await self._change_nodes(lambda nodes: _with(nodes, [name], draining=False))
@@ -167,8 +170,13 @@ class Operator:
 
     async def _to_vote(self, nodes: list[Node]) -> str | None:
         voters = [info for info in await self.ledger.list_members() if not info.learner]
-        late = [node.name for node in nodes if not admin.member_of(node, voters)]
-        return f"{', '.join(late)} to join the ledger" if late else None
+        if not (late := [node for node in nodes if not admin.member_of(node, voters)]):
+            return None
+        # etcd takes no new member while it has a dead one.
+        needed = [node for node in await self.nodes() if node in late or admin.member_of(node, voters)]
+        running = await self.link.reports(needed)
+        down = {node.name for node in needed}.difference(running)
+        return f"{', '.join(node.name for node in late)} to join the ledger{_advice_on(down)}"
 
     async def set_members(self, names: Collection[str]) -> None:
         """Makes these nodes the ledger's members. Each newcomer's supervisor adds its own member."""
@@ -225,9 +233,13 @@ class Operator:
                 for placement, partitions in partition_map.grouped
                 if len(placement.slots) != wanted or not all(slot.settled for slot in placement.slots)
             )
-            return f"{left} partitions to have {wanted} replicas" if left else None
+            if not left:
+                return None
+            reason = _waiting_for(await client.cluster(), partition_map)
+            return f"{left} partitions to have {wanted} replicas{reason}"
 
-        await self._until(replicated)
+        async with self._client() as client:
+            await self._until(replicated)
 
     async def accept_loss(self) -> None:
         nodes = await self.nodes()
@@ -264,7 +276,10 @@ class Operator:
             nodes = await self.nodes()
             leaving = [find(nodes, name) for name in gone]
             if running := await self.link.reports(leaving):
-                raise Invalid(f"--without must name only nodes that are gone, and {min(running)} answers")
+                raise Invalid(
+                    f"--without must name only nodes that are gone, and {min(running)} answers: "
+                    "if it cannot serve, stop it first"
+                )
             await self._remove_from_etcd(leaving)
         if gone:
             await self._until(partial(self._give_up, gone))
@@ -399,12 +414,20 @@ def _partitions_on(partition_map: PartitionMap, node: str) -> int:
     )
 
 
-def _waiting_for(view: ClusterView, leaving: str) -> str:
+def _waiting_for(view: ClusterView, partition_map: PartitionMap, leaving: str = "") -> str:
     """What the cluster is waiting for. A reason that needs the operator comes first."""
     others = [reducer for reducer in view.reducers if reducer.node != leaving]
     states = [f"{one.name} waits for {one.waiting_for}" for one in others if one.live and one.waiting_for]
-    states += [f"{one.name} is down" for one in others if not one.live]
-    first = max(states, key=lambda state: "clippool cluster" in state, default="")
-    if first.endswith("is down"):
-        first += ": start it, or if it is gone for good, give it up with `clippool cluster recover --without`"
-    return first and f"; {first}"
+    down = {one.node for one in others if not one.live and one.name not in partition_map.given_up}
+    holders = set(filter(partition_map.holds, down))
+    states += [f"{node} is down" for node in sorted(down - holders)]
+    reasons = [*(f"; {state}" for state in states), _advice_on(holders)]
+    return max(reasons, key=lambda reason: "clippool cluster" in reason)
+
+
+def _advice_on(down: Collection[str]) -> str:
+    names = ",".join(sorted(down))
+    return names and (
+        f"; {names} {'are' if len(down) > 1 else 'is'} down: start what you can, and give up what is gone "
+        f"for good with `clippool cluster recover DIR --without {names}`"
+    )

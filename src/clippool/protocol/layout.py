@@ -85,7 +85,8 @@ def next_step(
     """What this reducer should change, in the map of that version, to bring a partition nearer its target.
 
     A slot that changes hands cannot vote for a while. So no slot changes while another is unsettled, or
-    cannot vote and has not been given up. An unwanted slot in that state is therefore replaced first.
+    cannot vote and has not been given up. An unwanted slot in that state is therefore replaced first. That
+    costs no vote, so it is enough for a quorum of the others to vote.
     """
     slots, target = placement.slots, placement.target
     if reducer not in target:
@@ -130,7 +131,9 @@ def next_step(
     else:
         return None
     staying = [slot for slot in slots if slot is not leaving]
-    if not all(slot.settled and (can_vote(slot.reducer) or slot.reducer in given_up) for slot in staying):
+    absent = {slot.reducer for slot in staying if not can_vote(slot.reducer)}
+    is_free = leaving and not can_vote(leaving.reducer) and len(staying) - len(absent) >= placement.quorum
+    if not all(slot.settled for slot in staying) or not (is_free or absent.issubset(given_up)):
         return None
     return Placement(tuple(changed), target)
 

@@ -36,10 +36,14 @@ class Archiver:
         self._tasks, self._turn = tasks, asyncio.Lock()
         self._writing_since = self._due_at = math.inf
         self._rewritten_bytes: dict[int, int] = {}  # by key: what a job's last rewrite took
-        self.problem: str | None = None
+        self._problem: str | None = None
         self.first_sound_segment = 0  # those before it are damaged, and must go soon
         # Gets the jobs that were archived without their reports.
         self.on_bare: Callable[[Iterable[int]], None] = lambda keys: None
+
+    @property
+    def problem(self) -> str | None:
+        return self._problem or self._archive.problem
 
     def is_backed_up(self) -> bool:
         """One large job's reports are no sign of a slow disk, so the largest is left out."""
@@ -107,12 +111,12 @@ class Archiver:
         try:
             await write
         except OSError as error:
-            if not self.problem:
+            if not self._problem:
                 logger.error("the archive cannot be written: %s", error)
-            self.problem = why_unwritable(error)
+            self._problem = why_unwritable(error)
             raise Unavailable(f"the archive cannot be written: {error}") from None
         else:
-            self.problem = None
+            self._problem = None
         finally:
             self._writing_since = math.inf
 

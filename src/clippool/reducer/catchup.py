@@ -47,6 +47,7 @@ class Followed:
     checked_at: float = -math.inf  # it has all that the sibling had archived by then
     vouched_at: float = -math.inf  # the last such time at which the sibling could vote in all that they share
     has_missed: bool = False  # it is copying jobs that it had never heard of
+    left_out: set[int] = field(default_factory=set)  # partitions with jobs that it skipped, to spare its disk
     not_before: float = -math.inf
 
 
@@ -100,6 +101,13 @@ class CatchUp:
     @property
     def lacks_copies(self) -> bool:
         """Whether it lacks closed jobs or their reports, or cannot rule that out."""
+        has_skipped = any(one.left_out and self._peers.is_started(n) for n, one in self._followed.items())
+        return has_skipped or self.is_copying
+
+    @property
+    def is_copying(self) -> bool:
+        """The same, but for the jobs that a low disk stays out of. Those closed after its recovery, on a
+        quorum of the other slots, so no leaver is needed for them."""
         if self._sweeps_done < self._sweeps_wanted or self._archive.doubts_late or self._is_just_back():
             return True
         if self._late.is_judging:
@@ -182,6 +190,9 @@ class CatchUp:
             can_vote = not heartbeat.abstains or all(self._peers.is_able(name, p) for p, _ in shared)
             is_in_doubt = followed.checked_at == -math.inf
             followed.not_before, next_at = checked_at + TRY_AGAIN_S, -math.inf
+            if wanted := followed.left_out - self._replica.spared:
+                followed.compared = frozenset(one for one in followed.compared if one[0] not in wanted)
+                followed.has_missed, followed.left_out = True, followed.left_out - wanted
             if heartbeat.archived is None:
                 # A release before 0.5.1 gives no news. Comparing takes too long to hold health to its age.
                 await self._compare(name, followed, shared)
@@ -226,10 +237,11 @@ class CatchUp:
     async def _take(self, name: str, followed: Followed, keys: list[int]) -> None:
         """Copy those of a sibling's closed jobs that have not closed here."""
         state = self._state
-        if missing := [key for key in keys if key not in state.unarchived and key not in self._archive]:
+        missing = [key for key in keys if key not in state.unarchived and key not in self._archive]
+        skipped = set(filter(self._replica.stays_out_of, missing))
+        followed.left_out.update(map(partition_of, skipped))
+        if missing := [key for key in missing if key not in skipped]:
             followed.has_missed |= sum(map(self._is_on_its_way, missing)) < len(missing)
-            if any(map(self._replica.stays_out_of, missing)):
-                raise Unavailable("this reducer's disk is too low for more jobs")
             try:
                 await self.repair.copy_results(name, missing)
             finally:

@@ -36,6 +36,7 @@ class LateReads:
         self._replica, self._state, self._quorum, self._peers = replica, replica.state, quorum, peers
         self._archive, self._offload = ports.archive, ports.offload
         self._lost: set[int] = set()  # the keys of broken chains that a quorum could not make up for
+        self._expired: set[int] = set()  # those of them that were due to go anyway
         self._tried: set[int] = set()  # and of all that were judged since their doubt ended
         self.parcels = Parcels()
         peers.handle_extension("late", self._answer_slice)
@@ -131,7 +132,8 @@ class LateReads:
         broken = self._archive.broken_late()
         self._lost &= broken.keys()
         self._tried &= broken.keys()
-        offered, lost = self._archive.take_offered_late() & broken.keys(), len(self._lost)
+        self._expired &= self._lost
+        offered, lost = self._archive.take_offered_late() & broken.keys(), len(self._lost - self._expired)
         for key in sorted((broken.keys() | told.keys()) - self._lost | offered):
             job, is_in_doubt = told.pop(key, None), self._archive.doubts_late_of(key)
             with suppress(Unavailable, Unreadable, OSError):
@@ -140,13 +142,15 @@ class LateReads:
                 ):
                     try:
                         reports = await self._read_once(key, closed)
-                    except Expired:
+                    except Expired as error:
                         self._lost.add(key)
+                        if not isinstance(error, LateLost):
+                            self._expired.add(key)
                         await self._archive.note_lost_late([job] if job else [])
                     else:
                         if key in broken:
                             await self._archive.make_late_whole(key, closed.closed_ms, reports)
             if not is_in_doubt:
                 self._tried.add(key)
-        if len(self._lost) > lost:
-            logger.error("no replica has a good copy of the late reports of %d closed jobs", len(self._lost))
+        if (count := len(self._lost - self._expired)) > lost:
+            logger.error("no replica has a good copy of the late reports of %d closed jobs", count)

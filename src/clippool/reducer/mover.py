@@ -96,7 +96,7 @@ class Mover:
     def _settled(self, latest: PartitionMap) -> PartitionMap | None:
         """The map with this reducer's new slots settled, once it votes in them and has their reports."""
         replica, changes = self._replica, dict[int, Placement]()
-        for placement, partitions in latest.grouped if not self._catch_up.lacks_copies else ():
+        for placement, partitions in latest.grouped if not self._catch_up.is_copying else ():
             if (
                 (slot := placement.slot_of(self._name))
                 and not slot.settled

@@ -10,7 +10,7 @@ import msgspec
 from clippool.model.cluster import WAITING_FILE
 from clippool.model.codec import to_json
 from clippool.model.errors import Unavailable
-from clippool.model.files import LACK_OF_ROOM
+from clippool.model.files import LACK_OF_ROOM, why_unwritable
 from clippool.protocol.partitions import node_of
 from clippool.reducer.process import Reducer
 from clippool.server.routing import Request, Response, Route
@@ -30,6 +30,8 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
             return (node_dir / WAITING_FILE).read_text().strip() or LACK_OF_ROOM
         except FileNotFoundError:
             pass
+        except OSError as error:
+            return why_unwritable(error)
         peers = reducer.peers
         for name in peers.everyone:
             if name != reducer.name and node_of(name) == node_of(reducer.name):
@@ -41,7 +43,7 @@ def routes(reducer: Reducer, node_dir: Path) -> list[Route]:
 
     def failing_disk() -> str | None:
         """It is the cause of whatever else waits. The supervisor tells of a full disk itself."""
-        problem = reducer.ports.log.problem
+        problem = reducer.ports.log.problem or reducer.archiver.problem
         return problem if problem and not problem.startswith(LACK_OF_ROOM) else None
 
     async def health(_: Request) -> Response:

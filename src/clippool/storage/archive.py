@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Literal, Protocol, TypeVar
+from typing import Literal, Protocol, TypeVar, get_args
 
-from clippool.model.files import is_for_lack_of_room
+from clippool.model.files import is_for_lack_of_room, why_unwritable
 from clippool.protocol import values
 from clippool.protocol.crowding import Crowded
 from clippool.protocol.late import LateGaps, LateOfJob, LateRows
@@ -69,6 +69,7 @@ class Archive:
         segment_records: int = MAX_SEGMENT_RECORDS,
     ) -> None:
         self._on_damage, self._reader, self._writer = on_damage, read, write
+        self.problem: str | None = None  # why the last check of its files failed
         # Called from any thread, once for each corrupt record found.
         self.on_corrupt: Callable[[], None] = lambda: None
         self._results = Results(
@@ -493,12 +494,16 @@ class Archive:
 
     async def check_files(self) -> None:
         """Notice a deleted folder, which an idle reducer would otherwise not touch."""
+        try:
+            await self._write(self._check_files)
+        except OSError as error:
+            self.problem = why_unwritable(error)
+            raise
+        self.problem = None
 
-        def check() -> None:
-            for part in self._parts:
-                part.store.check_files()
-
-        await self._write(check)
+    def _check_files(self) -> None:
+        for part in self._parts:
+            part.store.check_files()
 
 
 def _threads(count: int, name: str) -> tuple[ThreadPoolExecutor, Runner]:
@@ -512,12 +517,18 @@ class DiskArchive(Archive):
     def __init__(self, folder: Path, on_damage: Callable[[], None], **sizes: int) -> None:
         self._readers, read = _threads(READER_THREADS, "archive-read")
         self._writers, write = _threads(1, "archive-write")
-        super().__init__(lambda kind: DiskFolder(folder / kind), on_damage, read, write, **sizes)
+        self._folders = {kind: DiskFolder(folder / kind) for kind in get_args(Kind)}
+        super().__init__(self._folders.__getitem__, on_damage, read, write, **sizes)
         self._tasks: list[asyncio.Task[None]] = []
         self.is_reducer_busy: Callable[[], bool] = lambda: False
         with suppress(RuntimeError):
             loop = asyncio.get_running_loop()
             self._tasks = [loop.create_task(self._keep_scrubbing()), loop.create_task(self._keep_checking())]
+
+    def _check_files(self) -> None:
+        for folder in self._folders.values():
+            folder.require_sound()
+        super()._check_files()
 
     async def _keep_checking(self) -> None:
         while True:

@@ -1,5 +1,6 @@
 """The file operations that the archive needs, and checksums for what it writes with them."""
 
+import errno
 import os
 import struct
 from contextlib import suppress
@@ -11,6 +12,8 @@ from google_crc32c import value as crc32c
 from clippool.model.files import open_to_read, sync_folder, write_whole
 
 _CRC = struct.Struct("<I")
+BAD_INODE = errno.EBADMSG, errno.EUCLEAN  # only fsck mends such a file, or removes it
+UNREADABLE = errno.EIO, *BAD_INODE
 
 
 class LaterFormat(RuntimeError):
@@ -58,10 +61,15 @@ class Folder(Protocol):
 
 
 class DiskFolder:
-    """Keeps no file open, so a deleted one is noticed at once, and its space is freed."""
+    """Keeps no file open, so a deleted one is noticed at once, and its space is freed.
+
+    A file with a bad inode reads as empty. So does all that a failing file system will not open, but that may
+    yet be whole. The folder then takes no more writes, which could replace it.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path, self._prefix, self._is_made = path, f"{path}/", False
+        self._failed = ""  # the first path that the file system failed on
         with suppress(OSError):  # a full or failed disk can still be read
             self._make()
 
@@ -76,14 +84,41 @@ class DiskFolder:
         return str(self._path)
 
     def sizes(self) -> dict[str, int]:
-        if not self._path.exists():
+        try:
+            names = os.listdir(self._prefix)
+        except OSError as error:
+            self._note(error, lasting=())
             return {}
-        return {entry.name: entry.stat().st_size for entry in os.scandir(self._path)}
+        return {name: self._size(name) for name in names}
+
+    def _size(self, name: str) -> int:
+        try:
+            return os.stat(self._prefix + name).st_size
+        except OSError as error:
+            self._note(error)
+            return 0
+
+    def _note(self, error: OSError, lasting: tuple[int, ...] = BAD_INODE) -> None:
+        """Raises an error that says nothing of the disk, such as a lack of descriptors."""
+        if error.errno not in (errno.ENOENT, *UNREADABLE):
+            raise error
+        if error.errno not in (errno.ENOENT, *lasting):
+            self._failed = self._failed or error.filename
+
+    def require_sound(self) -> None:
+        """After a failure, raises it again, or `FileNotFoundError` once it has passed."""
+        if self._failed:
+            with suppress(FileNotFoundError):
+                os.listdir(self._prefix)
+                os.stat(self._failed)
+                os.close(open_to_read(self._failed))
+            raise FileNotFoundError(f"{self._failed} was taken for lost, and must be read afresh")
 
     def read(self, name: str, offset: int = 0, size: int | None = None) -> bytes:
         try:
             descriptor = open_to_read(self._prefix + name)
-        except FileNotFoundError:
+        except OSError as error:
+            self._note(error)
             return b""
         try:
             return os.pread(descriptor, os.fstat(descriptor).st_size if size is None else size, offset)
@@ -93,6 +128,7 @@ class DiskFolder:
             os.close(descriptor)
 
     def write(self, name: str, offset: int, data: bytes, *, sync: bool) -> None:
+        self.require_sound()
         descriptor = os.open(self._prefix + name, os.O_WRONLY)
         try:
             done = 0
@@ -104,14 +140,21 @@ class DiskFolder:
             os.close(descriptor)
 
     def truncate(self, name: str, size: int) -> None:
+        self.require_sound()
         with (self._path / name).open("r+b") as file:
             if file.seek(0, os.SEEK_END) != size:  # even then it would read the last page, which may be bad
                 file.truncate(size)
             os.fsync(file.fileno())
 
     def replace(self, name: str, data: bytes) -> None:
+        self.require_sound()
         self._make()
         write_whole(self._path / name, data)
 
     def remove(self, name: str) -> None:
-        (self._path / name).unlink(missing_ok=True)
+        self.require_sound()
+        try:
+            (self._path / name).unlink(missing_ok=True)
+        except OSError as error:
+            if error.errno not in BAD_INODE:
+                raise

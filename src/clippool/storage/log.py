@@ -5,7 +5,6 @@ the oldest segment that is still needed. So a missing segment is noticed at eith
 """
 
 import asyncio
-import errno
 import logging
 import math
 import os
@@ -19,13 +18,13 @@ from pathlib import Path
 
 from clippool.model.files import PAGE_BYTES, pieces_of, sync_folder, why_unwritable
 from clippool.storage.blocks import FORMAT, SECTOR_BYTES, Contents, read_segment, records_in
+from clippool.storage.folder import UNREADABLE
 from clippool.storage.log_end import LogEnd
 from clippool.storage.log_writer import RETRY_FULL_DISK_S, LogWriter
 from clippool.wire.frames import LENGTH
 
 IDLE_AFTER_S = 0.01
 STUCK_AFTER_S = 5.0
-UNREADABLE = errno.EIO, errno.EBADMSG, errno.EUCLEAN  # as file systems report a bad inode
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +32,16 @@ logger = logging.getLogger(__name__)
 def _remove(paths: Iterable[Path]) -> None:
     for path in paths:
         path.unlink(missing_ok=True)
+
+
+def _segments_in(folder: Path) -> tuple[list[Path], OSError | None]:
+    """The files, or why the disk cannot list them."""
+    try:
+        return sorted(path for path in folder.iterdir() if path.suffix == ".log"), None
+    except FileNotFoundError:
+        return [], None
+    except OSError as error:
+        return [], error
 
 
 def _is_intact(segments: dict[int, Contents], oldest: int) -> bool:
@@ -56,16 +65,18 @@ class FileLog:
         self, folder: Path, on_failure: Callable[[OSError], None], end: LogEnd | None = None
     ) -> None:
         self._folder, self._on_failure = folder, on_failure
-        earlier = {int(path.stem): self._read(path) for path in sorted(folder.glob("*.log"))}
+        paths, unlisted = _segments_in(folder)
+        earlier = {int(path.stem): self._read(path) for path in paths}
         self.oldest_segment = max(found.oldest for found in [Contents(), *earlier.values()]) or min(
             earlier, default=1
         )
-        self._unwritable = self._tidy()  # such a log can still be read, for the other replicas' sake
+        self._unwritable = unlisted or self._tidy()  # it can still be read, for the other replicas' sake
         earlier = {number: found for number, found in earlier.items() if number >= self.oldest_segment}
         confirmed = end.read() if end else None
         self.knows_its_end = confirmed is not None and not self._unwritable
         last = max(((number, found.end) for number, found in earlier.items() if found.end), default=(0, 0))
         self._intact = _is_intact(earlier, self.oldest_segment) and last >= (confirmed or last)
+        self._intact &= not unlisted
         self._payloads = [payload for found in earlier.values() for payload in found.payloads]
         self._format = max([2, *(found.format for found in earlier.values())])
         # After damage, a gap in the numbers keeps the log from looking whole until its old part is dropped.
