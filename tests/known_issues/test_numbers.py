@@ -103,6 +103,25 @@ def test_thirty_costs_whose_mean_rests_on_rare_tasks():
     assert sum(covers(np.random.default_rng(seed)) for seed in range(200)) >= 186
 
 
+@known("two tasks that agree look like a group whose tasks are alike")
+def test_an_equal_group_of_two_skewed_tasks_beside_tasks_that_are_alike():
+    def covers(rng):
+        run = Run.of_passes(rng, np.append(rng.beta(20, 20, 300), rng.beta(0.3, 1, 2)), 20, IDS[:302] % 8)
+        return holds(run.pool(group=IDS[:302] >= 300, equal_groups=True).interval, (0.5 + 0.3 / 1.3) / 2)
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(200)) >= 186
+
+
+@known("a few failures in one suite look like chance")
+def test_a_worker_that_halves_its_passes_in_one_suite():
+    def covers(rng):
+        worker, group = rng.integers(8, size=1200), IDS[:1200] // 200
+        run = Run.of_passes(rng, np.where((worker == 0) & (group == 0), 0.4, 0.8), 1, worker)
+        return holds(run.pool(group=group).by_group["g0"].interval, 0.8)
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(200)) >= 186
+
+
 @known("an odd rollout or two suggest that rollouts differ one by one")
 def test_rare_tasks_that_always_pass_beside_a_rollout_that_passed_by_luck():
     x = np.where(IDS[:100] == 0, 0.05, 0.0)  # a fifth of samples meet none of the 1.5% of tasks that pass

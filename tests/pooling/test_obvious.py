@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 from clippool.pooling import counted
+from clippool.pooling.scramble import scrambled
 from clippool.pooling.survey import layouts
 from tests.pooling.hostile import brittle_case, hostile_case
 
@@ -39,9 +40,9 @@ class Obvious:
         self.size = [min(n, 1 if by_shard else case.settings.get("rollouts_per_shard") or cap) for n in ns]
         roots = [math.sqrt(min(size, cap)) for size in self.size]
 
-        self.usual = [
-            shard for own in self.workers.values() for turn, shard in enumerate(own) if turn < quota
-        ]
+        place = scrambled(np.arange(self.k)).tolist()
+        samples = (sorted(own, key=place.__getitem__) for own in self.workers.values())
+        self.usual = [shard for own in samples for turn, shard in enumerate(own) if turn < quota]
         self.centre = median(self.x[shard] for shard in self.usual)
         self.d = [root * abs(x - self.centre) for root, x in zip(roots, self.x, strict=True)]
         self.error = [root / math.sqrt(precision) for root, precision in zip(roots, precisions, strict=True)]
@@ -89,7 +90,10 @@ class Obvious:
         return max(fence, 4 * max(abs(self.centre), 1) / math.sqrt(self.cap)) if untied < 7 else fence
 
     def level(self, reports):
-        level = max(top(self.votes, 3 + self.k // (25 if reports > 2 else 200)), 1.55 * self.typical)
+        rank = 3 + len(self.usual) // (25 if reports > 2 else 200)
+        if reports <= 2 and sum(d > self.rounding for d in self.d) < max(self.k // 4 + 1, 2):
+            rank = min(rank, len(self.usual) // 32)
+        level = max(top(self.votes, rank) if rank else 1e70, 1.55 * self.typical)
         if reports > 1:
             return level
         return max(1.2 * self.vouched(), 2.5 * self.typical, level) if self.liars else 1e70

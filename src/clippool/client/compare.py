@@ -20,6 +20,7 @@ from clippool.pooling import ESTIMATOR_VERSION, arguments_of
 from clippool.pooling.pairs import MIN_PAIRS, Paired, Pairs
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import unmet_share, widened
+from clippool.stopping.baseline import is_read_alike
 
 Z_975 = 1.96
 NO_FINDING = "no clear difference"
@@ -131,9 +132,10 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
     }
     why = "as asked, or because the counted reports have expired"
     pairing: dict[str, Any] = {}
+    counted: Sequence[_Counted] = ()
     unmet = 0.0
     if a_reports is not None and b_reports is not None:
-        x, y = _Counted.of(a, a_reports), _Counted.of(b, b_reports)
+        counted = x, y = _Counted.of(a, a_reports), _Counted.of(b, b_reports)
         matched = match(x.tasks, y.tasks)
         if not (why := _why_unpaired(x, y, matched)):
             why = "too few tasks have a score in both jobs"
@@ -148,7 +150,7 @@ def compare_jobs(a: Job, a_reports: Reports | None, b: Job, b_reports: Reports |
                         unmet = _unmet_share(x, y, pairs, by_shard)
     if not (headline := found.pop(None)):
         raise Conflict(f"job {b.id} has no score for the first metric of job {a.id}")
-    headline = _after_looks(headline, a, b, unmet)
+    headline = _after_looks(headline, a, b, unmet, counted)
     if headlines(a, b)[0] in found:
         found[headlines(a, b)[0]] = headline
     return Comparison(
@@ -173,7 +175,13 @@ def _unmet_share(a: _Counted, b: _Counted, pairs: Pairs, by_shard: bool) -> floa
     return unmet_share(pairs.group, pairs.shares, pairs.weights, 1 if by_shard else largest)
 
 
-def _after_looks(found: Difference, a: Job, b: Job, unmet: float) -> Difference:
+def _is_verdict_ours(job: Job, baseline: _Counted) -> bool:
+    """A job that was open across an upgrade has today's result, but an earlier reading of its baseline."""
+    side = baseline.side(None)
+    return _final(job).estimator_version == ESTIMATOR_VERSION and bool(side and is_read_alike(job.spec, side))
+
+
+def _after_looks(found: Difference, a: Job, b: Job, unmet: float, counted: Sequence[_Counted]) -> Difference:
     """Widen the interval for jobs that could stop early. A verdict against a job's own baseline stands."""
     stops = [(job, stop) for job in (a, b) if (stop := _final(job).stop)]
     for job, stop in stops:
@@ -186,7 +194,7 @@ def _after_looks(found: Difference, a: Job, b: Job, unmet: float) -> Difference:
                 "stderr": stop.stderr,
                 "interval": (low, high),
             }
-            if found.paired and _final(job).estimator_version != ESTIMATOR_VERSION:
+            if found.paired and counted and not _is_verdict_ours(job, counted[job is a]):
                 # An earlier estimator lacked some readings, so its verdict stands only if ours agrees.
                 ours = found.interval
                 if replace(found, interval=(low, high)).finding("") not in (found.finding(""), NO_FINDING):

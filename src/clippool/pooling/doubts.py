@@ -8,7 +8,7 @@ from clippool.pooling.chance import Z_975, Reading
 from clippool.pooling.estimator import Fit
 from clippool.pooling.interval import Interval
 from clippool.pooling.proof import EXPLAINED_ERRORS
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Mask, Reports, count, most, total
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, Reports, count, most, total
 from clippool.pooling.suites import ENOUGH_WITNESSES
 from clippool.pooling.survey import ABSURD_N, HERE, ordered
 from clippool.pooling.trust import FAR_MEDIANS, FENCE, NEAR
@@ -20,12 +20,13 @@ FAR = 3.0  # typical distances
 GATHERED = 3.0  # times the pairs of far reports that chance gives to one worker
 BY_CHANCE, MAX_RUN = 0.05, 32  # honest jobs with a worker in doubt, and the most reports that tell
 THINNING = 1.5  # times as many scores farther in as next to an end
+CELL_ODDS, CELL_MEDIANS = 3.0, 4.0  # a logarithm, which leaves about 1 honest job in 100; in deviations
 STUCK_ROOTS = 1.4  # the root of a count varies by a half
 LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
 
 
 def interval_of(fit: Fit) -> Interval:
-    interval, settings = Interval(fit), fit.judge.survey.settings
+    interval, settings, reports = Interval(fit), fit.judge.survey.settings, fit.judge.reports
     if fit.precision_share:  # no test rules out a bias in P about as large as N's error
         estimates = interval.groups.with_job(fit.means, fit.estimate)
         interval.hold("precision", estimates, estimates)
@@ -37,7 +38,10 @@ def interval_of(fit: Fit) -> Interval:
     _if_sole_sources_are_broken(interval)
     if fit.judge.survey.is_tested:
         _if_workers_differ(interval)
-        _if_workers_are_stuck(interval)
+        _if_workers_are_stuck(interval, reports.worker)
+        if reports.groups.several and reports.most_sent > 1 and settings.version >= 7:
+            _if_workers_are_stuck(interval, reports.cell)
+            _if_workers_differ_in_a_group(interval)
         _if_a_pile_lies(interval)
         (_if_far_reports_gather if fit.judge.survey.workers_vote else _if_far_set_lies)(interval)
     else:
@@ -184,6 +188,37 @@ def _margin_by_worker(reports: Reports, reading: Reading) -> Floats | None:
     return np.maximum(spread * unit * by_group + shift, reading.margin)
 
 
+def _if_workers_differ_in_a_group(interval: Interval) -> None:
+    """A worker may be broken for one suite alone, which its total over the job hides.
+
+    Its part of a group is tested as a random draw from that group. Bernstein's form allows for a long tail.
+    """
+    fit, survey, groups = interval.fit, interval.fit.judge.survey, interval.groups
+    cell, parts, terms = survey.reports.cell, interval.chance.parts, interval.chance.terms
+
+    def of_cell(values: Floats) -> Floats:
+        return np.bincount(cell, values)[cell]
+
+    error = np.sqrt(groups.sum(terms * terms))
+    is_rounding = error <= 1e-12 * groups.max(np.abs(survey.reports.x) * (parts > 0)) + survey.noise[HERE]
+    terms = terms * groups.each(~is_rounding / (error + TINY))
+    pull, sent = of_cell(terms), of_cell(fit.kept)
+    if not count(is_tested := (sent >= WITNESSES) & (pull != 0) & (fit.kept > 0)):
+        return
+    shares = (of_cell(own) / groups.each(groups.sum(own) + TINY) for own in (fit.kept, parts * parts))
+    variance = np.maximum(*(share * (1 - share) for share in shares))
+    tails = (groups.each(groups.sum(np.maximum(way * terms * terms * terms, 0.0))) for way in (1, -1))
+    squares = is_tested * pull * pull / (variance + np.abs(pull) * np.where(pull > 0, *tails) / 3 + 1e-9)
+    by_cell = squares[is_tested][np.unique(cell[is_tested], return_index=True)[1]]
+    limit = 2 * (CELL_ODDS + 0.7 * len(by_cell).bit_length())
+    if survey.settings.assignment != "random":  # where all workers differ, they were dealt other tasks
+        limit = max(limit, CELL_MEDIANS * CELL_MEDIANS * float(np.median(by_cell)))
+    # One that is far off makes the group's others look off the other way.
+    is_apart = (squares > limit) & (2 * squares > groups.each(groups.max(squares)))
+    for side in pull > 0, pull < 0:
+        interval.consider("workers_counted", is_apart & side, 0.0)
+
+
 def _if_far_reports_gather(interval: Interval) -> None:
     """Workers that lie on only some shards get votes, and so raise the fence for their own lies.
 
@@ -213,28 +248,29 @@ def _if_far_reports_gather(interval: Interval) -> None:
             break
 
 
-def _if_workers_are_stuck(interval: Interval) -> None:
+def _if_workers_are_stuck(interval: Interval, owner: Ints) -> None:
     """A broken worker often sends the least score, or the most, every time. Honest shards may have it too.
 
     Those that sent nothing else are in doubt if there are more of them, or with more reports, than by chance.
+    `owner` numbers each report's worker, or that worker's part of its group.
     """
     fit, reports, groups = interval.fit, interval.fit.judge.reports, interval.groups
-    ascending = fit.judge.survey.ascending
+    ascending, sent = fit.judge.survey.ascending, np.bincount(owner)
     for end, following in (ascending[:2], ascending[:-3:-1]) if len(ascending) > 1 else ():
         if end != following:
             continue
         is_end = reports.x == end
-        if not count(is_stuck := reports.several & (reports.worker_sum(is_end) == reports.sent)):
+        if not count(is_stuck := (sent > 1) & (np.bincount(owner, is_end) == sent)):
             continue
-        chance = 1.0 * reports.several
-        np.multiply.at(chance, reports.worker, groups.each(groups.sum(1.0 * is_end) / groups.counts))
+        chance = 1.0 * (sent > 1)
+        np.multiply.at(chance, owner, groups.each(groups.sum(1.0 * is_end) / groups.counts))
         # For each, how many workers that are at most as likely to be stuck would be so by chance.
         ranked, own = ordered(chance), ordered(chance[is_stuck])
         expected = ranked.cumsum()[ranked.searchsorted(own, "right") - 1]
         are_many = np.sqrt(np.arange(1, len(own) + 1)) - np.sqrt(expected) > STUCK_ROOTS
         if count(are_many) or expected[0] < BY_CHANCE / 10:
             is_stuck &= chance <= own[are_many.nonzero()[0].max(initial=0)]
-            interval.consider("workers_counted", reports.each(is_stuck) & (fit.kept > 0), 0.0)
+            interval.consider("workers_counted", is_stuck[owner] & (fit.kept > 0), 0.0)
 
 
 def _if_a_pile_lies(interval: Interval) -> None:

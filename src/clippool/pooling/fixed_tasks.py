@@ -7,7 +7,7 @@ import numpy as np
 
 from clippool.pooling.chance import t_975
 from clippool.pooling.interval import Interval
-from clippool.pooling.reports import count, total
+from clippool.pooling.reports import count, most, total
 
 UNSEEN_ROLLOUTS = 3.0  # no odd rollout in n leaves room for 3 in n
 SINGLE = 0.995  # of its group's weight
@@ -32,6 +32,10 @@ def for_these_tasks(interval: Interval) -> Interval:
         variance, claims = variance + total(terms * terms), claims + count(is_silent)
     ends = reports.value_range or (min(survey.ascending[0], 0.0), max(survey.ascending[-1], 1.0))
     unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) / total(survey.believed_n)
+    if (
+        survey.settings.version >= 7 and groups.several
+    ):  # they may be in the group where a rollout counts most
+        unseen = UNSEEN_ROLLOUTS * (ends[1] - ends[0]) * most(chance.planned / groups.sum(survey.believed_n))
     square = t_975(claims) * t_975(claims) * variance + unseen * unseen
     # A report that was cut leaves its task's score unknown.
     square += margin * margin * (1 - total(fit.kept) / reports.count)

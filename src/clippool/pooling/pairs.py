@@ -22,6 +22,7 @@ from clippool.pooling.sides import Side
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
 ROUNDING = 1e-6
+LEAST_STEP = 1e-30  # of the largest score, so that no difference is too many steps to square
 
 _OF_WORKERS = ("workers_cut", "workers_counted", "workers_differ", "outvoted")
 
@@ -85,6 +86,7 @@ class Pairs:
         # What one rollout that disagrees is worth. With no range, the scores seen must say.
         ends = a.extremes + b.extremes
         self._step = max(ends[1] - ends[0], ends[3] - ends[2]) or max(map(abs, ends)) or 1.0
+        self._step = max(self._step, LEAST_STEP * max(map(abs, ends)))
         rounded = np.unique(np.rint(self.differences / self._step / 1e-9), return_inverse=True)[1]
         usual = np.median(self.differences) if len(i) else 0.0  # a task's rollouts may all change together
         self._disagreement = np.abs(self.differences - usual) * self._sizes

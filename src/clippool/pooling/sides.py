@@ -28,6 +28,8 @@ class Side(NamedTuple):
     unclipped: Floats  # the size, had a doubtful n not been clipped
     extremes: Range  # of any score
     limit: float  # on the size of a shard with no report; infinite if none was declared
+    by_shard: bool = False  # these two are its job's way to weigh, which serves both sides
+    equal_groups: bool = False
 
     def readings(self) -> list[tuple[Mask, Floats]]:
         """The shards that each believes, and their sizes. The likelier comes first."""
@@ -102,4 +104,6 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
         unclipped,
         extremes,
         survey.settings.rollouts_per_shard or math.inf,
+        survey.settings.weighting == "shards",
+        survey.settings.equal_groups,
     )

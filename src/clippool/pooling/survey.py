@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from clippool.pooling.reports import HUGE, MAX_N, TINY, WITNESSES, Floats, Reports, Settings, count, most
+from clippool.pooling.scramble import scrambled
 
 HERE, LENIENT, STRICT = SIDES = 0, 1, -1  # in this order, a side also indexes a list of three values
 
@@ -112,14 +113,14 @@ class Survey:
         self.size = np.minimum(reports.rollouts, self.max_size)
         self.root = np.sqrt(self.size if self.max_size <= self.cap else np.minimum(self.size, self.cap))
 
-        # What is usual is read from the reference: each worker's first `quota` reports.
+        # What is usual is read from the reference: a sample of `quota` of each worker's reports.
         self.reference: Any = slice(None)
         self.changes = 1  # how many of the reference's values a neighbour can differ in
         if quota < math.inf:
             turn, first = np.empty(reports.count, np.int64), reports.sent.cumsum() - reports.sent
-            turn[reports.worker.argsort(kind="stable")] = np.arange(reports.count) - first.repeat(
-                reports.sent
-            )
+            order = scrambled(reports.shard).argsort() if settings.version >= 7 else np.arange(reports.count)
+            order = order[reports.worker[order].argsort(kind="stable")]
+            turn[order] = np.arange(reports.count) - first.repeat(reports.sent)
             self.reference, self.changes = turn < quota, 2
         self.ascending = ordered(x[self.reference])
         k = len(self.ascending)

@@ -11,7 +11,7 @@ import numpy as np
 
 from clippool.pooling.proof import EXPLAINED_ERRORS, proof
 from clippool.pooling.reports import HUGE, WITNESSES, Floats, count, most
-from clippool.pooling.survey import SIDES, STRICT, Survey, fade, largest, ordered
+from clippool.pooling.survey import SIDES, STRICT, Survey, fade, largest, ordered, upper_quartile
 
 NEAR, LONE, FENCE = 1.55, 2.5, 7.0  # in typical distances
 GATHERING = 30.0, 300.0  # in typical distances: past these, votes must scatter to count
@@ -20,6 +20,7 @@ FENCE_END, TRUST_END = 2.0, 1.3
 CHANCE_ALL_FAR = 6  # honest workers with no near report; any more are a sign of liars
 FAR_GROUP, FAR_MEDIANS = 20, 3.0  # its least size, and how far out a usual report of it lies
 TIED_ROLLOUTS, SMALL_JOB = 4.0, 1000
+REPORTS_PER_VOTE = 32  # in a job with fewer, the few odd reports often meet at one worker by chance
 LEAN_DEVIATIONS, LEAN_MEDIANS = 4.2, 4.0
 LEAN_LEAST, LEAN_REPORTS = 7, 14  # the test has no power below the first, and always applies from the second
 
@@ -178,8 +179,12 @@ class Judge:
 
     def _levels(self, side: int) -> tuple[float, float, float]:
         """A worker is cut if all its reports lie past the level for one, two, or more reports."""
-        typical, k = self.survey.typical[side], self.reports.count - side
-        pair, several = (max(self._vote(WITNESSES + k // part, side), NEAR * typical) for part in (200, 25))
+        survey, is_new = self.survey, self.survey.settings.version >= 7
+        k = (len(survey.ascending) if is_new else self.reports.count) - side  # a busy worker has one vote too
+        typical, ranks = survey.typical[side], [WITNESSES + k // part for part in (200, 25)]
+        if is_new and survey.is_tied(upper_quartile(self.reports.count), side):
+            ranks[0] = min(ranks[0], k // REPORTS_PER_VOTE)  # every odd report is past the typical distance
+        pair, several = (max(self._vote(rank, side), NEAR * typical) for rank in ranks)
         if not self.liars[side]:  # one far report convicts only among liars
             return HUGE, pair, several
         return max(1.2 * self._vouched(side), LONE * typical, pair), pair, several

@@ -3,6 +3,7 @@
 import base64
 import math
 import zlib
+from typing import Any
 
 import numpy as np
 
@@ -16,6 +17,7 @@ from clippool.pooling.survey import ABSURD_N
 
 # A row for each shard, with the fields of `Side`. Stored specs hold it, so it must not change. A second
 # zlib stream follows, which nodes of 0.5 ignore: `limit` and `unclipped` as floats, and `others` as bytes.
+# A third, which nodes before 0.8 ignore, has `by_shard` and `equal_groups`, if either is set.
 _ROW = np.dtype(
     [
         *((name, "<f8") for name in ("estimate", "size", "low", "high")),
@@ -38,6 +40,8 @@ def check_baseline(spec: Spec, baseline: Job) -> Result:
         why = "has other shard_names, or has them in another order"
     elif old.groups and spec.groups and differences(old, spec, ("groups",)):
         why = "has other groups"
+    elif old.equal_groups and len(old.groups or ()) > 1 and not spec.groups:
+        why = "has equal_groups, so this job needs the same groups"
     elif old.metrics and spec.metrics and next(iter(old.metrics)) != next(iter(spec.metrics)):
         why = f"has {next(iter(old.metrics))!r} as its first metric, not {next(iter(spec.metrics))!r}"
     elif old.first_range not in (None, spec.first_range):
@@ -53,8 +57,16 @@ def packed(side: Side) -> str:
         rows[name] = getattr(side, name)
     rows["worker"] = (np.unique(side.worker, return_inverse=True)[1] + 1) * (side.worker != 0)
     sizes = np.append(side.limit, side.unclipped * (side.unclipped > side.size)).astype("<f8")
-    streams = rows.tobytes(), sizes.tobytes() + side.others.tobytes()
+    streams = [rows.tobytes(), sizes.tobytes() + side.others.tobytes()]
+    if side.by_shard or side.equal_groups:
+        streams.append(bytes([side.by_shard, side.equal_groups]))
     return base64.b64encode(b"".join(map(zlib.compress, streams))).decode()
+
+
+def is_read_alike(spec: Spec, baseline: Side) -> bool:
+    """Whether the spec holds this side's readings, which it may not if an earlier release accepted it."""
+    held, names = unpacked(spec), ("trusted", "others", "by_shard", "equal_groups")
+    return bool(held) and all(np.array_equal(getattr(held, at), getattr(baseline, at)) for at in names)
 
 
 def unpacked(spec: Spec) -> Side | None:
@@ -62,10 +74,12 @@ def unpacked(spec: Spec) -> Side | None:
         return None
     stream = zlib.decompressobj()
     rows = np.frombuffer(stream.decompress(base64.b64decode(spec.stop.baseline_scores)), _ROW)
-    columns = {name: rows[name].copy() for name in (_ROW.names or ())[:-1]}
+    columns: dict[str, Any] = {name: rows[name].copy() for name in (_ROW.names or ())[:-1]}
     trusted, undecided, size = rows["trusted"], rows["undecided"], rows["size"]
-    if stream.unused_data:
-        rest = zlib.decompress(stream.unused_data)
+    if second := stream.unused_data:
+        rest = (stream := zlib.decompressobj()).decompress(second)
+        if stream.unused_data:
+            columns["by_shard"], columns["equal_groups"] = map(bool, zlib.decompress(stream.unused_data))
         sizes = np.frombuffer(rest, "<f8", len(rows) + 1)
         limit, unclipped = float(sizes[0]), np.maximum(size, sizes[1:])
         others = np.frombuffer(rest, bool, offset=sizes.nbytes).reshape(-1, len(rows))

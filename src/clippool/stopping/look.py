@@ -137,8 +137,9 @@ class Look:
         """This job less the baseline, as `compare` pairs them."""
         if not (whole := self._baseline) or not (after := self._side):
             return None
-        at, by_shard = np.arange(len(self.shards)), self._spec.weighting == "shards"
-        strata = Strata(self._group, Gaps.none(), self._planned, self._spec.equal_groups)
+        at, sides = np.arange(len(self.shards)), (after, whole) if self._version >= 7 else (after,)
+        by_shard = any(side.by_shard for side in sides)
+        strata = Strata(self._group, Gaps.none(), self._planned, any(side.equal_groups for side in sides))
         pairs = Pairs(
             whole.of_shards(self.shards), after, (at, at), strata, by_shard, self._is_early, self._version
         )

@@ -4,6 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.spec import Spec
+from clippool.pooling.scramble import scrambled
 
 FIRST_LOOK, GROWTH = 100, 1.5
 MAX_LOOK = 20_000  # replicas read a look between their other work
@@ -15,26 +16,14 @@ _POCOCK = (Z_95, 2.15, 2.27, 2.36, 2.43, 2.48, 2.53, 2.58, 2.62, 2.65, 2.68, 2.7
 
 
 def order_of(spec: Spec) -> NDArray[np.int64]:
-    """Every shard, shuffled by the seed. Each prefix has one shard of every group, and then its share.
-
-    Stored results depend on it, so it uses SplitMix64 and not numpy's generators, which may change.
-    """
-    key = (np.arange(1, spec.shards + 1, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)) + _mixed(
-        np.array([spec.seed or 0], np.uint64)
-    )
-    order = _mixed(key).argsort()
+    """Every shard, shuffled by the seed. Each prefix has one shard of every group, and then its share."""
+    order = scrambled(np.arange(spec.shards), spec.seed or 0).argsort()
     if not spec.groups:
         return order
     group = spec.group_index()[order]
     sizes, rank = np.bincount(group), np.empty(spec.shards)
     rank[group.argsort(kind="stable")] = np.arange(spec.shards) - (sizes.cumsum() - sizes).repeat(sizes)
     return order[np.where(rank, (rank + 0.5) / sizes[group], 0).argsort(kind="stable")]
-
-
-def _mixed(key: NDArray[np.uint64]) -> NDArray[np.uint64]:
-    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB):
-        key = (key ^ key >> np.uint64(shift)) * np.uint64(factor)
-    return key ^ key >> np.uint64(31)
 
 
 def looks_of(spec: Spec) -> tuple[int, ...]:

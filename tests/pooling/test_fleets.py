@@ -1,0 +1,131 @@
+"""Uneven fleets, small jobs and small groups, which estimator 6 got wrong."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from clippool import Invalid, pool
+from clippool.client.audit import scores_and_names
+from clippool.client.compare import compare_jobs
+from clippool.model.stop import Goal
+from clippool.stopping import with_baseline
+from tests.pooling.hostile import Case, largest_move
+from tests.pooling.test_readings import SHARDS, passes
+from tests.pooling.worlds import Run, compare, goal_against, holds
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+def rngs(count):
+    return map(np.random.default_rng, range(count))
+
+
+def pooled(run, **settings):
+    return pool(run.x, run.precision, run.n, workers=run.worker, value_range=(0, 1), **settings)
+
+
+def test_large_workers_are_not_cut_where_ids_run_from_easy_to_hard():
+    slots, rates = np.repeat([64, 1], [10, 100]), np.linspace(0.9, 0.2, 2000)
+    for rng in rngs(10):
+        run = Run.of_passes(rng, rates, 20, rng.choice(110, 2000, p=slots / slots.sum()))
+        result = pooled(run, assignment="random")
+        assert not result.suspect_workers and abs(result.estimate - run.mean) < result.stderr / 2
+
+
+def test_the_honest_workers_mean_is_met_exactly_beside_a_degraded_worker_that_outvotes_them():
+    taken = np.random.default_rng(1).random(2000) < 0.6
+    (x, p), workers = passes(np.where(taken, 0.3, 0.6)), np.where(taken, 0, 1 + SHARDS % 300)
+    assert pool(x, p, 20, workers=workers, assignment="random").estimate == pytest.approx(x[~taken].mean())
+
+
+def ten_suites(rng, fleet, rollouts, if_broken):
+    group, worker = SHARDS // 200, rng.integers(fleet, size=2000)
+    rates = np.where(group, 0.25 + 0.05 * group, np.where(worker, 0.8, if_broken))
+    return pooled(Run.of_passes(rng, rates, rollouts, worker), groups=group)
+
+
+@pytest.mark.parametrize(("fleet", "rollouts", "rate"), [(5, 1, 0.0), (12, 1, 0.0), (6, 20, 0.6)])
+def test_a_worker_that_is_broken_on_one_suite_is_a_doubt_there(fleet, rollouts, rate):
+    suites = [ten_suites(rng, fleet, rollouts, rate).by_group for rng in rngs(40)]
+    assert sum(holds(own["0"].interval, 0.8) for own in suites) >= 37
+    assert np.median([np.ptp(own["5"].interval) for own in suites]) < 0.15 / np.sqrt(rollouts)
+
+
+def test_sound_workers_are_seldom_in_doubt_within_a_suite():
+    assert sum(bool(ten_suites(rng, 8, 1, 0.8).doubts) for rng in rngs(100)) <= 4
+
+
+@pytest.mark.parametrize("rate", [0.02, 0.98])
+def test_a_small_equal_group_whose_rollouts_all_tie_is_not_taken_for_exact(rate):
+    rates = np.append(np.random.default_rng(0).beta(0.3, 0.3, 500), [rate] * 10)
+    truth, group = (rates[:500].mean() + rate) / 2, np.arange(510) >= 500
+    runs = (Run.of_passes(rng, rates, 4, rng.integers(8, size=510)) for rng in rngs(60))
+    results = (pooled(run, groups=group, equal_groups=True) for run in runs)
+    assert sum(holds(result.interval_these_tasks, truth) for result in results) >= 56
+
+
+@pytest.mark.parametrize("shards", [2, 3, 5])
+def test_a_job_has_the_room_of_a_small_skewed_group_that_is_half_of_it(shards):
+    group = np.arange(300 + shards) >= 300
+    costs = (rng.lognormal(0, 1, len(group)) for rng in rngs(100))
+    results = (pool(x, None, 1, groups=group, equal_groups=True, own_scores=True) for x in costs)
+    assert sum(holds(result.interval, np.exp(0.5)) for result in results) >= 93
+
+
+@pytest.mark.parametrize(("shards", "rate"), [(16, 0.8), (30, 0.9), (40, 0.07)])
+def test_two_odd_scores_seldom_convict_a_worker_in_a_small_job(shards, rate):
+    runs = (Run.of_passes(rng, rate, 1, np.arange(shards) // 2) for rng in rngs(200))
+    assert sum(bool(pooled(run, assignment="random").suspect_workers) for run in runs) <= 4
+
+
+@pytest.mark.parametrize("shards", [32, 33, 64, 96])
+def test_the_bound_holds_where_one_report_changes_the_votes_that_a_pair_must_pass(shards):
+    rng = np.random.default_rng(shards)
+    x = np.isin(np.arange(shards), [0, 1, *range(2, 2 * (shards // 32), 2)])
+    case = Case([(1.0 * one, np.inf, 1, f"w{at // 2}") for at, one in enumerate(x)], {"assignment": "random"})
+    assert largest_move(case, rng, 60)[0] <= case.pool().clip_bound
+
+
+def two_suites():
+    """The second job gains on the large suite, whose shards are larger, and loses on the small one."""
+    rng, is_large = np.random.default_rng(1), np.arange(110) < 70
+    runs = (
+        Run.of_passes(rng, np.where(is_large, *rates), np.where(is_large, 40, 10), np.arange(110) % 7)
+        for rates in ((0.5, 0.9), (0.7, 0.1))
+    )
+    return *runs, is_large
+
+
+@pytest.mark.parametrize("way", [{"equal_groups": True}, {"weighting": "shards"}])
+def test_a_goal_weighs_as_its_baseline_does(way):
+    a, b, group = two_suites()
+    spec = goal_against(a, group=group, rollouts_per_shard=40, **way)
+    second = b.closed("b", structs.replace(spec, equal_groups=False, weighting="auto"))
+    found = compare_jobs(*a.closed("a", group=group, rollouts_per_shard=40, **way), *second)
+    assert second[0].result.stop.outcome == "worse" and found.interval == second[0].result.stop.interval
+
+
+def test_a_goal_against_equal_groups_needs_the_groups():
+    a, b, group = two_suites()
+    job, reports = a.closed("a", group=group, equal_groups=True)
+    with pytest.raises(Invalid, match="has equal_groups"):
+        with_baseline(b.spec(stop=Goal(baseline="a")), job, scores_and_names(job.spec, reports)[0])
+
+
+def test_compare_does_not_repeat_a_verdict_on_a_baseline_that_was_read_before_an_upgrade():
+    a, b, group = two_suites()
+    fields = {"group": group, "rollouts_per_shard": 40}
+    second = b.closed("b", goal_against(a, **fields))  # as 0.7 held any baseline: without its way to weigh
+    assert second[0].result.stop.outcome == "better"
+    found = compare_jobs(*a.closed("a", equal_groups=True, **fields), *second)
+    assert holds(found.interval, -0.3)
+
+
+@pytest.mark.parametrize("scale", [1e-200, 1e-310])
+def test_scores_near_the_least_float_compare_with_large_ones(scale):
+    run = partial(Run, precision=np.full(100, np.inf), n=np.full(100, 20), counted=np.ones(100, bool))
+    scores = np.random.default_rng(0).random(100) * scale, np.full(100, 1e9)
+    found = compare(*(run(x=x, worker=np.arange(100) % 10) for x in scores), value_range=None)
+    assert found.interval == pytest.approx((1e9, 1e9))
