@@ -31,7 +31,7 @@ The failing ones are strict xfails in `tests/known_issues/test_older_checks.py`.
 | 300 quick schedules | `test_seeded.py` has 300 again |
 | Four behaviours of the old reducer | Their mechanism is gone. Judged from the row's description |
 | The liar of two workers in a far group is cut | **Fails** in the same 2 of 6 cases. The interval holds the truth |
-| The honest workers' mean is met to 1e-6 | **Fails.** It is off by 2e-4 |
+| The honest workers' mean is met to 1e-6 | **Fails.** It is off by 2e-4. Fixed in [1310](1310-a-large-workers-lowest-ids.md) |
 | `steps.py` checks each threshold | The estimator no longer carries those spans. The search tests the bound itself |
 | A repeated late report takes no space | **Fails.** It is stored again, and read once. Fixed in [1232](1232-a-looping-worker-on-a-closed-job.md) |
 | Nodes go back after damage, and after one was given up | Restored in `test_going_back.py`, with one node still old. It passed on 0.5.1 and 0.6.0, and the suite runs 0.6.0. No archive is set aside any more, so a page is zeroed instead |

@@ -4,6 +4,7 @@ import asyncio
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
@@ -113,14 +114,39 @@ GOAL = Spec(
 )
 
 
+async def report_in_order(world, spec, places):
+    shards = Rule(spec).order[places].tolist()
+    rows = b"".join(packed().pack(key_of("job"), at, 0, 0, 0, 0, at % 2, math.inf, 1) for at in shards)
+    await world.call(lambda reducer: reducer.ingest.save("", rows, ()), "n1/0")
+
+
+def test_a_job_that_earlier_formulas_sealed_at_a_look_runs_on_after_an_upgrade(monkeypatch):
+    spec = replace(GOAL, stop=Goal(half_width=0.06))
+    monkeypatch.setattr(Rule, "met_at", lambda *_: 100)
+
+    async def scenario(world):
+        await world.call(lambda reducer: reducer.jobs.submit("job", Submission.of(spec)), "n1/0")
+        await report_in_order(world, spec, slice(100))
+        await asyncio.sleep(1)
+        assert "sealed as stopped" in (await read(world)).progress.waiting_for
+        monkeypatch.undo()
+        for node in list(world.machines):
+            restart(world, node)
+        await asyncio.sleep(10)
+        assert (await read(world)).progress.waiting_for is None
+        await report_in_order(world, spec, slice(100, 1500))
+        result = (await wait(world)).job.result
+        assert result.closed_by == "stopped" and result.stop.shards > 100
+
+    run(scenario)
+
+
 def test_a_look_that_raises_stops_nothing_and_is_tried_again(monkeypatch):
     monkeypatch.setattr(Rule, "met_at", fail)
 
     async def scenario(world):
         await world.call(lambda reducer: reducer.jobs.submit("job", Submission.of(GOAL)), "n1/0")
-        shards = Rule(GOAL).order[:1000].tolist()
-        rows = b"".join(packed().pack(key_of("job"), at, 0, 0, 0, 0, at % 2, math.inf, 1) for at in shards)
-        await world.call(lambda reducer: reducer.ingest.save("", rows, ()), "n1/0")
+        await report_in_order(world, GOAL, slice(1000))
         await asyncio.sleep(1)
         assert "failed to check its goal" in (await read(world)).progress.waiting_for
         monkeypatch.undo()
