@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 
 from clippool import Invalid, pool
-from clippool.client.audit import scores_and_names
+from clippool.client.audit import pool_reports, scores_and_names
 from clippool.client.compare import compare_jobs
 from clippool.model.stop import Goal
 from clippool.stopping import with_baseline
@@ -72,6 +72,14 @@ def test_a_job_has_the_room_of_a_small_skewed_group_that_is_half_of_it(shards):
     costs = (rng.lognormal(0, 1, len(group)) for rng in rngs(100))
     results = (pool(x, None, 1, groups=group, equal_groups=True, own_scores=True) for x in costs)
     assert sum(holds(result.interval, np.exp(0.5)) for result in results) >= 93
+
+
+def test_small_groups_of_passes_pass_on_no_more_room_than_their_range_has():
+    for rng in rngs(30):
+        run = Run.of_passes(rng, 0.25, 1, -np.ones(20, int))
+        spec, reports = run.spec(group=SHARDS[:20] // 10), run.reports()
+        before, after = (pool_reports(spec, reports, version=version).interval for version in (6, 7))
+        assert before == after
 
 
 @pytest.mark.parametrize(("shards", "rate"), [(16, 0.8), (30, 0.9), (40, 0.07)])

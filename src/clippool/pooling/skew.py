@@ -9,7 +9,7 @@ import numpy as np
 
 from clippool.pooling.chance import Z_975, Reading, t_975
 from clippool.pooling.estimator import Fit
-from clippool.pooling.reports import TINY, Floats, most, total
+from clippool.pooling.reports import HUGE, TINY, Floats, most, total
 from clippool.pooling.survey import HERE, fade
 
 GROWTH, MAX_GROWTH = 12.0, 1.25  # of the margin: for each unit of the mean's squared skewness, and in all
@@ -51,8 +51,11 @@ def skewed_ends(fit: Fit, chance: Reading) -> tuple[Floats, Floats]:
         if settings.version >= 7:  # a small group that has most of the job's error passes its own room on
             portion = chance.planned * chance.planned / shards[:-1]
             say = chance.planned * np.square(portion / total(portion)) * fade(shards[:-1], SMALL_GROUP, 2.0)
-            for own in below, above:
-                own[-1] = max(own[-1], most(say * np.maximum(own, chance.margin)[:-1]))
+            reports = fit.judge.reports
+            ends = reports.value_range or reports.range_of_passes(fit.kept > 0) or (-HUGE, HUGE)
+            for own, end in zip((below, above), ends, strict=True):
+                passed = np.minimum(np.maximum(own, chance.margin), np.abs(end - chance.mean))
+                own[-1] = max(own[-1], most(say * passed[:-1]))
     return chance.mean - below, chance.mean + above
 
 
