@@ -194,18 +194,12 @@ def _settings(header: Log, plan: Log, reducer_options: dict[str, Any]) -> list[A
     """Not the limits on a sample's time or tokens, which a run often raises to get past an error."""
     config = {key: value for key, value in plan["config"].items() if value is not None}
     setup = inspect_tasks.setup_of(header | {"plan": plan | {"config": config}})
-    roles = {
-        f"{role} {key}": value
-        for role, one in (header["eval"].get("model_roles") or {}).items()
-        for model in (one if type(one) is list else [one])
-        for key, value in telling(model["config"] | model["args"]).items()
-    }
     return [
         telling(inspect_tasks.model_of(header)[1]),
         telling(header["eval"].get("task_args") or {}),
         {key: value for key, value in setup.items() if not key.endswith("_limit")},
         [[one["name"], one.get("options")] for one in header["eval"].get("scorers") or []],
-        *filter(None, [roles, reducer_options]),
+        *filter(None, [inspect_tasks.role_settings(header), reducer_options]),
     ]
 
 

@@ -56,10 +56,14 @@ def headline_of(log: Log) -> Headline:
     return Headline()
 
 
+def scorer_name(scorer: dict[str, Any]) -> str:
+    return str(scorer.get("score_name") or scorer["name"].rpartition("/")[2])
+
+
 def declared_scores(log: Log) -> Iterator[tuple[str, str]]:
     """Each scorer's name with each pattern of keys that it declares metrics for, or else with ""."""
     for scorer in log["eval"].get("scorers") or []:
-        name = scorer.get("score_name") or scorer["name"].rpartition("/")[2]
+        name = scorer_name(scorer)
         declared = scorer.get("metrics") or []
         parts: list[Any] = declared if type(declared) is list else [declared]
         keys = [key for part in parts if type(part.get("name")) is not str for key in part]

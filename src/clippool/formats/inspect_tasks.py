@@ -3,11 +3,11 @@
 import re
 from collections import defaultdict
 from datetime import datetime
-from itertools import combinations, compress, islice, pairwise
+from itertools import combinations, compress, count, islice, pairwise
 from pathlib import PurePath
 from typing import Any
 
-from clippool.formats.inspect_metrics import Log, reducers_of
+from clippool.formats.inspect_metrics import Log, reducers_of, scorer_name
 from clippool.formats.inspect_scores import run_of, scores_of
 from clippool.formats.numbering import group_name, short_name
 from clippool.formats.rules import Rules
@@ -46,6 +46,44 @@ def setup_of(log: Log) -> dict[str, str]:
             "version": own.get("task_version"),
         }
     )
+
+
+def role_settings(log: Log) -> dict[str, str]:
+    """Those of each role's model, such as a grader's."""
+    return {
+        f"{role} {key}": value
+        for role, one in (log["eval"].get("model_roles") or {}).items()
+        for model in (one if type(one) is list else [one])
+        if type(model) is dict
+        for key, value in telling((model.get("config") or {}) | (model.get("args") or {})).items()
+    }
+
+
+def _scorers(log: Log) -> dict[str, dict[str, str]]:
+    """Each one's options, by the name of its scores. Inspect numbers a name that is taken."""
+    scorers: dict[str, dict[str, str]] = {}
+    for one in log["eval"].get("scorers") or []:
+        base = name = scorer_name(one)
+        numbers = count(1)
+        while name in scorers:
+            name = f"{base}{next(numbers)}"
+        scorers[name] = _telling_within(one.get("options") or {})
+    return scorers
+
+
+def _telling_within(options: dict[str, Any]) -> dict[str, str]:
+    """An option may be a model, with settings of its own."""
+    return telling({key: _telling_within(one) if type(one) is dict else one for key, one in options.items()})
+
+
+def _unlike_scoring(old: Log, new: Log, rules: Rules) -> list[str]:
+    """A scorer that only one log has mixes no scores, nor does one that was not asked for."""
+    before, after = _scorers(old), _scorers(new)
+    names, asked = before.keys() & after.keys(), {metric.partition("/")[0] for metric in rules.metrics}
+    if asked and asked <= before.keys() | after.keys():
+        names &= asked
+    options = [f"{key} for {name}" for name in sorted(names) for key in differing([before[name], after[name]])]
+    return options + differing([role_settings(old), role_settings(new)])
 
 
 def _arguments(log: Log) -> dict[str, str]:
@@ -130,7 +168,7 @@ def in_order(logs: dict[str, Log], notes: list[str]) -> dict[str, Log]:
 
 def _scorings(file: str) -> list[int]:
     """A copy keeps the run's times, so only its name shows that `inspect score` wrote it."""
-    return [int(count or 0) for count in re.findall(r"-scored(?:-(\d+))?", PurePath(file).stem)]
+    return [int(number or 0) for number in re.findall(r"-scored(?:-(\d+))?", PurePath(file).stem)]
 
 
 def _all_scores(log: Log) -> set[tuple[Any, ...]]:
@@ -208,6 +246,8 @@ def _is_unlike(old: Run, new: Run, rules: Rules) -> bool:
         [] if is_alike else [key for key in differing([old.setup, new.setup]) if shared or key != "dataset"]
     )
     solvers = [key for key in keys if key in ("solver", "dataset") or not (is_whole or key in _LIMITS)]
+    if not (is_whole or _share(old.log, new.log, "task_id")):
+        solvers += _unlike_scoring(old.log, new.log, rules)
     if solvers and not rules.repeats:
         raise Invalid(f"{old.file} and {new.file} have one task's name, but another {solvers[0]}. {_OPTIONS}")
     return bool(changed)
