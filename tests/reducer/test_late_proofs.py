@@ -119,6 +119,35 @@ def test_only_a_backup_that_has_all_the_lost_late_reports_mends_them(reports_in_
     run(scenario)
 
 
+@pytest.mark.parametrize("reports_in_older", [0, 1])
+@pytest.mark.parametrize("what", ["first record", "folder"])
+def test_a_loss_that_a_backup_lists_needs_the_same_proof(reports_in_older, what, tmp_path, monkeypatch):
+    async def make(world):
+        await close_with_shard_0(world)
+        for shard in range(1, 3):
+            if shard == reports_in_older + 1:
+                await back_up(world, tmp_path / "older.db", monkeypatch)
+            assert await send(world, "slow", shard) == ["closed"]
+            await asyncio.sleep(2)
+        await back_up(world, tmp_path / "whole.db", monkeypatch)
+        await lose(world, NODES, what)
+        await healthy(world)
+        assert (await back_up(world, tmp_path / "lacking.db", monkeypatch)).without_late == ["old"]
+
+    async def restore(world):
+        operator = operator_of(world, monkeypatch)
+        for name in "lacking.db", "older.db":
+            assert (await backup.restore(operator, tmp_path / name)).without_late == ["old"]
+            await healthy(world)
+            await is_called_lost(world)
+        assert not (await backup.restore(operator, tmp_path / "whole.db")).without_late
+        await healthy(world)
+        assert len(await taken_over(world)) == 3
+
+    run(make)
+    run(restore)
+
+
 def test_a_shard_whose_late_report_may_be_lost_is_not_called_missing():
     async def scenario(world):
         await with_a_chain(world)

@@ -27,7 +27,7 @@ from clippool.protocol.late import are_awaited
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, majority
 from clippool.protocol.values import NO_REPORTS, Closed
-from clippool.server.supervised import Export, Listing, ListJobs, LostLate, Outcome, Restore
+from clippool.server.supervised import Export, LateTags, Listing, ListJobs, LostLate, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed
 from clippool.storage.index import Keys
 
@@ -132,7 +132,7 @@ class _Backup:
     def _add(self, jobs: dict[int, CheckedJob]) -> None:
         self._writer.add([_as_first_closed(job) for job in jobs.values()])
         self._written.extend(jobs)
-        for closed, packed, _ in jobs.values():
+        for closed, packed, *_ in jobs.values():
             self._closed_ms.append(closed.closed_ms)
             self._has_counted.append(bool(packed.counted))
             self._late_before_ns.append(closed.late_before_ns)
@@ -163,7 +163,10 @@ class _Backup:
         for at in np.flatnonzero(before_ns).tolist():  # its restore may have been cut short
             is_short[at] |= are_awaited(int(before_ns[at]), self._writer.late(int(order[at]) + 1))
         # The cluster that restores an expired job may keep reports for longer.
-        self._writer.header.lacking_late = (order[is_short & (is_usable | ~has_expired)] + 1).tolist()
+        is_lacking, header = is_short & (is_usable | ~has_expired), self._writer.header
+        header.lacking_late, keys = (order[is_lacking] + 1).tolist(), ascending[is_lacking]
+        row_of = dict(zip(keys.tolist(), header.lacking_late, strict=True))
+        header.late_tags = {row_of[key]: tags for key, tags in self._late.tags_of(keys).items()}
         return [
             self._writer.closed(number).summary.id for number in (order[is_short & ~has_expired] + 1).tolist()
         ]
@@ -328,11 +331,13 @@ async def _restore_to(
 
     Some of a job's late reports would pass for all, so they are left out.
     """
-    lacking = (one.closed for one in jobs if one.lacks_late)
-    if lost := {key_of(closed.summary.id): (closed.closed_ms, closed.nonce) for closed in lacking}:
-        await _send(operator, homes, quorum, [], lost, silent)
+    lacking = {key_of(one.closed.summary.id): one for one in jobs if one.lacks_late}
+    lost = {key: (one.closed.closed_ms, one.closed.nonce) for key, one in lacking.items()}
+    tags = {key: one.late_tags for key, one in lacking.items()}
+    if lost:
+        await _send(operator, homes, quorum, [], lost, tags, silent)
     packed = [one.packed._replace(late=None) if one.lacks_late else one.packed for one in jobs]
-    return await _send(operator, homes, quorum, packed, lost, silent)
+    return await _send(operator, homes, quorum, packed, lost, tags, silent)
 
 
 async def _send(
@@ -341,6 +346,7 @@ async def _send(
     quorum: int,
     jobs: list[PackedJob],
     lost_late: LostLate,
+    tags: LateTags,
     silent: set[str],
 ) -> list[Outcome]:
     """Restore through any one replica, and repeat on the others what went straight into its archive.
@@ -358,7 +364,9 @@ async def _send(
                 break
             node, index = homes[name]
             try:
-                request = Restore(index, [jobs[at] for at in places], lost_late, takes_lacks=True)
+                request = Restore(
+                    index, [jobs[at] for at in places], lost_late, takes_lacks=True, late_tags=tags
+                )
                 some = await operator.link.call(node, request, list[Outcome])
             except Unavailable as error:
                 failure = error

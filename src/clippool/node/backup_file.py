@@ -47,6 +47,7 @@ class Header(msgspec.Struct):
     jobs: int = 0
     ledger: dict[bytes, bytes] = {}  # the keys that are worth keeping
     lacking_late: list[int] = []  # the rows of jobs that may have had late reports which are not here
+    late_tags: dict[int, list[int]] = {}  # by such a row: the digests that replicas had of those reports
 
 
 def _row(number: int, job: PackedJob) -> list[bytes]:
@@ -147,7 +148,8 @@ def read(path: Path) -> Iterator[CheckedJob | None]:
                 row = [None] * 3
             closed, counted, late = _values(number, row)
             job = checked(PackedJob(closed, counted or None, late or None)) if closed else None
-            yield job and job._replace(lacks_late=late is None or number in lacking_late)
+            tags = tuple(header.late_tags.get(number, ()))
+            yield job and job._replace(lacks_late=late is None or number in lacking_late, late_tags=tags)
             if closed and None in (counted, late):
                 yield None
 

@@ -61,6 +61,15 @@ class LateCopies:
         keys = listed.keys[~np.isin(listed.marks, np.array(self._copied, np.uint64))]
         return keys[np.isin(keys, jobs)]
 
+    def tags_of(self, jobs: Keys) -> dict[int, list[int]]:
+        """By key, the digests that replicas listed. One that has lost a job's reports still knows theirs."""
+        tags: dict[int, set[int]] = {}
+        for listed in self._listed.values():
+            keys = listed.keys[is_asked := np.isin(listed.keys, jobs) & listed.is_exact]
+            for key, tag in zip(keys.tolist(), (mixed(keys) ^ listed.marks[is_asked]).tolist(), strict=True):
+                tags.setdefault(key, set()).add(tag)
+        return {key: sorted(some) for key, some in tags.items()}
+
     def are_short(self, jobs: Keys, closed_ms: Keys, partition_map: PartitionMap) -> NDArray[np.bool_]:
         """For each job, whether the late reports of fewer than a quorum were copied."""
         partitions, votes = partitions_of(jobs), np.zeros(len(jobs), np.uint8)

@@ -42,6 +42,7 @@ RESTORED_AT_ONCE = 32
 REST_PER_CPU_S = 2
 
 LostLate = dict[int, tuple[int, int]]  # by key: when the job closed, and its nonce
+LateTags = dict[int, tuple[int, ...]]  # by key: the digests of late reports that a copy must prove to have
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
@@ -81,6 +82,7 @@ class Restore(msgspec.Struct, tag="restore"):
     # The jobs whose late reports the backup lacks. They may come in a later call.
     lost_late: LostLate = {}
     takes_lacks: bool = False  # the caller knows that `Outcome`
+    late_tags: LateTags = {}  # for `lost_late`
 
 
 Request = ListJobs | Export | Restore
@@ -116,7 +118,7 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             return await _listing(reducer, request.start)
         if isinstance(request, Export):
             return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
-        await _note_lost_late(reducer, request.lost_late)
+        await _note_lost_late(reducer, request.lost_late, request.late_tags)
         outcomes = await _restore_all(reducer, request.jobs, request.lost_late)
         return _with_lacks(reducer, request.jobs, outcomes) if request.takes_lacks else outcomes
     except (ClippoolError, OSError) as error:
@@ -151,14 +153,14 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
     return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps)
 
 
-async def _note_lost_late(reducer: Reducer, jobs: LostLate) -> None:
+async def _note_lost_late(reducer: Reducer, jobs: LostLate, tags: LateTags) -> None:
     """Of a job that is closed here, this replica knows more than the backup does."""
     state, archive = reducer.state, reducer.ports.archive
     new = []
     for key, (closed_ms, nonce) in jobs.items():
         is_another = (job := state.jobs.get(key)) and job.entry and job.entry.nonce != nonce
         if not (is_another or key in archive or key in state.unarchived):
-            new.append((key, closed_ms, UNKNOWN_TAG))
+            new += [(key, closed_ms, tag) for tag in (UNKNOWN_TAG, *tags.get(key, ()))]
     if new:
         await archive.note_lost_late(new)
 

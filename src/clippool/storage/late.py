@@ -320,7 +320,7 @@ class LateReports:
         """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
         or mends it. `restored` has the jobs whose copies have that mark.
 
-        A backup also mends a loss that is known only from another backup, which says nothing of its rows.
+        A backup also mends a loss of which no digest is known, such as another backup's expired reports.
         """
         records, mended, held = list[Record](), list[int](), self.read_many([key for key, _, _ in offered])
         for (key, closed_ms, reports), found in zip(offered, held, strict=True):
@@ -354,15 +354,15 @@ class LateReports:
     def note_lost(self, jobs: Sequence[tuple[int, int, int]]) -> None:
         """Another replica had late reports of these jobs, and cannot read them. Having others is no answer,
         so the rows that are here follow a hole."""
-        records, held = list[Record](), self.read_many([key for key, _, _ in jobs])
+        chains, held = dict[int, Chain](), self.read_many([key for key, _, _ in jobs])
         for (key, closed_ms, tag), found in zip(jobs, held, strict=True):
-            old = found or Chain(key, closed_ms, Reports(), [], False)
+            old = chains.get(key) or found or Chain(key, closed_ms, Reports(), [], False)
             if tag not in (*old.lost, self.digests.get(key)) and unfound([tag], [old.reports]):
-                records.append(_rewritten(old._replace(lost=[*old.lost, tag]), tag_for_all([*old.lost, tag])))
-        self._append(records)
-        for record in records:
-            self._broken.pop(record.key, None)  # so that the read finds it anew
-            self.read(record.key)
+                chains[key] = old._replace(lost=[*old.lost, tag])
+        self._append(_rewritten(chain, tag_for_all(chain.lost)) for chain in chains.values())
+        for key in chains:
+            self._broken.pop(key, None)  # so that the read finds it anew
+            self.read(key)
 
     def _append(self, records: Iterable[Record]) -> None:
         records = list(records)
