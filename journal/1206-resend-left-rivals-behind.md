@@ -7,6 +7,6 @@
 **Cause.** Unsent reports go to their own job first, and only those that it refuses are moved. A closed job answers a rival of a counted report as saved.
 
 **Fix.** With `--job` and `--to`, the spool keeps that job's rivals as it does late reports, so they go on with those. With no `--job`, the verb cannot tell which job NEW
-replaces, and rivals stay with their own.
+replaces, and rivals stay with their own. Fixed in [1342](1342-resend-with-no-job-named.md).
 
 **Test:** `tests/client/test_resend_rivals.py`.

@@ -4,6 +4,7 @@ import asyncio
 import os
 import subprocess
 import sys
+from contextlib import suppress
 
 import pytest
 
@@ -32,3 +33,31 @@ async def test_the_old_jobs_rivals_go_on_and_no_other_jobs(nodes, tmp_path):
     env = os.environ | {"CLIPPOOL_URL": nodes[0].url, "CLIPPOOL_TOKEN": TOKEN}
     done = await asyncio.to_thread(subprocess.run, command, env=env, capture_output=True, timeout=120)
     assert (moved, done.stdout, list(tmp_path.iterdir())) == ([(0, True)], b"Saved 2 reports.\n", [])
+
+
+@pytest.mark.parametrize("has_refused", [False, True])
+def test_with_no_job_named_the_rivals_of_the_replaced_job_go_on(cluster, client, name, tmp_path, has_refused):
+    old, new, other = (f"{name}-{part}" for part in ("old", "new", "other"))
+    with client.reporter("broken") as reporter:
+        for job in old, other:
+            client.submit(job, shards=2, deadline_s=600)
+        reporter.report(old, 0, 0.0, 10, 20)
+        reporter.report(other, 1, 0.0, 10, 20)
+    client.job(old).cancel()
+    client.submit(new, from_job=old, without_workers=["broken"], shards=2, deadline_s=600)
+    if has_refused:
+        with suppress(Undelivered), client.reporter("good", spool=tmp_path) as reporter:
+            reporter.report(old, 1, 0.5, 10, 20)
+
+    async def leave_unsent():
+        cut_off = AsyncClient("http://127.0.0.1:9", TOKEN)
+        for shard, job in enumerate([old, other]):
+            cut_off.reporter("good", spool=tmp_path).report(job, shard, 0.5, 10, 20)
+        with pytest.raises(Undelivered):
+            await cut_off.close(0)
+
+    asyncio.run(leave_unsent())
+    command = [sys.executable, "-m", "clippool", "resend", tmp_path, "--to", new]
+    subprocess.run(command, env=os.environ | cluster.env(), check=True, timeout=120)
+    job = client.job(new).status()
+    assert list((job.result or job.progress).counted) == ([0, 1] if has_refused else [0])

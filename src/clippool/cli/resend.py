@@ -38,7 +38,7 @@ def resend(
     import logging
 
     logging.getLogger("clippool.reporter").setLevel(logging.CRITICAL)  # the summary says it once
-    with clippool.Client() as client, _open(client, folder, job if to and to != job else None) as reporter:
+    with clippool.Client() as client, _open(client, folder, _moving(client, folder, job, to)) as reporter:
         # Unsent ones go first, so that any of them that is refused now is sent on with the rest.
         _flush(reporter)
         _take_late(reporter)
@@ -67,11 +67,32 @@ def resend(
         raise typer.Exit(EXIT_ERROR)
 
 
-def _open(client: "clippool.Client", folder: Path, moving: str | None) -> "clippool.Reporter":
-    """A closed job calls a rival saved, though it never counts there. So those of `moving` go on too."""
+def _moving(client: "clippool.Client", folder: Path, job: str | None, to: str | None) -> int | None:
+    """The key of the job that `to` replaces: as named, or as the refused reports or its `from_job` show."""
+    from clippool.client import refused
     from clippool.client.names import job_key
 
-    key = None if moving is None else job_key(moving)
+    if to is None or to == job or not any(folder.iterdir()):
+        return None
+    if job is not None:
+        return job_key(job)
+    if len(keys := {refused.key_in(path) for path in refused.files_in(folder, None)}) > 1:
+        return None  # the reporter will ask which
+    if keys:
+        return None if (key := int(keys.pop(), 16)) == job_key(to) else key
+    try:
+        old = client.job(to).status().spec.from_job
+    except clippool.NotFound:
+        return None
+    except clippool.Forbidden:
+        raise clippool.Invalid(
+            f"this token cannot read which job {to} replaces: name it with --job"
+        ) from None
+    return None if old is None else job_key(old)
+
+
+def _open(client: "clippool.Client", folder: Path, key: int | None) -> "clippool.Reporter":
+    """A closed job calls a rival saved, though it never counts there. So those of job `key` go on too."""
 
     async def before_it_sends() -> "clippool.Reporter":
         reporter = client.reporter(spool=folder, wait_for_job_s=0)
