@@ -10,6 +10,6 @@
 `clients-submit-nonce-hides-closed` needs it to act.
 
 **Not covered.** A submit that waits behind its client's upload on a live, slow line keeps its connection, as does one behind a proxy that passes no upgrade on.
-Only that client's own repeat hangs up on those. Neither was reproduced.
+Only that client's own repeat hangs up on those. Neither was reproduced. Fixed in [1343](1343-a-submit-behind-an-upload-or-a-proxy.md).
 
 **Test:** `test_a_submit_that_times_out_on_its_way_is_hung_up_on`, in `tests/client/test_failover.py`.

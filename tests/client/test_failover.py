@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import subprocess
 import sys
 import time
@@ -350,6 +351,65 @@ async def test_a_submit_that_times_out_on_its_way_is_hung_up_on(nodes, monkeypat
         call.cancel()
         await asyncio.wait([call])
         assert bool(link.transport) == has_arrived
+
+
+@on_fakes(1)
+async def test_a_submit_that_times_out_beside_an_upload_is_hung_up_on(nodes, monkeypatch):
+    for limit in "PING_TIMEOUT_S", "MAX_BUSY_S", "DEAD_S":
+        monkeypatch.setattr(channel, limit, 60)
+    monkeypatch.setattr("clippool.client.link.unsent_bytes", lambda _: 10**9)
+    (node := nodes[0]).hold = True
+    async with client_of(nodes) as client:
+        client.reporter("w").report("job", 0, 0.5, 80, 20)
+        await until(lambda: node.batches)
+        [upload] = [one.link for one in client._channel._requests.values()]
+        call = asyncio.ensure_future(client.call("PUT", "/v1/jobs/a", timeout=60))
+        await until(lambda: node.calls)
+        call.cancel()
+        try:
+            await until(lambda: node.writers[1:] and node.writers[1].is_closing())
+            assert upload.transport and len(node.batches) == 1
+        finally:
+            node.hold = False
+            upload.drop("is done with")
+
+
+@on_fakes(1)
+async def test_a_submit_from_before_a_reporter_is_hung_up_on_before_its_repeat_is_refused(nodes):
+    async with client_of(nodes) as client:
+        node = await serving(client, nodes)
+        node.hold, link = True, client._channel._current.link
+        with pytest.raises(clippool.Unavailable):
+            await client.call("PUT", "/v1/jobs/a", timeout=0.3)
+        client.reporter("w")
+        node.hold, node.status, node.retry_after_s = False, 429, 1000
+        with pytest.raises(clippool.Overloaded):
+            await client.call("PUT", "/v1/jobs/a", timeout=60)
+        assert not link.transport
+
+
+def test_a_submit_that_times_out_behind_a_proxy_with_no_upgrade_is_hung_up_on():
+    async def proxy(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):
+            while not (await reader.readuntil(b"\r\n\r\n")).startswith(b"PUT"):
+                head = b"HTTP/1.1 400 No\r\nContent-Type: application/problem+json\r\nContent-Length: 2"
+                writer.write(head + b"\r\n\r\n{}")
+            held.append(writer)
+            await reader.read()
+
+    async def scenario():
+        async with await asyncio.start_server(proxy, "127.0.0.1", 0) as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            async with clippool.AsyncClient(url, TOKEN) as client:
+                call = asyncio.ensure_future(client.call("PUT", "/v1/jobs/a", timeout=60))
+                await until(lambda: held)
+                call.cancel()
+                await until(lambda: all(writer.is_closing() for writer in held))
+
+    held = []
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("clippool.client.plain.FIRST_TIMEOUT_S", 600)
+        asyncio.run(scenario())
 
 
 @on_fakes(1)

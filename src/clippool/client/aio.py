@@ -103,7 +103,8 @@ class AsyncClient(AsyncClosesOnExit):
 
     async def _ask(self, request: Request) -> Answer:
         future: asyncio.Future[Outcome] = asyncio.get_running_loop().create_future()
-        channel = self._channel.aside() if request.is_unfenced and self._senders else self._channel
+        needs_hang_up = request.is_unfenced or request.is_submit
+        channel = self._channel.aside() if needs_hang_up and self._senders else self._channel
         channel.send(request, lambda outcome: None if future.done() else future.set_result(outcome))
         try:
             outcome = await future

@@ -140,6 +140,7 @@ class Channel:
         self.due = 0.0
         self.closed = False
         self._aside: Channel | None = None
+        self._beside: list[_Node] = []  # the nodes of its aside, or of the channel whose aside it is
         self.on_new_loop: Callable[[], None] = lambda: None
 
     def send(self, request: Request, done: Callable[[Outcome], None], after_s: float = 0) -> None:
@@ -168,6 +169,7 @@ class Channel:
         if self._aside is None:
             nodes = [self._current, *(node for node in self._nodes if node is not self._current)]
             self._aside = Channel([node.address for node in (nodes[:1] if self._is_lone else nodes)])
+            self._beside, self._aside._beside = self._aside._nodes, self._nodes
         self._aside.reached |= self.reached
         return self._aside
 
@@ -244,6 +246,8 @@ class Channel:
             raise ClippoolError("an AsyncClient serves one event loop at a time; use Client from threads")
         self._loop, self._ticker, self.due = loop, ticker_of(loop), 0
         self._leave_links()
+        if self._aside:  # a repeat on this channel may look for its stranded submits
+            self._aside.bind(loop)
         for request in self._requests.values():
             request.link, request.left_on, request.retry_at = None, (), 0
         if self._requests:
@@ -370,7 +374,7 @@ class Channel:
             request.link, request.left_on = request.left_on[-1], request.left_on[:-1]
             return
         if request.is_submit and isinstance(call := request.message, Call):
-            links = filter(None, (node.link for node in self._nodes))
+            links = filter(None, (node.link for node in (*self._nodes, *self._beside)))
             request.left_on += tuple(one for one in links if call.target in one.stranded.values())
         if request.left_on and request.is_submit:  # the next 429 fences any try that has been read by now
             self._hang_up_on_other_tries(request, link)

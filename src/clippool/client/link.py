@@ -135,11 +135,13 @@ class Link:
         return self.transport.sent_bytes if isinstance(self.transport, _Stream) else 0
 
     def has_delivered(self, sent_bytes: int) -> bool:
-        """Whether the node's machine has that much of the stream, as far as this system tells."""
+        """Whether the node's machine has that much of the stream, as far as this system tells.
+
+        Plain HTTP never says so, since it may yet send another copy.
+        """
         stream = self.transport
         return (
-            not isinstance(stream, _Stream)
-            or unsent_bytes(stream.transport) <= stream.sent_bytes - sent_bytes
+            isinstance(stream, _Stream) and unsent_bytes(stream.transport) <= stream.sent_bytes - sent_bytes
         )
 
     def answered(self, answer: Saved | Answer) -> None:
