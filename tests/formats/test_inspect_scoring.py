@@ -36,7 +36,9 @@ def test_parts_with_another_grader_of_one_name_are_refused(tmp_path):
 def test_parts_pool_though_one_has_a_further_scoring_and_their_graders_run_at_other_speeds(tmp_path):
     for at in 0, 4:
         grader = get_model(MODEL, config=GenerateConfig(max_connections=at + 1))
-        log = part(tmp_path, (at, at + 4), [match(), model_graded_qa(model=grader)], model_roles={"g": grader})
+        log = part(
+            tmp_path, (at, at + 4), [match(), model_graded_qa(model=grader)], model_roles={"g": grader}
+        )
     scored = inspect_ai.score(log, match(location="begin"), action="append", display="none")
     write_eval_log(scored, log.location.replace(".eval", "-scored.eval"))
     assert len(read(tmp_path).rows) == 8

@@ -82,7 +82,9 @@ def _unlike_scoring(old: Log, new: Log, rules: Rules) -> list[str]:
     names, asked = before.keys() & after.keys(), {metric.partition("/")[0] for metric in rules.metrics}
     if asked and asked <= before.keys() | after.keys():
         names &= asked
-    options = [f"{key} for {name}" for name in sorted(names) for key in differing([before[name], after[name]])]
+    options = [
+        f"{key} for {name}" for name in sorted(names) for key in differing([before[name], after[name]])
+    ]
     return options + differing([role_settings(old), role_settings(new)])
 
 
