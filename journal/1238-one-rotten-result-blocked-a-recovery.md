@@ -9,6 +9,6 @@
 **Fix.** Once a donor has asked every holder in vain, it gives the job's key and times. The asker stores a record that fails its checksum, which every release takes for damage.
 So that job alone gets 503, a backup counts it as damaged, and a restore mends it.
 
-**Limit.** A replica that still has that job open waits as before, until a restore.
+**Limit.** A replica that still has that job open waits as before, until a restore. See [1344](1344-an-open-copy-of-a-lost-result.md).
 
 **Test:** `tests/reducer/test_lost_results.py`.

@@ -2,10 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from clippool.model.errors import Unavailable
-from clippool.node import backup
+from clippool.node import backup, backup_file
+from clippool.storage.encoding import PackedJob, pack_closed
 from tests.node.test_backup_late import back_up, operator_of
-from tests.reducer.staging import finish, restart, run
+from tests.reducer.staging import finish, report, restart, run, submit
 from tests.reducer.test_late_gaps import healthy
 from tests.reducer.test_late_reports import NODES, drop_logs
 
@@ -16,10 +19,11 @@ def rot(world, node):
     folder.write("00000000.data", folder.files["00000000.data"].index(b"rotten"), b"R", sync=True)
 
 
-def test_empty_disks_are_refilled_beside_a_result_that_no_replica_can_read(tmp_path, monkeypatch):
-    async def found(world, job_id, node):
-        return await world.call(lambda reducer: reducer.jobs.find(job_id), f"{node}/0")
+async def found(world, job_id, node):
+    return await world.call(lambda reducer: reducer.jobs.find(job_id), f"{node}/0")
 
+
+def test_empty_disks_are_refilled_beside_a_result_that_no_replica_can_read(tmp_path, monkeypatch):
     async def scenario(world):
         closed = {job_id: await finish(world, job_id) for job_id in ("rotten", "sound")}
         await drop_logs(world)
@@ -39,5 +43,57 @@ def test_empty_disks_are_refilled_beside_a_result_that_no_replica_can_read(tmp_p
         await asyncio.sleep(5)
         for node in NODES:
             assert await found(world, "rotten", node) == closed["rotten"]
+
+    run(scenario)
+
+
+async def recovered(world):
+    give_up_at = world.now + 30
+    while world.waiting():
+        assert world.now < give_up_at
+        await asyncio.sleep(0.1)
+
+
+async def leave_open_on_n2(world, tmp_path, monkeypatch, *, has_voted=False):
+    """Returns the job's result, which then rots on the other two."""
+    await submit(world, "rotten", shards=1)
+    await asyncio.sleep(1)
+    with monkeypatch.context() as patch:
+        if has_voted:
+            patch.setattr(world.processes["n2/0"].reducer.replica.state, "can_decide", lambda _: False)
+        else:
+            world.shut_down(world.machines["n2"])
+        assert await report(world, "rotten", 0) == []
+        closed = await world.call(lambda reducer: reducer.jobs.wait("rotten", 10), "n1/0")
+        if has_voted:
+            await asyncio.sleep(0.1)
+            world.shut_down(world.machines["n2"])
+    await asyncio.sleep(5)
+    for node in NODES[:2]:
+        await world.call(lambda reducer: reducer.archiver.archive(), f"{node}/0")
+    with backup_file.writing(tmp_path / "backup.db") as writer:
+        writer.add([PackedJob(pack_closed(closed), None, None)])
+    for node in NODES[:2]:
+        rot(world, node)
+        restart(world, node)
+    world.boot(world.machines["n2"])
+    return closed
+
+
+@pytest.mark.parametrize("is_refilling", [False, True])
+def test_a_replica_that_missed_the_close_recovers_beside_the_lost_result(tmp_path, monkeypatch, is_refilling):
+    async def scenario(world):
+        closed = await leave_open_on_n2(world, tmp_path, monkeypatch)
+        if is_refilling:
+            restart(world, "n0", empty=True)
+        await recovered(world)
+        for node in NODES:
+            assert isinstance(await found(world, "rotten", node), Unavailable)
+        restart(world, "n2")
+        await recovered(world)
+        await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
+        await asyncio.sleep(5)
+        for node in NODES:
+            assert await found(world, "rotten", node) == closed
 
     run(scenario)

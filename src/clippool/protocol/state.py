@@ -311,6 +311,16 @@ class State:
                     if closed and reports.digest() == closed.digest:
                         self.unarchived[key] = Unarchived(closed, reports, segment)
 
+    def is_left_behind(self, key: int) -> bool:
+        """Whether a job that has closed elsewhere is open here, with no vote for a result."""
+        job = self.jobs.get(key)
+        return bool(job and not (job.register.accepted and isinstance(job.register.accepted.value, Closed)))
+
+    def drop_open_copy(self, key: int) -> None:
+        """Of a job whose result is lost. With it, this replica could vote for a second one."""
+        if job := self.jobs.get(key):
+            self.drop(job)
+
     def drop(self, job: JobReplica) -> None:
         del self.jobs[job.key]
         self.expected.discard(job.key)

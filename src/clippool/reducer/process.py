@@ -86,6 +86,8 @@ class Reducer:
         Rivals(driver, self._answers.counted, tasks, ports.clock.now)
         self._catch_up = catch_up = CatchUp(driver, archiver, late, peers, ports, tasks, tuning)
         catch_up.on_late_doubt = lambda: self._beat(0, to_everyone=True)
+        catch_up.repair.is_left_behind = driver.replica.state.is_left_behind
+        catch_up.repair.on_lost_result = driver.replica.state.drop_open_copy
         self._rejoin = Rejoin(
             driver, history, supervision_id, archiver, catch_up, maps, peers, ports, tasks, self._on_recovered
         )

@@ -172,6 +172,8 @@ class Repair:
         self._late_copied: dict[str, set[int]] = {}  # by holder, the partitions compared in full
         self.parcels = Parcels()
         self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
+        self.is_left_behind: Callable[[int], bool] = lambda key: False
+        self.on_lost_result: Callable[[int], None] = lambda key: None
         # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
         self.told_broken: dict[int, tuple[int, int, int]] = {}
         self._lost_results: set[int] = set()  # the keys of those that no holder could read
@@ -210,6 +212,8 @@ class Repair:
         items = [item for item in items if len(item[2]) <= most]
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
         told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
+        if request.kind == "results":
+            coming = {key for key in coming if not self.is_left_behind(key)}
         has_more_later = not coming.isdisjoint(lacking)
         lost = list[LostResult]()
         if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
@@ -275,11 +279,7 @@ class Repair:
                 raise body
             reply = unseal(body, FetchedItems)
             items, restored = reply.items, reply.restored
-            if lost := [
-                job for job in reply.lost if job[0] not in self._archive and not self._is_on_its_way(job[0])
-            ]:
-                with _unless_disk_fails():
-                    await self._archive.note_lost_results(lost)
+            await self._note_lost_results(reply.lost)
             if reply.broken and inherits:
                 with _unless_disk_fails():
                     await self._archive.note_lost_late(reply.broken)
@@ -295,6 +295,23 @@ class Repair:
         if has_more_later:
             raise Unavailable(f"{donor} has yet to archive some of the jobs")
         return refused
+
+    async def _note_lost_results(self, told: list[LostResult]) -> None:
+        lost = [
+            job
+            for job in told
+            if job[0] not in self._archive
+            and (self.is_left_behind(job[0]) or not self._is_on_its_way(job[0]))
+        ]
+        if not lost:
+            return
+        try:
+            with _unless_disk_fails():
+                await self._archive.note_lost_results(lost)
+        finally:
+            for key, _, _ in lost:
+                if key in self._archive:
+                    self.on_lost_result(key)
 
     async def _fetch_in_slices(self, donor: str, key: int, size: int, parcel: int) -> bytes:
         async def slice_at(start: int) -> Slice | None:
