@@ -8,7 +8,6 @@ import os
 import time
 from pathlib import Path
 
-from clippool.client.locks import lock, unlock
 from clippool.client.names import job_id_of, job_key
 from clippool.client.records import Source
 from clippool.client.segments import MAGIC, pack_entry, write_all
@@ -19,6 +18,8 @@ _MOVED = "~moved"
 
 def add(folder: Path, source: Source, key: int, code: str, records: bytes) -> bool:
     """Write and sync one job's reports. True if the file is new. Raises `OSError`."""
+    from clippool.client.locks import lock, unlock  # some systems have no `fcntl`
+
     job, tag, spare = job_id_of(key) or "", f"+{code}" if code in _NAMED_CODES else "", ""
     tag = _MOVED + tag if source.are_moved else tag
     while True:
