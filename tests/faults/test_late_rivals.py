@@ -3,7 +3,6 @@
 import itertools
 import threading
 from contextlib import suppress
-from http.client import HTTPException
 
 from clippool.node.local import LocalCluster
 from tests.node.harness import cli, copy_disk, eventually
@@ -22,7 +21,7 @@ def keep_reporting(api, confirmed, done):
     for shard, (worker, attempt) in itertools.product(range(SHARDS), WORKERS.items()):
         if done.wait(0.03):
             return
-        with suppress(OSError, HTTPException):  # a killed node may have sent part of its answer
+        with suppress(OSError):
             answer = api(
                 "POST", "/v1/reports", {"worker": worker, "reports": [row(j, shard, attempt) for j in JOBS]}
             )

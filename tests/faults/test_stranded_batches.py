@@ -8,6 +8,7 @@ import re
 import socket
 import termios
 import time
+from contextlib import closing
 from urllib.parse import urlsplit
 
 import pytest
@@ -124,3 +125,21 @@ def test_a_node_that_stood_still_takes_no_submit_from_a_stream_that_it_cannot_re
             for _ in range(3):  # these are read after it
                 api.submit()
             assert api("GET", f"/v1/jobs/{job}").status == 404
+
+
+@pytest.mark.parametrize("headers", [FAST_PATH, GENERAL_SERVER], ids=["fast path", "general server"])
+def test_a_node_that_dies_after_the_first_byte_of_its_answer_breaks_the_connection(tmp_path, headers):
+    """A plain end would leave a malformed answer, which few senders take for a reason to repeat the call."""
+    with LocalCluster(tmp_path, reducers=1) as cluster:
+        job, netloc = Api(cluster).submit(3), urlsplit(cluster.urls[0]).netloc
+        whole, cut_short = (http.client.HTTPConnection(netloc, timeout=60) for _ in range(2))
+        post(whole, cluster, job, 0, headers)
+        assert json.load(whole.getresponse())["saved"] == 1
+        cluster.pause(*cluster.names[1:])
+        post(cut_short, cluster, job, 1, headers)
+        assert cut_short.sock.recv(1, socket.MSG_PEEK) == b"H"
+        cluster.kill(*cluster.names)
+        with pytest.raises(ConnectionResetError), closing(cut_short):
+            cut_short.getresponse()
+        with closing(whole):
+            assert whole.sock.recv(1) == b""

@@ -104,8 +104,8 @@ class Http:
             credential, method, request.raw_path, body, nonce=nonce, head_bytes=head_bytes, presence=presence
         )
         connection.answered_at = time.monotonic()
-        if presence.sent_bytes:
-            _leave_out(request, presence.sent_bytes)
+        if sent_bytes := presence.begin_answer():
+            _leave_out(request, sent_bytes)
         headers = {"Content-Type": response.content_type, "X-Content-Type-Options": "nosniff"}
         if response.retry_after_s is not None:
             headers["Retry-After"] = str(math.ceil(response.retry_after_s))

@@ -158,7 +158,7 @@ class Posts(asyncio.Protocol):
 
     async def _serve(self, head: _Head, body: bytes, presence: AwaitingHttp) -> None:
         response = await self._router.serve(head.credential, "POST", head.path, body, presence=presence)
-        self._respond(response, presence.sent_bytes)
+        self._respond(response, presence.begin_answer())
 
     def _respond(self, response: Response, sent_bytes: int = 0) -> None:
         self._is_serving, self._answered_at = False, time.monotonic()

@@ -12,10 +12,11 @@ from collections.abc import Callable
 
 from clippool.model.errors import Unavailable
 from clippool.model.presence import Presence
-from clippool.protocol.timing import CALL_TIMEOUT_S, backoff_s
+from clippool.wire.sockets import reset_at_close
 from clippool.wire.stream import ANY_ANSWER
 
 FIRST_LOOK_S = 0.001
+MAX_WAIT_S = 30  # an acknowledgement may queue behind all that its machine uploads
 LEAST_TIME_OUT_S = 0.1  # of a caller; one that sends sooner than this often delays its acknowledgements
 _LAST_HEARD = struct.Struct("52x2I")  # of Linux's `tcp_info`: the ms since data came, and an acknowledgement
 
@@ -34,13 +35,11 @@ def has_hung_up(transport: asyncio.Transport | None) -> bool:
 
 
 async def _wait_for(is_there: Callable[[], bool]) -> None:
-    loop, looks = asyncio.get_running_loop(), 0
-    give_up_at = loop.time() + CALL_TIMEOUT_S
-    while loop.time() < give_up_at:
-        await asyncio.sleep(backoff_s(looks, CALL_TIMEOUT_S / 100) if looks else FIRST_LOOK_S)
+    began = (loop := asyncio.get_running_loop()).time()
+    while (waited_s := loop.time() - began) < MAX_WAIT_S:
+        await asyncio.sleep(FIRST_LOOK_S + waited_s / 4)
         if is_there():
             return
-        looks += 1
     raise Unavailable("the caller's machine does not answer")
 
 
@@ -80,7 +79,7 @@ class OnStream(_Connected):
 
 class AwaitingHttp(_Connected):
     """The round trip is a byte of the answer, sent early. An open socket acknowledges it, and a closed one
-    resets the connection. No client or proxy can tell it from an answer that comes slowly."""
+    resets the connection. To a client or proxy it is an answer that comes slowly."""
 
     def __init__(self, transport: asyncio.Transport | None, answered_at: float = -math.inf) -> None:
         """The call began after the connection's last answer, which is no older than `answered_at`."""
@@ -96,9 +95,16 @@ class AwaitingHttp(_Connected):
             return
         if self.sent_bytes == len(ANY_ANSWER):
             raise Unavailable("other calls keep changing what this one is for", 0)
+        reset_at_close(transport)  # if this process dies, a plain end would leave a malformed answer
         transport.write(ANY_ANSWER[self.sent_bytes :][:1])
         self.sent_bytes += 1
         await _wait_for(self._is_acknowledged)
+
+    def begin_answer(self) -> int:
+        """Returns how much of it has been sent."""
+        if self.sent_bytes and self._transport:
+            reset_at_close(self._transport, False)
+        return self.sent_bytes
 
     def _is_acknowledged(self) -> bool:
         transport = self._check()

@@ -4,6 +4,8 @@ import asyncio
 import errno
 import socket
 import ssl
+import struct
+from contextlib import suppress
 
 from clippool.model.cluster import Tls
 
@@ -24,6 +26,13 @@ def tls_context(tls: Tls, side: int, *, mutual: bool = True) -> ssl.SSLContext:
     context.load_verify_locations(tls.ca)
     context.load_cert_chain(tls.cert, tls.key)
     return context
+
+
+def reset_at_close(transport: asyncio.BaseTransport, is_reset: bool = True) -> None:
+    """Whether its close, or this process's end, drops what is unsent and is an error to the other side."""
+    if not transport.is_closing() and (connection := transport.get_extra_info("socket")):
+        with suppress(OSError):
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
 
 
 def end_if_unacknowledged(transport: asyncio.BaseTransport) -> None:
