@@ -63,10 +63,12 @@ async def test_a_caller_who_waits_gets_only_the_start_of_any_answer(presence, ca
     assert caller.recv(100) == b"HTTP/1."
 
 
-def test_what_the_sdk_could_not_deliver_before_it_hung_up_never_arrives():
+@pytest.mark.parametrize("has_fork", [False, True])
+def test_what_the_sdk_could_not_deliver_before_it_hung_up_never_arrives(has_fork):
     async def run():
         caller, near = connected()
         transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, sock=caller)
+        childs_copy = caller.dup() if has_fork else contextlib.nullcontext()
         drop(near, DROP_ALL)
         transport.write(b"a request")
         hang_up(transport)
@@ -74,7 +76,22 @@ def test_what_the_sdk_could_not_deliver_before_it_hung_up_never_arrives():
             await asyncio.sleep(0)
         drop(near, DROP_NONE)
         near.settimeout(2)  # TCP would have sent it again three times by then
-        with near, contextlib.suppress(TimeoutError, ConnectionResetError):
+        with childs_copy, near, contextlib.suppress(TimeoutError, ConnectionResetError):
             assert near.recv(100) == b""
+
+    asyncio.run(run())
+
+
+def test_a_caller_whose_acknowledgement_takes_seconds_still_waits():
+    async def run():
+        caller, near = connected()
+        drop(near, DROP_ALL)
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.create_connection(asyncio.Protocol, sock=near)
+        loop.call_later(2.5, drop, near, DROP_NONE)
+        with caller:
+            await AwaitingHttp(transport).confirm()
+            assert caller.recv(1) == b"H"
+        transport.abort()
 
     asyncio.run(run())

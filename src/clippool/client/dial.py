@@ -2,9 +2,9 @@
 
 import asyncio
 import base64
+import ctypes
 import socket
 import ssl
-import struct
 import sys
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,6 +16,7 @@ import h11
 from clippool.client.address import Address, system_tls_context
 from clippool.model.cluster import host_and_port
 from clippool.model.errors import Unavailable
+from clippool.wire.sockets import reset_at_close
 
 Headers = list[tuple[str, str]]
 
@@ -93,6 +94,13 @@ def unsent_bytes(transport: asyncio.Transport) -> int:
     return size
 
 
+def _reset_now(descriptor: int) -> None:
+    """Linux resets a socket that is connected to no address, however many processes have it open."""
+    if sys.platform == "linux":
+        no_address = bytes(16)  # of the family AF_UNSPEC, which Python's `connect` cannot pass
+        ctypes.CDLL(None).connect(descriptor, no_address, len(no_address))
+
+
 def hang_up(transport: asyncio.Transport) -> None:
     """End the connection, though a forked child may have a copy of its socket, or its event loop has ended.
 
@@ -102,7 +110,8 @@ def hang_up(transport: asyncio.Transport) -> None:
     if connection:
         with suppress(OSError):
             if unsent_bytes(transport):
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                reset_at_close(transport)
+                _reset_now(connection.fileno())
             with connection.dup() as copy:  # uvloop's own stand-in has no `shutdown`
                 copy.shutdown(socket.SHUT_RDWR)
     try:
