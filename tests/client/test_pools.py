@@ -123,3 +123,21 @@ print(client._heir._sender.wait_for_job_s)
 @on_fakes(1)
 async def test_a_parent_waits_for_a_job_as_long_as_its_child_would(nodes):
     assert float((await run_python(START + PATIENT_CHILD, nodes[0].url)).stdout) == 600
+
+
+REPORTER_FOR_EACH_TASK = """
+from clippool.client.background import background
+if not os.fork():
+    client.reporter().report("j", 0, 0.5, 10, 20)
+    background().wait_for = lambda *_: os._exit(3)
+    client.reporter().report("j", 1, 0.5, 10, 20)
+    clippool.Client(sys.argv[1], "secret").reporter().report("j", 2, 0.5, 10, 20)
+    os._exit(0)
+os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
+"""
+
+
+@on_fakes(1)
+async def test_a_child_waits_out_one_late_answer_and_not_one_for_each_reporter(nodes):
+    nodes[0].hold = True
+    assert (await run_python(START + REPORTER_FOR_EACH_TASK, nodes[0].url)).returncode == 0

@@ -150,7 +150,6 @@ class ReporterInProcess:
                 sender.outbox.parent = self._parent = ToParent(self._owner, sender.wait_for_job_s)
                 sender.failures.agree_on = self._agree_on
                 sender.before_resending = _read_news
-                self._overdue: threading.Lock | None = None  # locked until a report that was late is answered
                 reporters[self._number] = self
                 self._started = sender
                 if sender.outbox.pending:

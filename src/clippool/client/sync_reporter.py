@@ -17,6 +17,9 @@ from clippool.client.reporter import Reporting
 from clippool.model.codec import to_json
 from clippool.model.result import Failure
 
+# By process and its client's settings. Each is locked until a report that was late is answered.
+_overdue: dict[tuple[int, str], threading.Lock] = {}
+
 
 class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ignore[override]
     """From `Client.reporter`. One that is left open is flushed when the process exits.
@@ -66,13 +69,14 @@ class Reporter(process.ReporterInProcess, Reporting, ClosesOnExit):  # type: ign
             self._wait_briefly()
 
     def _wait_briefly(self) -> None:
-        """Once a report is overdue, none waits until that one has its answer."""
-        if self._overdue and self._overdue.locked():
+        """Once a report is overdue, none of this process waits until that one has its answer."""
+        cluster = os.getpid(), self._owner.settings
+        if (overdue := _overdue.get(cluster)) and overdue.locked():
             return
         (answered := threading.Lock()).acquire()
         self._loop.call_soon_threadsafe(self._sender.release_when_answered, answered)
         if not background().wait_for(answered, min(process.CHILDS_WAIT_S, self._client._timeout)):
-            self._overdue = answered
+            _overdue[cluster] = answered
 
     async def _wait_for_answers(self) -> None:
         """As `flush`, but refusals are left for that."""
