@@ -132,9 +132,8 @@ def _read_rows(text: str, header: _Header) -> tuple[list[str], list[int]]:
 
 def _check_one_row(row: list[str], line: int) -> None:
     """Some programs quote the cells of a TSV, and to others a quote is text."""
-    if len(row) > 1 and all(
-        one.count("\t") == len(row) - 1 for one in "\t".join(row).split("\n") if one.strip()
-    ):
+    tabs = [one.count("\t") for one in "\t".join(row).split("\n") if one.strip()]
+    if len(row) > 1 and len(tabs) > 1 and set(tabs) == {len(row) - 1}:
         raise Invalid(
             f"line {line}: a quote opens a cell that takes in the next lines, though each is a whole row. "
             "Remove the quote, or save the file as CSV"
