@@ -15,11 +15,11 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import cache
 from pathlib import PurePath
-from string import ascii_uppercase
 from typing import Any
 
 import inspect_ai
 import numpy as np
+from inspect_ai._util.answer import answer_character
 from inspect_ai._util.registry import registry_params
 from inspect_ai.dataset import MemoryDataset, Sample
 from inspect_ai.hooks import Hooks, SampleEnd, hooks
@@ -180,8 +180,8 @@ def _fingerprint_of_answers(samples: dict[str, Sample]) -> str:
 
     def answer(sample: Sample) -> list[Any]:
         targets = [sample.target] if isinstance(sample.target, str) else sample.target
-        by_letter = dict(zip(ascii_uppercase, sample.choices or (), strict=False))
-        right = sorted(by_letter.get(letter, letter) for letter in targets)
+        by_letter = {answer_character(at): choice for at, choice in enumerate(sample.choices or ())}
+        right = sorted(by_letter.get(letter.upper(), letter) for letter in targets)
         messages = sample.input if len(texts) < len(samples) and not isinstance(sample.input, str) else []
         parts = [part for one in messages if not isinstance(one.content, str) for part in one.content]
         media = [str(getattr(part, part.type, "")) for part in parts if part.type != "text"]
@@ -335,6 +335,11 @@ def _spec_of(client: Client, job: str | None) -> Spec | None:
     return None
 
 
+def _close_of_new(source: Spec | None) -> str:
+    """A silence means only that the slowest samples are still running, so no new job infers its end."""
+    return "hold" if source and source.close == "hold" else "manual"
+
+
 def _fail_refused(reporter: Reporter) -> list[Undelivered]:
     """A job with a goal would wait for a refused report until its deadline."""
     try:
@@ -376,9 +381,9 @@ def run(
     plan = _Plan(task, Rules(metrics=tuple(metrics), group_by=group_by), options)
     client = client or Client()
     own = _spec_of(client, job)
-    # A silence means only that the slowest samples are still running, so no new job infers its end.
-    fields = plan.spec()
-    fields |= {"close": "auto" if own and own.close == "auto" else "manual", **(spec or {})}
+    fields = plan.spec() | (spec or {})
+    if "close" not in fields:
+        fields["close"] = own.close if own else _close_of_new(_spec_of(client, fields.get("from_job")))
     if isinstance(params := fields.get("params") or {}, dict):
         earlier = own if own and own.params else _spec_of(client, fields.get("from_job"))
         known = earlier.params if earlier else None

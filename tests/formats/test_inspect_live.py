@@ -142,3 +142,13 @@ def test_only_the_same_run_carries_a_job_on(options, client, name, case):
     assert start(False).status().status == start(False).status().status == "running"
     with pytest.raises(clippool.Conflict, match="params"):
         start(True)
+
+
+@pytest.mark.parametrize(("count", "first", "last"), [(2, "a", "b"), (30, "A", "4")])
+def test_choices_in_another_order_are_the_same_run(options, client, name, count, first, last):
+    choices = [f"choice {at}" for at in range(count)]
+    for order, target in ((choices, first), (choices[::-1], last)):
+        sample = Sample("Which?", choices=order, target=target, metadata={"right": 1, "crashes": [1]})
+        task = Task([sample], solver=answer(), scorer=match())
+        job = clippool.inspect.run(task, name, client=client, fail_on_error=False, **options)
+        assert job.status().status == "running"

@@ -185,3 +185,13 @@ def test_a_run_carries_on_a_job_that_was_submitted_to_infer_its_end(options, cli
     clippool.inspect.run(broken, name, spec={"min_coverage": 1, "close": "auto"}, **options)
     job = clippool.inspect.run(broken, name, spec={"min_coverage": 1}, **options)
     assert (job.status().status, job.status().spec.close) == ("running", "auto")
+
+
+def test_a_run_from_a_held_job_is_held_too(options, client, name):
+    options |= {"client": client}
+    old = clippool.inspect.run(quiz(rights(1, 0)), name, spec={"close": "hold"}, **options)
+    old.close()
+    old.wait()
+    for _ in ("submits", "resumes"):
+        job = clippool.inspect.run(quiz(rights(1, 0, 1)), f"{name}-more", spec={"from_job": name}, **options)
+        assert (job.status().status, job.status().spec.close) == ("running", "hold")
