@@ -11,7 +11,7 @@ every replica had lost a job's late reports, and a backup with only some was res
 they are back. Otherwise only a quorum of whole replicas mends it, and the node is unhealthy until it has asked one. With too few, the answer is 410. A restore then names the job, and exits with 1.
 
 **Cost.** The proof is sound, and not complete: it fails for a replica that had missed an earlier report, or had stored repeats under 0.7 that the copy lacks. If that holds for both of two damaged disks,
-the job gets 410 though the third may have everything. The same can keep a full backup from mending three. A loss that is known only from a backup's list has no tag, so any other backup mends it. Fixed in [1341](1341-a-loss-from-a-backups-list.md).
+the job gets 410 though the third may have everything. The same can keep a full backup from mending three, though seldom since [1242](1242-a-whole-backup-could-not-prove-it.md). A loss that is known only from a backup's list has no tag, so any other backup mends it. Fixed in [1341](1341-a-loss-from-a-backups-list.md).
 
 **Dropped:** each row's hash in the witness. It would complete the proof for new data only, for a second file and 8 bytes a row.
 

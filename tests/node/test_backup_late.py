@@ -263,3 +263,40 @@ def test_a_restore_repeats_a_page_whose_replicas_have_moved(tmp_path, monkeypatc
 
     run(make)
     run(restore, nodes=5)
+
+
+@pytest.mark.parametrize("after", [supervised.Export, supervised.ListJobs])
+def test_a_job_that_expires_during_a_backup_is_not_named(tmp_path, monkeypatch, after):
+    """Either the later listings say that it has expired, or they differ and the later copies are empty."""
+
+    async def scenario(world):
+        async def call(node, request, *more):
+            answer = await plain(node, request, *more)
+            if isinstance(answer, supervised.Listing) and answer.keys and after is supervised.ListJobs:
+                answer.late = bytes([int(node.name[1]) + 1]) * 8
+            is_last_listing = node.name == NODES[-1] and getattr(request, "start", 0)
+            if isinstance(request, after) and (after is supervised.Export or is_last_listing):
+                await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+            return answer
+
+        await with_a_chain(world)
+        operator = operator_of(world, monkeypatch, keep_s=60)
+        plain, operator.link.call = operator.link.call, call
+        with backup_file.writing(tmp_path / "backup.db") as writer:
+            assert not (await backup._Backup(operator, writer).run()).without_late
+        [saved] = backup_file.read(tmp_path / "backup.db")
+        assert saved.packed.counted and saved.packed.late
+
+    monkeypatch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+    run(scenario)
+
+
+def test_a_shorter_setting_in_the_operators_file_hides_no_loss(tmp_path, monkeypatch):
+    async def scenario(world):
+        await with_a_chain(world)
+        for node in NODES:
+            spoil(world, node, "first record")
+        assert (await back_up(world, tmp_path / "backup.db", monkeypatch, keep_s=60)).without_late == ["old"]
+
+    monkeypatch.setattr(backup, "time", types.SimpleNamespace(time=lambda: 5e9, monotonic=lambda: 0))
+    run(scenario)

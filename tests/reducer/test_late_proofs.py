@@ -2,11 +2,13 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from clippool.model.errors import Expired
 from clippool.node import backup
 from clippool.protocol.messages import Heartbeat
+from clippool.storage.late_seen import Seen
 from clippool.storage.late_tags import UNKNOWN_TAG
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import restart, run
@@ -146,6 +148,42 @@ def test_a_loss_that_a_backup_lists_needs_the_same_proof(reports_in_older, what,
 
     run(make)
     run(restore)
+
+
+@pytest.mark.parametrize("what", ["first record", "last record", "folder"])
+@pytest.mark.parametrize("is_new_cluster", [False, True])
+def test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats(
+    what, is_new_cluster, tmp_path, monkeypatch
+):
+    async def make(world):
+        await close_with_shard_0(world)
+        with monkeypatch.context() as patch:  # as releases before 0.8 store them
+            patch.setattr(Seen, "plus", lambda seen, more: (seen, np.arange(len(more.shards))))
+            for shard in 1, 1, 2, 2, 3:
+                if shard == 3:
+                    await back_up(world, tmp_path / "older.db", monkeypatch)
+                assert await send(world, "slow", shard) == ["closed"]
+                await asyncio.sleep(2)
+        await back_up(world, tmp_path / "whole.db", monkeypatch)
+        await lose(world, NODES, what)
+        await healthy(world)
+        assert (await back_up(world, tmp_path / "lacking.db", monkeypatch)).without_late == ["old"]
+        if not is_new_cluster:
+            await restore(world)
+
+    async def restore(world):
+        operator = operator_of(world, monkeypatch)
+        for name in ("lacking.db", "older.db")[: 1 if what == "first record" else 2]:
+            assert (await backup.restore(operator, tmp_path / name)).without_late == ["old"]
+            await healthy(world)
+            await is_called_lost(world)
+        assert not (await backup.restore(operator, tmp_path / "whole.db")).without_late
+        await healthy(world)
+        assert len(await taken_over(world)) == 4
+
+    run(make)
+    if is_new_cluster:
+        run(restore)
 
 
 def test_a_shard_whose_late_report_may_be_lost_is_not_called_missing():

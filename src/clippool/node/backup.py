@@ -152,21 +152,25 @@ class _Backup:
                     for number, job in zip(numbers.tolist(), page.values(), strict=True):
                         if job and job.late:
                             self._writer.add_late(number, job.late)
+                        elif job and not job.counted:  # it may have expired since the first copy
+                            self._has_counted[number - 1] = False
                     self._note_late(name, _checked(page))
                     keys = keys[len(page) :]
         closed_ms = np.frombuffer(self._closed_ms, np.uint64).take(order)
         has_counted = np.frombuffer(self._has_counted, np.bool_).take(order)
         is_usable = np.frombuffer(self._is_usable, np.bool_).take(order)
         before_ns = np.frombuffer(self._late_before_ns, np.uint64).take(order)
-        has_expired = (closed_ms < _expired_before_ms(self._operator)) & ~has_counted
+        is_kept = has_counted & (closed_ms >= self._late.latest_from_ms())
+        has_expired = (closed_ms < _expired_before_ms(self._operator)) & ~is_kept
         is_short = self._late.are_short(ascending, closed_ms, partition_map)
         for at in np.flatnonzero(before_ns).tolist():  # its restore may have been cut short
             is_short[at] |= are_awaited(int(before_ns[at]), self._writer.late(int(order[at]) + 1))
         # The cluster that restores an expired job may keep reports for longer.
         is_lacking, header = is_short & (is_usable | ~has_expired), self._writer.header
-        header.lacking_late, keys = (order[is_lacking] + 1).tolist(), ascending[is_lacking]
-        row_of = dict(zip(keys.tolist(), header.lacking_late, strict=True))
-        header.late_tags = {row_of[key]: tags for key, tags in self._late.tags_of(keys).items()}
+        header.lacking_late = (order[is_lacking] + 1).tolist()
+        tags = self._late.unproven | self._late.tags_of(ascending[is_lacking])
+        rows = order.take(ascending.searchsorted(np.fromiter(tags, np.uint64, len(tags)))) + 1
+        header.late_tags = dict(zip(rows.tolist(), tags.values(), strict=True))
         return [
             self._writer.closed(number).summary.id for number in (order[is_short & ~has_expired] + 1).tolist()
         ]
@@ -174,7 +178,7 @@ class _Backup:
     def _note_late(self, name: str, jobs: dict[int, CheckedJob | None]) -> None:
         for key, job in jobs.items():
             if job and (job.packed.late or self._late.may_have_none(name)):
-                self._late.note_copied(name, key)
+                self._late.note_copied(name, key, job.packed.late)
 
     async def _copy_from(self, name: str, home: Home) -> set[int]:
         pages: list[Listing] = []
@@ -331,9 +335,9 @@ async def _restore_to(
 
     Some of a job's late reports would pass for all, so they are left out.
     """
-    lacking = {key_of(one.closed.summary.id): one for one in jobs if one.lacks_late}
-    lost = {key: (one.closed.closed_ms, one.closed.nonce) for key, one in lacking.items()}
-    tags = {key: one.late_tags for key, one in lacking.items()}
+    lacking = (one.closed for one in jobs if one.lacks_late)
+    lost = {key_of(closed.summary.id): (closed.closed_ms, closed.nonce) for closed in lacking}
+    tags = {key_of(one.closed.summary.id): one.late_tags for one in jobs if one.late_tags}
     if lost:
         await _send(operator, homes, quorum, [], lost, tags, silent)
     packed = [one.packed._replace(late=None) if one.lacks_late else one.packed for one in jobs]

@@ -47,7 +47,8 @@ class Header(msgspec.Struct):
     jobs: int = 0
     ledger: dict[bytes, bytes] = {}  # the keys that are worth keeping
     lacking_late: list[int] = []  # the rows of jobs that may have had late reports which are not here
-    late_tags: dict[int, list[int]] = {}  # by such a row: the digests that replicas had of those reports
+    # By row: digests that replicas had of its late reports. It has all those, unless it is in `lacking_late`.
+    late_tags: dict[int, list[int]] = {}
 
 
 def _row(number: int, job: PackedJob) -> list[bytes]:

@@ -12,7 +12,9 @@ from numpy.typing import NDArray
 
 from clippool.protocol.partitions import PARTITIONS, PartitionMap
 from clippool.server.supervised import Listing
+from clippool.storage.encoding import unpack_reports
 from clippool.storage.index import Keys, mixed, partitions_of
+from clippool.storage.late_tags import tag_of
 
 
 class _Listed(NamedTuple):
@@ -28,6 +30,8 @@ class LateCopies:
     def __init__(self) -> None:
         self._listed: dict[str, _Listed] = {}
         self._copied = array("Q")  # marks
+        # By key, the digests of copies that their rows do not give. Releases before 0.8 counted repeats too.
+        self.unproven: dict[int, list[int]] = {}
 
     def reducers(self) -> list[str]:
         return list(self._listed)
@@ -50,10 +54,16 @@ class LateCopies:
         """Whether a job of its listing may come without late reports, though none were damaged."""
         return not self._listed[reducer].is_exact
 
-    def note_copied(self, reducer: str, key: int) -> None:
+    def latest_from_ms(self) -> int:
+        """Some replica has dropped, as expired, the late reports of jobs that closed before then."""
+        return max((listed.from_ms for listed in self._listed.values()), default=0)
+
+    def note_copied(self, reducer: str, key: int, late: bytes | None) -> None:
         listed = self._listed[reducer]
         if (at := listed.keys.searchsorted(np.uint64(key))) < len(listed.keys) and listed.keys[at] == key:
-            self._copied.append(listed.marks[at])
+            self._copied.append(mark := int(listed.marks[at]))
+            if late and listed.is_exact and (digest := mark ^ mixed(key)) != tag_of(unpack_reports(late)):
+                self.unproven.setdefault(key, []).append(digest)
 
     def wanted_from(self, reducer: str, jobs: Keys) -> Keys:
         """Those of the jobs for which it has late reports that were not copied yet."""

@@ -42,7 +42,7 @@ RESTORED_AT_ONCE = 32
 REST_PER_CPU_S = 2
 
 LostLate = dict[int, tuple[int, int]]  # by key: when the job closed, and its nonce
-LateTags = dict[int, tuple[int, ...]]  # by key: the digests of late reports that a copy must prove to have
+LateTags = dict[int, tuple[int, ...]]  # by key: digests that replicas had of a job's late reports
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
@@ -82,7 +82,7 @@ class Restore(msgspec.Struct, tag="restore"):
     # The jobs whose late reports the backup lacks. They may come in a later call.
     lost_late: LostLate = {}
     takes_lacks: bool = False  # the caller knows that `Outcome`
-    late_tags: LateTags = {}  # for `lost_late`
+    late_tags: LateTags = {}  # of what is lost, for a job of `lost_late`, and else of what is sent
 
 
 Request = ListJobs | Export | Restore
@@ -119,7 +119,7 @@ async def _answer(reducer: Reducer, request: Request) -> object:
         if isinstance(request, Export):
             return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
         await _note_lost_late(reducer, request.lost_late, request.late_tags)
-        outcomes = await _restore_all(reducer, request.jobs, request.lost_late)
+        outcomes = await _restore_all(reducer, request.jobs, request.lost_late, request.late_tags)
         return _with_lacks(reducer, request.jobs, outcomes) if request.takes_lacks else outcomes
     except (ClippoolError, OSError) as error:
         return str(error)
@@ -174,7 +174,7 @@ class _Direct(NamedTuple):
 
 
 async def _restore_all(
-    reducer: Reducer, jobs: list[PackedJob], lost_late: Container[int] = ()
+    reducer: Reducer, jobs: list[PackedJob], lost_late: Container[int] = (), tags: LateTags | None = None
 ) -> list[Outcome]:
     outcomes: list[Outcome] = []
     archive, direct = reducer.ports.archive, _Direct([], [], [])
@@ -185,7 +185,7 @@ async def _restore_all(
         outcomes += await _paced(reducer, some)
     await archive.absorb("counted", direct.counted)
     await archive.put(direct.jobs)
-    await archive.restore_late(direct.late)
+    await archive.restore_late(direct.late, tags or {})
     await reducer.archiver.archive()  # so that a restore goes no faster than the disk, and hears if it fails
     return outcomes
 

@@ -290,9 +290,9 @@ class Archive:
         found = await self._read(lambda: self._late.read(key))
         return not (found and found.is_restored)
 
-    async def restore_late(self, items: Sequence[Item]) -> None:
-        """Each item is all of a job's late reports, as a backup has them."""
-        await self._write(lambda: self._late.merge(_unpacked(items), is_backup=True))
+    async def restore_late(self, items: Sequence[Item], tags: Mapping[int, Sequence[int]]) -> None:
+        """Each item is all of a job's late reports, as a backup has them. `tags` is as in `merge`."""
+        await self._write(lambda: self._late.merge(_unpacked(items), backup_tags=tags))
 
     async def expire(self, before_ms: int) -> None:
         """Drop the reports of jobs closed before then, and give their disk space back."""

@@ -92,7 +92,7 @@ class CheckedJob(NamedTuple):
     closed: Closed
     packed: PackedJob  # without any reports that failed their check
     lacks_late: bool = False  # in a backup: it may have had late reports that are not in `packed`
-    late_tags: tuple[int, ...] = ()  # the digests that replicas had of them
+    late_tags: tuple[int, ...] = ()  # the digests that replicas had of its late reports
 
 
 def checked(packed: PackedJob) -> CheckedJob:

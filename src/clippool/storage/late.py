@@ -315,18 +315,26 @@ class LateReports:
         ]
 
     def merge(
-        self, offered: Sequence[LateOfJob], restored: Container[int] = (), *, is_backup: bool = False
+        self,
+        offered: Sequence[LateOfJob],
+        restored: Container[int] = (),
+        *,
+        backup_tags: Mapping[int, Sequence[int]] | None = None,
     ) -> None:
         """Rewrite each job's chain as one record with the offered reports and no repeats, if that changes
         or mends it. `restored` has the jobs whose copies have that mark.
 
-        A backup also mends a loss of which no digest is known, such as another backup's expired reports.
+        A backup gives the tags of the chains that it copied, where its rows do not. It also mends a loss of
+        which no digest is known, such as another backup's expired reports.
         """
+        is_backup = backup_tags is not None
         records, mended, held = list[Record](), list[int](), self.read_many([key for key, _, _ in offered])
         for (key, closed_ms, reports), found in zip(offered, held, strict=True):
             old, tag = found or Chain(key, closed_ms, Reports(), [], False), self.digests.get(key) or 0
             both = ranked([old.reports, reports])
-            lost = [one for one in old.lost if not (is_backup and one == UNKNOWN_TAG)]
+            copied = (backup_tags or {}).get(key, ())
+            mends = (UNKNOWN_TAG, *copied) if is_backup else ()
+            lost = [] if tag in copied else [one for one in old.lost if one not in mends]
             lost = lost and unfound(unfound(lost, [reports]), [both])
             is_restored = old.is_restored or key in restored or (is_backup and closed_ms < self.from_ms)
             new = Chain(key, closed_ms, both, lost, is_restored)
