@@ -9,9 +9,12 @@
 **Fix.** If a copy's rows do not give the digest that its replica listed, the backup's header keeps that digest. A restore mends a hole, or a whole chain, with that tag.
 Earlier releases ignore it.
 
-**Cost.** A backup hashes each job's late reports.
+That was not enough: on real processes, the backup that 0.7 takes before an upgrade still left the 410. So once every node is upgraded, each reducer also rewrites the chains
+whose rows do not give their tags. That covers 0.5 too, which hashed only the shards.
 
-**Limits.** A backup that 0.7 took has no digests. A lost repeat and a lost report that the backup lacks then leave the same files, but for a hash of bytes that are gone.
-The proof also fails if the hole is in the middle of such a chain, and more reports came after the backup. A restore into a new cluster gives what the backup has.
+**Cost.** A backup hashes each job's late reports. A reducer reads its late reports once after each start, in about 2% of its time. A rewritten chain takes its space twice until it expires.
 
-**Test:** `test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats`, in `tests/reducer/test_late_proofs.py`.
+**Limits.** If every replica is damaged before that rewrite, a backup of 0.7 cannot mend them. A lost repeat and a lost report that the backup lacks then leave the same files, but for a hash of bytes that are gone.
+And if two replicas have unnoticed damage to one such chain when the third rewrites it, the job gets 410. A restore into a new cluster gives what the backup has.
+
+**Tests:** `test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats` and the next, in `tests/reducer/test_late_proofs.py`.

@@ -1,6 +1,7 @@
 # An older backup mended a loss that a newer one listed
 
 **Found by** the work on [1230](1230-a-whole-copy-hid-a-loss.md), and repeated in the seeded simulation's reducers.
+An independent test of the fixes to storage, run by a model, also saw an older backup end a 410: `core4-older-backup-lifts-410`.
 
 **How it showed.** A backup listed a job as lacking its late reports. After its restore, an older backup with only some of them ended the 410.
 

@@ -35,6 +35,11 @@ async def lose(world, nodes, what="folder"):
         restart(world, node)
 
 
+def store_repeats(patch):
+    """As releases before 0.8 do."""
+    patch.setattr(Seen, "plus", lambda seen, more: (seen, np.arange(len(more.shards))))
+
+
 async def rebuild_each(world):
     for node in NODES:
         restart(world, node, empty=True)
@@ -157,8 +162,8 @@ def test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats(
 ):
     async def make(world):
         await close_with_shard_0(world)
-        with monkeypatch.context() as patch:  # as releases before 0.8 store them
-            patch.setattr(Seen, "plus", lambda seen, more: (seen, np.arange(len(more.shards))))
+        with monkeypatch.context() as patch:
+            store_repeats(patch)
             for shard in 1, 1, 2, 2, 3:
                 if shard == 3:
                     await back_up(world, tmp_path / "older.db", monkeypatch)
@@ -184,6 +189,30 @@ def test_a_whole_backup_mends_late_reports_that_were_stored_with_repeats(
     run(make)
     if is_new_cluster:
         run(restore)
+
+
+@pytest.mark.parametrize("what", ["last record", "folder"])
+def test_a_backup_from_before_the_upgrade_mends_them_too(what, tmp_path, monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        with monkeypatch.context() as patch:
+            store_repeats(patch)
+            for is_repeat in False, True:
+                if is_repeat:  # so it has no digest of the chain, like any backup of those releases
+                    await back_up(world, tmp_path / "whole.db", monkeypatch)
+                assert await send(world, "slow", 1) == ["closed"]
+                await asyncio.sleep(2)
+        for node in NODES:
+            restart(world, node)
+            await healthy(world)
+        await asyncio.sleep(5)
+        await lose(world, NODES, what)
+        await healthy(world)
+        await is_called_lost(world)
+        restored = await backup.restore(operator_of(world, monkeypatch), tmp_path / "whole.db")
+        assert not restored.without_late and len(await taken_over(world)) == 2
+
+    run(scenario)
 
 
 def test_a_shard_whose_late_report_may_be_lost_is_not_called_missing():

@@ -11,6 +11,7 @@ up with enough siblings to make a quorum with itself. One that is away or slow i
 import asyncio
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from clippool.model.cluster import Tuning
@@ -33,6 +34,7 @@ SWEEP_EVERY_S = 20 * SLOW_TICK_S
 COMPARE_LATE_EVERY_S = 5 * SLOW_TICK_S  # a difference is copied once it has been seen twice
 TRY_AGAIN_S = 2 * SLOW_TICK_S
 REPAIR_TIMEOUT_S = 10 * CALL_TIMEOUT_S
+RENEWED_TAGS_FORMAT = 6  # an earlier release would go on writing the old tags
 
 Shared = frozenset[tuple[int, int]]  # partitions, each with the tenure for which this replica recovered it
 
@@ -80,6 +82,7 @@ class CatchUp:
         self._cut_off_from: set[str] = set()
         self._sweeps_wanted, self._sweeps_done = 1, 0
         self._sweep_at = -math.inf
+        self._has_renewed_tags = False
         self.on_late_doubt: Callable[[], None] = lambda: None
         # Set once the disk has been judged. A claim needs a write, and a full or failed disk can still give.
         self.unclaimed_run_id = 0
@@ -298,7 +301,20 @@ class CatchUp:
     async def _compare_late(self) -> None:
         """Finds the late reports that were missed with no sign of it, such as over one broken link."""
         if not self._replica.abstains:
+            if not self._has_renewed_tags and self._replica.map.known_format >= RENEWED_TAGS_FORMAT:
+                self._tasks.once("renewing tags", self._renew_tags)
             await self._slow_repair.copy_lasting_late(self._running_holders_of)
+
+    async def _renew_tags(self) -> None:
+        """It waits while any reducer is in doubt, since an old tag that equals a lost one ends that."""
+        if any(one.doubts_late and self._peers.is_live(n) for n, one in self._peers.heartbeats.items()):
+            return
+        with suppress(OSError):
+            began = self._now()
+            async for _ in self._archive.renew_late_tags():
+                await self.pacer.rest_long(self._peers.name, self._now() - began)
+                began = self._now()
+            self._has_renewed_tags = True
 
     async def _judge_late(self) -> None:
         if not self._replica.abstains:

@@ -231,12 +231,23 @@ class Archive:
 
     async def survey_late(self) -> Doubts:
         """Find the damaged late reports. Returns what `settle_late` needs."""
-        for partition in self._late.digests.partitions() if self._may_hide_holes else ():
-            keys = self._late.digests.entries(partition)[0].tolist()
-            for at in range(0, len(keys), CHECKED_CHAINS):
-                await self._read(partial(self._read_chains, keys[at : at + CHECKED_CHAINS]))
+        for keys in self._late_keys() if self._may_hide_holes else ():
+            await self._read(partial(self._read_chains, keys))
         self._may_hide_holes = False
         return self._late.all_doubts()
+
+    async def renew_late_tags(self) -> AsyncIterator[None]:
+        """Rewrite the chains that a backup could not mend. Yields after each step."""
+        for keys in self._late_keys():
+            if old := await self._read(partial(self._late.with_old_tags, keys)):
+                await self._write(partial(self._late.renew_tags, old))
+            yield
+
+    def _late_keys(self) -> Iterator[list[int]]:
+        for partition in self._late.digests.partitions():
+            keys = self._late.digests.entries(partition)[0].tolist()
+            for at in range(0, len(keys), CHECKED_CHAINS):
+                yield keys[at : at + CHECKED_CHAINS]
 
     def _read_chains(self, keys: Sequence[int]) -> list[Chain | None]:
         return list(self._late.read_many(keys))

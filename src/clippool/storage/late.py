@@ -351,6 +351,20 @@ class LateReports:
         self._end_doubts([key for key in mended if is_backup or self._doubted.get(key) != UNKNOWN_TAG])
         self.note_merged({one.key: one.tag for one in records if one.key not in self._broken})
 
+    def with_old_tags(self, keys: Sequence[int]) -> list[int]:
+        """The whole chains whose rows do not give their tags, so that no copy could prove to have them.
+        Releases before 0.8 counted repeats, and those before 0.6 hashed only the shards."""
+        return [
+            one.key
+            for one in self.read_many(keys)
+            if one
+            and one.is_whole
+            and tag_of(one.reports, is_restored=one.is_restored) != self.digests.get(one.key)
+        ]
+
+    def renew_tags(self, keys: Sequence[int]) -> None:
+        self._append(_rewritten(one) for one in self.read_many(keys) if one and one.is_whole)
+
     def make_whole(self, job: LateOfJob) -> None:
         """`job` has every late report that was saved, which may be none."""
         key, _, reports = job
