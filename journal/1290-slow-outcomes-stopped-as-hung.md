@@ -6,10 +6,10 @@
 
 **Cause.** The limit on a hang stopped each failure at 10 s, so the job never learned that one could end. Its rerun usually passed.
 
-**Fix** (`scheduler/hangs.py`). When [many shards](1286-hedge-replaced-slow-outcomes.md) on sound workers near the limit, they get 10 times as long. Once one has finished or run out of time, the job goes by its longest finished shard.
+**The attempt,** which was [undone](1292-three-fixes-to-the-scheduler-undone.md). When [many shards](1286-hedge-replaced-slow-outcomes.md) on sound workers near the limit, they get 10 times as long. Once one has finished or run out of time, the job goes by its longest finished shard.
 
 **Cost.** A job in which that many attempts really hang waits so long once. With 30 of 100 shards of 1 s hung, that is about 200 s. A wait of a quarter of the deadline was tried first, and would have made it 15 minutes.
 
-**Still open,** for an outcome that is rarer or longer. Two histories: a sixth of the attempts have been silent for as long as the job will wait. They hang, or they would fail a moment later. Any finite wait leaves that pair.
+**Still open,** as in 0.7.0. Two histories: a sixth of the attempts have been silent for as long as the job will wait. They hang, or they would fail a moment later. Any finite wait leaves that pair.
 
-**Test:** `tests/scheduler/test_hangs.py`. The open case is in `tests/known_issues/test_workers.py`.
+**Test:** the open cases are in `tests/known_issues/test_workers.py`.

@@ -15,7 +15,7 @@ typical times was not built: it would stop the long tail of every sound job. The
 sound shards of 25 minutes, and so did the second before a job's first timing was counted. Reports that were taken over now say nothing, and an
 earlier scheduler's bound the typical time by the job's age.
 
-**Still open,** unless [a second try](1280-a-second-try-beside-a-silent-one.md) can run. If most of a job's long shards hang, none is restarted. Two histories: of eight shards, two end at 250 s, and six are silent
+**Still open.** If most of a job's long shards hang, none is restarted. Two histories: of eight shards, two end at 250 s, and six are silent
 at 3,100 s of 3,600. They hang, and need a restart now. Or they are sound and end at 3,300 s, and a restart loses all six.
 
 **Test:** `tests/scheduler/test_hangs.py`.

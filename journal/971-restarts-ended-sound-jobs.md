@@ -11,7 +11,7 @@
 
 **Cost.** Of [578 jobs with hangs and tight deadlines](967-the-scheduler-measured-for-0-7.md), 112 finish that 0.6.0 did not. With the first rules it was 207.
 
-**Still open** under `none`, or with no free slot. [A second try](1280-a-second-try-beside-a-silent-one.md) mends the rest.
+**Still open.**
 
 - A job does not recover if its first shards hang and so do both trials. Two histories: every attempt hangs for ten minutes, or a model takes that long to load.
 - Under `none` or on one worker, a sound shard that is silent that long, and would end in the job's last 1.5 shard times, is restarted and lost. Until it ends, it sends what a hung one does.

@@ -99,22 +99,24 @@ def test_replicate_does_not_favour_the_quick_outcome_if_only_some_shards_ignore_
     assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) > 0.45
 
 
-@known("with one shard each, a worker with a slow outcome looks like a slow or hung one")
-def test_hedge_does_not_favour_a_quick_outcome_that_ignores_its_seed_in_a_job_of_one_wave():
+@known("a slow outcome looks like a worker that has turned slow, or has hung")
+@pytest.mark.parametrize(("workers", "slots"), [(300, 1), (25, 4)])
+def test_hedge_does_not_favour_a_quick_outcome_that_ignores_its_seed(workers, slots):
     def plan(*_):
         passes = fleet.random.random() < 0.7
         return Plan(0.3 if passes else 4.5, RECORDS[20 * passes], [])
 
-    fleet = Fleet([Machine() for _ in range(300)], plan)
+    fleet = Fleet([Machine(slots) for _ in range(workers)], plan)
     job = fleet.submit(shards=300, rollouts_per_shard=1)
     assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) < 0.78
 
 
 @known("an outcome that is silent for so long looks like a hang")
-def test_a_failure_that_takes_thousands_of_times_as_long_is_not_drawn_again():
+@pytest.mark.parametrize("failure_s", [15, 300])
+def test_a_failure_that_is_silent_past_the_limit_on_a_hang_is_not_drawn_again(failure_s):
     def plan(*_):
         passes = fleet.random.random() < 0.7
-        return Plan(0.1 if passes else 300, RECORDS[20 * passes], [])
+        return Plan(0.1 if passes else failure_s, RECORDS[20 * passes], [])
 
     fleet = Fleet([Machine(40) for _ in range(8)], plan)
     job = fleet.submit(shards=300, redundancy="none", rollouts_per_shard=1)
@@ -139,23 +141,26 @@ def test_a_worker_does_not_pass_probation_on_an_undeclared_suite_that_it_runs_we
 
 
 @known("a job with a few short shards and many that need nearly all of its deadline looks the same")
-def test_a_job_of_long_shards_finishes_though_most_of_them_hang():
+@pytest.mark.parametrize("policy", ["none", "hedge"])
+def test_a_job_of_long_shards_finishes_though_most_of_them_hang(policy):
     fleet = fleet_of([Machine() for _ in range(8)], 250, 250, *[math.inf] * 6, 250)
-    job = fleet.submit(shards=8, deadline_s=3600, redundancy="none")
+    job = fleet.submit(shards=8, deadline_s=3600, redundancy=policy)
     assert len(fleet.run(until=3600) and job.reports) == 8
 
 
 @known("a first shard that takes long to load a model looks the same, and each restart would load it again")
-def test_a_job_recovers_though_every_shard_that_starts_in_its_first_ten_minutes_hangs():
+@pytest.mark.parametrize("policy", ["none", "hedge"])
+def test_a_job_recovers_though_every_shard_that_starts_in_its_first_ten_minutes_hangs(policy):
     fleet = Fleet([Machine() for _ in range(4)], lambda *_: Plan(math.inf if fleet.now < 600 else 1))
-    job = fleet.submit(redundancy="none")
+    job = fleet.submit(redundancy=policy)
     assert len(fleet.run(until=3600) and job.reports) == 100
 
 
 @known("it looks like a hang until it ends, and by then no rerun would fit")
-def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_is_not_restarted():
+@pytest.mark.parametrize("policy", ["none", "hedge"])
+def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_is_not_restarted(policy):
     fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(250 if shard else 3500, ends=[]))
-    job = fleet.submit(shards=8, redundancy="none")
+    job = fleet.submit(shards=8, redundancy=policy)
     assert fleet.run(until=3600) and job.closed_at
 
 

@@ -6,12 +6,8 @@ from random import Random
 
 import pytest
 
-from clippool.model.spec import key_of
-from clippool.scheduler import tickets
-from clippool.wire.work import News, Tell
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_no_stalls import record
-from tests.scheduler.waves import RECORDS
 
 
 def fleet_of(machines, *lengths_s):
@@ -170,115 +166,11 @@ def test_a_long_shard_runs_on_unless_only_a_restart_could_mend_an_evident_hang(p
     assert fleet.run(until=3600) and job.closed_at
 
 
-TWICE_AT_ONCE = pytest.mark.parametrize("policy", ["hedge", "replicate:2"])
-
-
-@TWICE_AT_ONCE
-@pytest.mark.parametrize(("workers", "usual_s"), [(1, 1), (1, 250), (2, 50), (8, 1), (8, 250)])
-def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_runs_on(policy, workers, usual_s):
-    def plan(_worker, _job, shard):
-        return Plan(usual_s if shard else 3500, record(shard), [])
-
-    fleet = Fleet([Machine(16 // workers) for _ in range(workers)], plan)
-    job = fleet.submit(shards=8, redundancy=policy)
-    assert fleet.run(until=3600) and job.closed_at
-
-
-@TWICE_AT_ONCE
-@pytest.mark.parametrize("workers", [1, 3])
-def test_a_sound_job_that_needs_all_its_deadline_loses_nothing_to_a_trial_if_slots_are_free(policy, workers):
-    fleet = fleet_of([Machine(12 // workers) for _ in range(workers)], 3590)
-    job = fleet.submit(shards=4, redundancy=policy)
-    assert fleet.run(until=3600) and job.closed_at
-    assert fleet.busy_s < (4 * job.spec.policy.copies + 3) * 3600
-
-
-@TWICE_AT_ONCE
-@pytest.mark.parametrize("workers", [1, 8])
-@pytest.mark.parametrize("shard_s", [250, 500])
-def test_a_job_of_long_shards_finishes_though_most_of_them_hang(policy, workers, shard_s):
-    def plan(_worker, _job, shard):
-        return Plan(math.inf if shard > 1 and fleet.now < 5 else shard_s, record(shard), [])
-
-    slots = 16 if policy == "replicate:2" else 8
-    fleet = Fleet([Machine(slots // workers) for _ in range(workers)], plan)
-    job = fleet.submit(shards=8, redundancy=policy)
-    assert fleet.run(until=3600) and job.closed_at
-
-
-@TWICE_AT_ONCE
-@pytest.mark.parametrize("workers", [1, 3])
-@pytest.mark.parametrize(("hangs_until", "deadline_s"), [(5, 100), (600, 3600)])
-def test_a_job_whose_every_first_shard_hangs_recovers_on_free_slots(policy, workers, hangs_until, deadline_s):
-    def plan(_worker, _job, shard):
-        return Plan(math.inf if fleet.now < hangs_until else 1, record(shard))
-
-    fleet = Fleet([Machine(12 // workers) for _ in range(workers)], plan)
-    job = fleet.submit(shards=4, redundancy=policy, deadline_s=deadline_s)
-    assert fleet.run(until=deadline_s) and job.closed_at
-
-
-def test_a_few_short_shards_do_not_get_every_long_one_run_twice():
-    fleet = Fleet([Machine() for _ in range(80)], lambda _, __, shard: Plan(1 if shard < 3 else 800, ends=[]))
-    job = fleet.submit(shards=40, deadline_s=3600)
-    assert fleet.run(until=810) and job.closed_at and fleet.busy_s < 39 * 800
-
-
-@pytest.mark.parametrize("slots", [4, 20])
-def test_attempts_that_were_given_up_leave_their_slots_to_a_later_job(slots):
-    def plan(_worker, job, shard):
-        return Plan(math.inf if job is first and shard < slots // 4 else 1, record(shard))
-
-    fleet = Fleet([Machine(slots)], plan)
-    first = fleet.submit(shards=slots, deadline_s=400)
-    fleet.submit(at=300, shards=99 * slots)
-    assert fleet.run(until=305) and fleet.scheduler.fleet.live["0"].running >= 0.9 * slots
-
-
 def test_a_redo_does_not_wait_for_an_attempt_that_was_given_up():
     fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(1 if shard or fleet.now > 200 else math.inf))
     job = fleet.submit(shards=8, deadline_s=400)
     fleet.at(200, lambda: (job.redo([0]), fleet.announce(job)))
     assert fleet.run(until=205) and job.closed_at
-
-
-def test_a_sound_shard_runs_on_through_several_long_silences():
-    def plan(_worker, _job, shard):
-        return Plan(1, record(shard)) if shard else Plan(390, ends=[25, 130, 260])
-
-    fleet = Fleet([Machine(16)], plan)
-    job = fleet.submit(shards=8, deadline_s=400)
-    assert fleet.run(until=400) and job.closed_at
-
-
-def test_a_worker_that_is_draining_does_not_wait_for_an_attempt_that_was_given_up():
-    fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(1 if shard else math.inf))
-    job = fleet.submit(shards=8)
-    scheduler, info = fleet.run(until=30).scheduler, fleet.infos[0]
-    news = News(job.id, 0, 0, tickets.sign("secret", key_of(job.id), 0, 0, "0", 0), "running", 0, 30)
-    answers = [scheduler.tell(Tell(info, [news], leaving=each), fleet.now) for each in (False, True)]
-    assert [bool(orders[0].beat_s) for orders in answers] == [True, False]
-
-
-@pytest.mark.parametrize("policy", ["none", "hedge", "replicate:2"])
-@pytest.mark.parametrize(("workers", "slots"), [(8, 8), (40, 1), (1, 32)])
-def test_many_slow_failures_that_ignore_their_seeds_are_not_drawn_again(policy, workers, slots):
-    def plan(*_):
-        passes = fleet.random.random() < 0.85
-        return Plan(0.1 if passes else 15, RECORDS[20 * passes], [])
-
-    fleet = Fleet([Machine(slots) for _ in range(workers)], plan)
-    job = fleet.submit(shards=600, deadline_s=600, redundancy=policy, rollouts_per_shard=1)
-    assert fleet.run(until=600) and job.closed_at and not stops(job)
-    assert abs(sum(each.values[0] for each in job.reports.values()) / 600 - 0.85) < 0.045
-
-
-def test_many_real_hangs_are_waited_for_only_once():
-    fleet = Fleet(
-        [Machine(4) for _ in range(5)], lambda *_: Plan(math.inf if fleet.random.random() < 0.1 else 0.1)
-    )
-    job = fleet.submit(shards=1000, deadline_s=1200, redundancy="none", min_coverage=0.99)
-    assert fleet.run(until=250) and len(job.reports) >= 990
 
 
 def test_one_machine_that_hangs_in_all_its_slots_is_not_waited_for():
@@ -287,3 +179,25 @@ def test_one_machine_that_hangs_in_all_its_slots_is_not_waited_for():
     )
     job = fleet.submit(shards=400, redundancy="none")
     assert fleet.run(until=120) and job.closed_at
+
+
+@pytest.mark.parametrize("policy", ["none", "hedge", "replicate:2"])
+@pytest.mark.parametrize("workers", [1, 8])
+def test_a_burst_of_hangs_in_every_slot_costs_one_limit(policy, workers):
+    def plan(_worker, _job, shard):
+        return Plan(math.inf if 3 < fleet.now < 6 else 1, record(shard), [])
+
+    fleet = Fleet([Machine(32 // workers) for _ in range(workers)], plan)
+    job = fleet.submit(shards=200, redundancy=policy, rollouts_per_shard=1)
+    assert fleet.run(until=60) and job.closed_at
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_attempts_that_were_given_up_leave_their_slots_free_for_other_tasks(workers):
+    fleet = Fleet(
+        [Machine() for _ in range(workers)], lambda _, __, shard: Plan(math.inf if shard < workers else 0.2)
+    )
+    job = fleet.submit(shards=40, deadline_s=400)
+    scheduler = fleet.run(until=300).scheduler
+    shards = scheduler.jobs[job.id].shards
+    assert shards.spent and len(scheduler.parked) == workers - len(shards.attempts)

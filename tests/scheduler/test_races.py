@@ -171,21 +171,6 @@ def test_an_outcome_that_takes_far_longer_counts_once_one_has_been_seen(times, e
     assert abs(error) < 3 * 0.4 / 1000**0.5
 
 
-@pytest.mark.parametrize("policy", ["hedge", "parity:2+1"])
-@pytest.mark.parametrize(("workers", "slots", "shards"), [(8, 4, 100), (2, 16, 100), (32, 1, 100)])
-def test_backups_do_not_replace_slow_outcomes_that_ignore_their_seeds(policy, workers, slots, shards):
-    def plan(*_):
-        passes = fleet.random.random() < 0.7
-        return Plan((0.3 if passes else 4.5) * fleet.random.uniform(0.9, 1.1), RECORDS[20 * passes], [])
-
-    fleet, scores = Fleet([Machine(slots) for _ in range(workers)], plan), []
-    for _ in range(20):
-        job = fleet.submit(at=max(fleet.now, 0), shards=shards, redundancy=policy, rollouts_per_shard=1)
-        assert fleet.run() and job.closed_at
-        scores += [report.values[0] for report in job.reports.values()]
-    assert abs(statistics.fmean(scores) - 0.7) < 3 * (0.21 / len(scores)) ** 0.5
-
-
 @pytest.mark.parametrize("score", [record, lambda _: RECORDS[0], None])
 def test_slow_workers_do_not_hold_a_job_in_which_many_shards_lag(score):
     def plan(worker, _job, shard):
@@ -199,11 +184,37 @@ def test_slow_workers_do_not_hold_a_job_in_which_many_shards_lag(score):
     assert fleet.run(until=30) and job.closed_at
 
 
-@pytest.mark.parametrize(("hangs", "within_s"), [(3, 5), (30, 205)])
-def test_backups_wait_for_hung_first_attempts_only_if_they_are_many_and_only_for_ten_limits(hangs, within_s):
+@pytest.mark.parametrize("hangs", [3, 30])
+def test_backups_do_not_wait_for_hung_first_attempts(hangs):
     fleet = Fleet(
         [Machine(4) for _ in range(25)],
         lambda _, __, shard: Plan(math.inf if shard < hangs and fleet.now < 1 else 1, record(shard), []),
     )
     job = fleet.submit(shards=100, rollouts_per_shard=1)
-    assert fleet.run(until=within_s) and job.closed_at
+    assert fleet.run(until=5) and job.closed_at
+
+
+@pytest.mark.parametrize("policy", ["hedge", "parity:2+1"])
+@pytest.mark.parametrize("follows_seeds", [True, False])
+def test_a_worker_that_turns_slow_does_not_hold_a_job_of_unequal_shards(policy, follows_seeds):
+    def plan(worker, _job, shard):
+        length_s = min(Random(shard).lognormvariate(0, 1), 6) * (20 if not worker and fleet.now > 2 else 1)
+        return Plan(length_s, record(shard) if follows_seeds else fleet.random.choice(RECORDS))
+
+    for seed in range(5):
+        fleet = Fleet([Machine(4) for _ in range(14)], plan, seed)
+        job = fleet.submit(shards=250, redundancy=policy)
+        assert fleet.run(until=18) and job.closed_at
+
+
+@pytest.mark.parametrize("policy", ["hedge", "replicate:2"])
+@pytest.mark.parametrize("rollouts", [1, 20])
+def test_no_second_try_on_the_only_worker_replaces_a_slow_outcome(policy, rollouts):
+    def plan(_worker, _job, shard):
+        passes = shard % 3 or fleet.now > 1
+        return Plan(2) if passes else Plan(36, RECORDS[0], [])
+
+    fleet = Fleet([Machine(40)], plan)
+    job = fleet.submit(shards=40, deadline_s=100, redundancy=policy, rollouts_per_shard=rollouts)
+    assert fleet.run(until=38) and job.closed_at
+    assert not any(report.attempt for report in job.reports.values())

@@ -36,8 +36,6 @@ class Attempt:
     gives_way: bool = False  # under `replicate`: its worker is too quick for its record to count unchecked
     report: ShardReport | None = None  # it has finished, and waits for a rival
     is_noted: bool = False  # the team has been told that it may be hung
-    is_spared: bool = False  # it has passed the limit on a hang, and may be a slow outcome
-    is_second: bool = False  # it was dealt because the shard's other attempts were silent
 
     @property
     def id(self) -> AttemptId:
@@ -83,17 +81,6 @@ class OpenShard:
     lost_at: float = -math.inf  # when the last attempt that counted as a loss fell silent
     backups: int = 0
     leeway: float = 1  # grows when a healthy worker's backup gains nothing
-    aside: Attempt | None = None  # it has ended as hung, and runs on in case it is sound
-    seconds: int = 0
-    second_from: float = math.inf  # since when it wants a second try
-
-    @property
-    def wants_second(self) -> bool:
-        return self.second_from < math.inf
-
-    def is_spare(self, attempt: Attempt) -> bool:
-        """It is a second try that has not passed the first."""
-        return attempt.is_second and attempt is not self.live[0] and attempt.steps <= self.live[0].steps
 
     @property
     def failures(self) -> int:

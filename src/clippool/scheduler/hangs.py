@@ -1,4 +1,4 @@
-"""When an attempt that gives no score is given up. Nothing in it tells a hang from a long shard.
+"""When an attempt that gives no score is stopped. Nothing in it tells a hang from a long shard.
 
 So it is judged by the shards that have finished. Before any has, one attempt is restarted while that costs
 little, to see whether a fresh one does better.
@@ -9,7 +9,6 @@ import math
 from clippool.model.spec import Spec
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.fleet import LEASE_S, Census
-from clippool.scheduler.laggards import LONGER, Laggards
 from clippool.scheduler.pace import Paces
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.shared import PAIR_S, PATIENCE
@@ -17,7 +16,6 @@ from clippool.wire.work import MAX_BEAT_S
 
 MIN_HANG_S = 10.0
 HANG_SHARDS = 20
-SPARED_LIMITS = 10
 FEW_SHARDS = 3
 RERUN_SLACK = 0.5  # of a typical shard
 FIRST_RESTART_S = 60.0
@@ -34,13 +32,10 @@ class Hangs:
             None  # shards run under earlier schedulers, and in what time
         )
         self._wait_s = max(min(FIRST_RESTART_S, self._budget_s), MIN_HANG_S)
-        self._after_trials_s = self._wait_s * (2**TRIAL_RESTARTS if self._budget_s >= MIN_HANG_S else 1)
         self._restarted: list[str] = []  # by worker
         self._look_at = self._restarted_at = -math.inf
         self._tried_shard, self._lost_s = -1, 0.0  # by the latest restart
         self._hung_before = -math.inf  # attempts with no score since then are restarted too
-        self._laggards = Laggards(spec.shards, paces)
-        self._has_waited = False  # for a spared attempt, until it finished or its time ran out
 
     def note_earlier(self, shards_run: int, now: float) -> None:
         """An earlier scheduler ran these, and its timings are lost."""
@@ -49,16 +44,9 @@ class Hangs:
 
     def note_finished(self, attempt: Attempt) -> None:
         """Only a restarted shard's own rerun shows that it had hung. Another shard may just be shorter."""
-        self._has_waited |= attempt.is_spared
         is_rerun = self._shards.attempts[attempt].index == self._tried_shard
         if is_rerun and attempt.started_at >= self._restarted_at and 2 * attempt.elapsed_s < self._lost_s:
             self._hung_before = self._restarted_at
-
-    @property
-    def silence_s(self) -> float:
-        """So long without a score is worth a second try."""
-        longest_s = self._paces.longest_s
-        return max(FEW_SHARDS * longest_s, MIN_HANG_S) if longest_s else self._after_trials_s
 
     # With no finished shard
 
@@ -111,21 +99,6 @@ class Hangs:
         is_patient = is_last_try and (attempt.is_last_try or attempt.worker.shards)
         return max(limit_s, self._patience_s) if is_patient else float(limit_s)
 
-    def is_past_limit(
-        self, shard: OpenShard, attempt: Attempt, fleet: Census, *, follows_seeds: bool
-    ) -> bool:
-        """A rerun may replace a slow outcome. So if many attempts are near the limit, they get longer."""
-        if attempt.stalled_s > (limit_s := self.limit_s(shard, attempt, fleet)) / 2:
-            self._laggards.note(shard.index, attempt)
-        if attempt.stalled_s <= limit_s or follows_seeds or not self._laggards.are_many:
-            return attempt.stalled_s > limit_s
-        wait_s = min(SPARED_LIMITS * limit_s, self._patience_s)
-        self._has_waited |= attempt.stalled_s > wait_s
-        if self._has_waited:
-            wait_s = min(LONGER * self._paces.longest_s, self._patience_s)
-        attempt.is_spared = attempt.stalled_s <= wait_s
-        return not attempt.is_spared
-
     def is_last_call(self, shard: OpenShard, attempt: Attempt, fleet: Census, now: float) -> bool:
         """Any later, a rerun would not fit. A sound shard loses only if it needs the job's last wave."""
         shards, paces = self._shards, self._paces
@@ -137,7 +110,7 @@ class Hangs:
         length_s = max(shard_s, paces.longest_s, attempt.stepped_at - attempt.started_at)
         if attempt.stalled_s <= FEW_SHARDS * length_s:
             return False
-        if attempt.number + 1 + shard.seconds < shard.next_attempt:  # it has had a backup
+        if attempt.number + 1 < shard.next_attempt:  # it has had a backup
             return False
         waves = math.ceil((shards.undealt + len(shards.open)) / max(fleet.slots, 1))
         spare_s = self.deadline_at - now - waves * shard_s

@@ -14,7 +14,7 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec, key_of
 from clippool.scheduler import hedging
 from clippool.scheduler.adviser import Adviser
-from clippool.scheduler.attempts import Attempt, AttemptId, OpenShard
+from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.blocks import MIN_WORKERS, Blocks
 from clippool.scheduler.fleet import LEASE_S, SILENT_S, SLOW, Census, Eligibility, Worker
 from clippool.scheduler.hangs import MIN_HANG_S, Hangs
@@ -22,12 +22,10 @@ from clippool.scheduler.outbox import JobOutbox
 from clippool.scheduler.pace import MIN_SHARD_S, Member, Paces
 from clippool.scheduler.races import Races
 from clippool.scheduler.reports import ShardReport
-from clippool.scheduler.retries import MIN_BEAT_S, OTHERS_FIRST_S, SUSPECT_LOSSES, Retries
-from clippool.scheduler.seconds import Seconds
+from clippool.scheduler.retries import MIN_BEAT_S, SUSPECT_LOSSES, Retries
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY, Shares
 from clippool.scheduler.shared import MAX_SCAN, PATIENCE, Shared
-from clippool.scheduler.spares import Shortage
 from clippool.scheduler.usage import Usage
 from clippool.stopping import Advice, waiting
 from clippool.wire.work import MAX_BEAT_S, News, WorkerInfo
@@ -61,8 +59,6 @@ class TaskJob:
         self._shares = Shares(id, spec, self.shards, self.paces, shared)
         self._retries = Retries(id, spec, self.shards, self.paces, shared)
         self.hangs = Hangs(spec, self.shards, self.paces)
-        self._seconds = Seconds(spec, self.shards, self.paces, self.hangs, shared.spares)
-        self._shortage = Shortage()
         self._races = Races(spec, self.shards, self.paces, shared)
         self._hedges = self.policy.kind in ("hedge", "parity")
         self._beat_s = MAX_BEAT_S / 4
@@ -128,14 +124,12 @@ class TaskJob:
                 self.blocks.note_all_dealt()
             is_drawn, worker.copies_in_a_row = True, 0
         else:
-            shard.backups += self._hedges and bool(shard.live) and not shard.wants_second
+            shard.backups += self._hedges and bool(shard.live)
             is_drawn, worker.copies_in_a_row = False, worker.copies_in_a_row + bool(shard.live)
         self.paces.members[worker.name] = member
         attempt = Attempt(shard.next_attempt, worker, member, info.zone, now, now, now, self._beat_s)
         attempt.generation, attempt.is_past_share, self._dealt_at = self.generation, is_past_share, now
         attempt.run_id, attempt.is_drawn, attempt.gives_way = info.run_id, is_drawn, gives_way
-        attempt.is_second, shard.second_from = shard.wants_second and bool(shard.live), math.inf
-        shard.seconds += attempt.is_second
         self._races.note_dealt(shard, now)
         self._shares.note_dealt(is_past_share, now)
         self.usage.note_dealt(shard.index, attempt.id)
@@ -179,7 +173,7 @@ class TaskJob:
         if not shard.live:
             return True
         if any(attempt.worker is worker for attempt in shard.live):
-            return now >= shard.second_from + OTHERS_FIRST_S
+            return False
         if self._hedges:  # backups escape the reputation test, so only trusted workers run them
             return not (worker.overtaken or worker.is_hasty or worker.is_suspect)
         if worker.is_slow and all(attempt.worker.is_slow for attempt in shard.live):
@@ -217,20 +211,6 @@ class TaskJob:
         self._start(shards.opened(index), attempt, now)
         return attempt
 
-    def keeps_aside(self, id: AttemptId, news: News, now: float) -> bool:
-        """Whether this is of an attempt that was set aside, and stays so. A score makes it live again."""
-        shard = self.shards.open.get(news.shard) or self.shards.spent.get(news.shard)
-        if not (shard and (attempt := shard.aside) and attempt.id == id):
-            return False
-        shard.aside, is_running = None, news.state == "running"
-        if news.record or (is_running and attempt.hear(news.steps, now)):
-            shard.ended.remove(id)
-            self._start(self.shards.opened(shard.index), attempt, now)
-            shard.live.sort(key=lambda each: each.started_at)
-        elif is_running and attempt.worker.id in self._shared.fleet.live and not self._shortage.is_shown:
-            shard.aside = attempt if self._shared.spares.keep(attempt, now) else None
-        return bool(shard.aside)
-
     def hear_running(self, attempt: Attempt, news: News, now: float) -> bool:
         """Returns whether the attempt should go on."""
         shards, lateness = self.shards, self._shared.lateness
@@ -243,12 +223,11 @@ class TaskJob:
             if not attempt.is_past_share:
                 self._shares.progress_at = now
         elif self._stop_if_hung(shard, attempt, now):
-            return shard.aside is attempt
+            return False
         attempt.beat_s = self._beat_s
         if not self._hedges:
             return True
-        may_lose = len(shard.live) > 1 and not self._races.outranks_backups(attempt, shard, now)
-        if may_lose and hedging.has_lost(attempt, shard, self.paces, lateness, now):
+        if len(shard.live) > 1 and hedging.has_lost(attempt, shard, self.paces, lateness, now):
             self.release(attempt, now)
             return False
         if shard.index in shards.wanting or hedging.lags(attempt, self.paces, shard.leeway):
@@ -258,31 +237,22 @@ class TaskJob:
     def _review_backup(self, shard: OpenShard, now: float) -> None:
         shards = self.shards
         may_try = shards.is_last_wave and now >= shard.retry_at and not shards.is_out_of_tries(shard)
-        may_try, lateness = may_try and shard.index not in self._races.waiting, self._shared.lateness
-        if may_try and (shard.wants_second or hedging.needs_backup(shard, self.paces, lateness, now)):
+        if may_try and hedging.needs_backup(shard, self.paces, self._shared.lateness, now):
             shards.wanting[shard.index] = shard
-            self._races.note_lag(shard, now)
         else:
             shards.wanting.pop(shard.index, None)
 
     def _stop_if_hung(self, shard: OpenShard, attempt: Attempt, now: float) -> bool:
-        if shard.is_spare(attempt) and self._seconds.has_missed(attempt, now):
-            self.release(attempt, now)
-            return True
         if self.hangs.is_shown_hung(attempt):
             self._restart(attempt, now)
             return True
-        if attempt.stalled_s <= MIN_HANG_S / 2:
-            return False
-        if self.hangs.is_past_limit(
-            shard, attempt, self._census(now), follows_seeds=self._races.follows_seeds
-        ):
-            shard.hangs = max(shard.hangs, attempt.hangs_before + 1)
-            self._set_aside(attempt, now)
-            self.fail(attempt, f"hung: no score for {attempt.stalled_s:.0f} s", now)
-            return True
         if attempt.stalled_s <= MIN_HANG_S:
             return False
+        if attempt.stalled_s > self.hangs.limit_s(shard, attempt, self._census(now)):
+            shard.hangs = max(shard.hangs, attempt.hangs_before + 1)
+            self._stop(attempt, now)
+            self.fail(attempt, f"hung: no score for {attempt.stalled_s:.0f} s", now)
+            return True
         if self.hangs.is_last_call(shard, attempt, self._census(now), now):
             self._note(attempt, f"restarted: no score for {attempt.stalled_s:.0f} s, near the deadline")
             self._restart(attempt, now)
@@ -299,7 +269,6 @@ class TaskJob:
             attempt.hear(news.steps, now)
             elapsed_s = min(elapsed_s, attempt.elapsed_s)
             self.hangs.note_finished(attempt)
-            self._seconds.note_finished(attempt)
         paces.note_finished(member, news.steps, elapsed_s, attempt.longest_pause_s if attempt else 0)
         paces.refresh(now)
         if paces.shard_s:
@@ -311,12 +280,11 @@ class TaskJob:
                 rival.worker.note_time(ratio)
 
     def finish(self, attempt: Attempt, report: ShardReport, now: float) -> None:
-        shard = self.shards.attempts[attempt]
-        self._races.note_score(self._estimate(report.values))
-        if self.policy.copies == 1 and len(shard.live) == 1:
+        if self.policy.copies == 1:
             self.accept(attempt.worker, attempt, report, now)
             return
-        self._races.note_record(shard, attempt)
+        shard = self.shards.attempts[attempt]
+        self._races.note_record(shard, attempt, self._estimate(report.values))
         attempt.report = report
         if attempt.is_drawn:
             self.blocks.note_outcome(shard.index, attempt.worker, report.values)
@@ -395,19 +363,9 @@ class TaskJob:
             shard = self.shards.attempts[attempt]
             shard.retry_at = max(shard.retry_at, now + LEASE_S)
 
-    def _set_aside(self, attempt: Attempt, now: float) -> None:
-        """It is about to end as hung. If a shard may run twice at once, its oldest attempt runs on."""
-        shard = self.shards.attempts[attempt]
-        has_older = shard.aside and now - shard.aside.heard_at <= LEASE_S
-        if attempt is shard.live[0] and not (
-            self.policy.kind == "none" or has_older or self._shortage.is_shown
-        ):
-            shard.aside = attempt
-        self._stop(attempt, now)
-
     def _restart(self, attempt: Attempt, now: float) -> None:
         """It may be sound, so this costs its shard no try."""
-        self._set_aside(attempt, now)
+        self._stop(attempt, now)
         self.release(attempt, now)
 
     def release(self, attempt: Attempt, now: float) -> None:
@@ -439,7 +397,6 @@ class TaskJob:
         self._beat_s = self._choose_beat_s()
         self.tick_at = now + min(self._beat_s / 2, MAX_TICK_S)
         shards.release_retries(now)
-        self._shortage.review(now, do_shards_wait=shards.lack_slots)
         for shard in list(self._races.waiting.values()):
             self._decide(shard, now)
         allowance_s = self._shared.lateness.allowance_s
@@ -453,7 +410,6 @@ class TaskJob:
             shard, member = shards.attempts[stalled], stalled.member
             self._restart(stalled, now)
             member.rest_until = max(member.rest_until, shard.retry_at)  # its slot is kept for the rerun
-        self._seconds.review(self._census(now), now)
         for index in shards.spent if not shards.open else ():
             self.blocks.note_outcome(index)
 
@@ -551,7 +507,7 @@ class TaskJob:
         if not self.shards.deck:
             self.hangs.note_earlier(len(shards) - self.taken_over, now)
         if generation > self.generation:
-            self.shards.retry_spent(generation)
+            self.shards.retry_spent()
         self.generation = max(generation, self.generation)
         done, unsaved = set(shards), self.outbox.unsaved
         won = Counter(workers)

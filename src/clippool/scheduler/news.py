@@ -19,10 +19,8 @@ def hear(job: TaskJob, worker: Worker, zone: str, news: News, now: float) -> flo
     """Returns how soon the worker should speak of the attempt again, or None if never."""
     job.usage.note_news(news, worker.name)
     generation = tickets.generation_of(news.ticket)
-    id = news.attempt, generation, worker.name
-    if job.keeps_aside(id, news, now):
-        return MAX_BEAT_S
-    attempt = job.shards.attempt(news.shard, id) or job.take_up(worker, zone, news, generation, now)
+    attempt = job.shards.attempt(news.shard, (news.attempt, generation, worker.name))
+    attempt = attempt or job.take_up(worker, zone, news, generation, now)
     if attempt and attempt.report:
         return MAX_BEAT_S
     if news.record:

@@ -64,11 +64,6 @@ class JobQueue:
     def __len__(self) -> int:
         return len(self._ranks)
 
-    def __iter__(self) -> Iterator[TaskJob]:
-        return (
-            job for queues in self._queues.values() for one in queues.values() for job in one.jobs.values()
-        )
-
     def file(self, job: TaskJob, is_ready: bool, is_held: bool = False) -> bool:
         """Returns whether its place has changed."""
         rank = (-job.spec.priority, is_held, job.accepted_ms, job.id) if is_ready else None

@@ -23,7 +23,6 @@ class Member:
     running: int = 0
     finished: int = 0
     shard_s: float | None = None
-    quickest_s: float = math.inf  # of its finished shards
     failures_in_a_row: int = 0
     rest_until: float = 0
     suspect_shard: int = -1  # the latest that it was dealt of those that may take a worker down
@@ -75,7 +74,6 @@ class Paces:
 
     def note_finished(self, member: Member, steps: int, elapsed_s: float, pause_s: float) -> None:
         member.finished += 1
-        member.quickest_s = min(member.quickest_s, elapsed_s)
         mean_s = member.shard_s or 0
         member.shard_s = max(mean_s + (elapsed_s - mean_s) / min(member.finished, RECENT_SHARDS), MIN_SHARD_S)
         if pause_s > self.longest_pause_s and elapsed_s < 3 * (self.shard_s or math.inf):

@@ -1,12 +1,9 @@
-"""Whose record counts. Being quicker may decide only between equal scores.
+"""Whose record counts under `replicate`. Being quicker may decide only between equal scores.
 
 Quick outcomes would win if rollouts ignore their seeds, and so would a quick broken worker. So the attempt
 that was dealt first counts, until the job's rivals have shown that they agree. A worker that is far quicker
 than the others gives way to its rival, until rivals have confirmed its scores. A record that waits stays on
 its attempt, which stays live, so its shard still wants its other copies and its worker still repeats it.
-
-A backup is there not to wait, so it counts at once while few are needed. But if many shards lag on workers
-that are not slow, the lag may go with the outcome. Those first attempts are then awaited too.
 """
 
 import math
@@ -17,7 +14,6 @@ from dataclasses import dataclass, field
 from clippool.model.spec import Spec
 from clippool.scheduler.attempts import Attempt, OpenShard
 from clippool.scheduler.fleet import LEASE_S, SLOW
-from clippool.scheduler.laggards import LONGER, Laggards
 from clippool.scheduler.pace import Member, Paces
 from clippool.scheduler.shards import Shards
 from clippool.scheduler.share import HASTY
@@ -29,6 +25,7 @@ MAX_CHANCE = 1e-4  # that a job's rivals would have agreed so often, if its roll
 MIN_DISPUTES = 6  # all one way. More are needed if they go both ways
 MAX_UNANSWERED = 2  # records that waited in vain for a rival's
 MIN_WAIT_S = 1.0
+LONGER = 2  # times the longest finished shard: the wait in a job that is known to ignore its seeds
 SAVING = 0.05  # of the deadline: no record waits in this last part
 
 
@@ -66,14 +63,12 @@ class Races:
         self._records = 0
         self._chance, self._is_disputed = 1.0, False
         self._copied_at = -math.inf
-        self._has_copies = spec.policy.copies > 1
-        self._laggards = Laggards(spec.shards, paces)
 
     def _of(self, worker: str) -> _Opinions:
         return self._opinions.get(worker) or self._opinions.setdefault(worker, _Opinions())
 
     @property
-    def follows_seeds(self) -> bool:
+    def _follows_seeds(self) -> bool:
         return self._chance < MAX_CHANCE and not self._is_disputed
 
     def gives_way(self, worker: str, member: Member) -> bool:
@@ -85,32 +80,10 @@ class Races:
         if shard.index in self.waiting:
             self._copied_at = now
 
-    def _is_sound(self, attempt: Attempt, now: float) -> bool:
-        return self._laggards.is_ordinary(attempt) and not self._shared.lateness.is_silent(attempt, now)
-
-    def note_lag(self, shard: OpenShard, now: float) -> None:
-        if shard.live and self._is_sound(first := shard.live[0], now):
-            self._laggards.note(shard.index, first)
-
-    def outranks_backups(self, attempt: Attempt, shard: OpenShard, now: float) -> bool:
-        """One whose worker may be slow does so only while the job waits for a sound one anyway."""
-        if not self._laggards.are_many:
-            return False
-        if (
-            attempt is not shard.live[0]
-            or self.follows_seeds
-            or self._shared.lateness.is_silent(attempt, now)
-        ):
-            return False
-        firsts = (each.live[0] for each in self._shards.open.values() if each.live)
-        return self._is_sound(attempt, now) or any(self._is_sound(each, now) for each in firsts)
-
-    def note_score(self, estimate: float) -> None:
-        if not (self.follows_seeds or self._is_disputed):
+    def note_record(self, shard: OpenShard, attempt: Attempt, estimate: float) -> None:
+        if not (self._follows_seeds or self._is_disputed):
             self._scores[estimate] += 1
             self._records += 1
-
-    def note_record(self, shard: OpenShard, attempt: Attempt) -> None:
         self._of(attempt.worker.name).firsts += not any(each.report for each in shard.live)
         self.waiting[shard.index] = shard
 
@@ -139,21 +112,13 @@ class Races:
         """For a shard that has a record, or None while that waits. `left_s` is the time to the deadline."""
         ranked = sorted(shard.live, key=lambda each: (each.gives_way, each.number))
         best = next(each for each in ranked if each.report)
-        if self.follows_seeds and not best.gives_way:
+        if self._follows_seeds and not best.gives_way:
             return best
         if best.worker.id not in self._shared.fleet.live or left_s < self._saving_s:
             return best
         wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), MIN_WAIT_S)
         wait_s = min(wait_s, most_s := best.elapsed_s + self._patience_s)
         ahead = [each for each in ranked[: ranked.index(best)] if not each.gives_way]
-        if not self._has_copies:
-            until_s = (
-                min(max(wait_s, LONGER * self._paces.longest_s), most_s) if self._is_disputed else most_s
-            )
-            is_due = any(
-                self.outranks_backups(each, shard, now) and each.elapsed_s < until_s for each in ahead
-            )
-            return None if is_due else best
         if any(self._is_awaited(each, best, wait_s, most_s, now) for each in ahead):
             return None
         if best.gives_way:

@@ -47,11 +47,6 @@ class Shards:
     def is_settled(self) -> bool:
         return bool(self.deck) and not (self.undealt or self.open)
 
-    @property
-    def lack_slots(self) -> bool:
-        """Some shard that could start is not running at all."""
-        return bool(self.undealt) or any(not shard.live for shard in self.wanting.values())
-
     def longest_running_s(self) -> float:
         """Roughly: shards are listed in the order of their first attempts."""
         return next((each.live[0].elapsed_s for each in islice(self.open.values(), MAX_SCAN) if each.live), 0)
@@ -108,7 +103,7 @@ class Shards:
             return
         if self.spent.pop(index, None):
             self.open[index] = shard
-        if (len(shard.live) < self._copies or shard.wants_second) and now >= shard.retry_at:
+        if len(shard.live) < self._copies and now >= shard.retry_at:
             self.wanting[index] = shard
             return
         self.wanting.pop(index, None)
@@ -148,8 +143,7 @@ class Shards:
             undealt[[*done, *self.open, *self.spent]] = False
             self.deck = Deck(self._spec, undealt, is_taken_over=not undealt.all())
 
-    def retry_spent(self, generation: int) -> None:
-        self.void_before |= {index: generation for index, shard in self.spent.items() if shard.aside}
+    def retry_spent(self) -> None:
         spent, self.spent = list(self.spent), {}
         self.undo(spent)
 

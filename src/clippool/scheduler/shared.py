@@ -7,7 +7,6 @@ from random import Random
 from clippool.scheduler.failures import Strike
 from clippool.scheduler.fleet import Fleet
 from clippool.scheduler.hedging import Lateness
-from clippool.scheduler.spares import Spares
 
 PATIENCE = 0.25  # of a job's deadline: how long it waits for better evidence, or a better worker
 PAIR_S = 60.0  # how long a worker whose scores look real waits for a first score from the only other
@@ -22,5 +21,4 @@ class Shared:
     run_id: int  # tells this scheduler's counts of rollouts from those of earlier ones
     has_backlog: bool = False  # several jobs wait for slots
     lateness: Lateness = field(default_factory=Lateness)
-    spares: Spares = field(default_factory=Spares)
     excused: list[Strike] = field(default_factory=list)  # for their jobs to reconsider

@@ -16,7 +16,7 @@ from clippool.model.spec import Spec
 from clippool.model.tokens import may_report
 from clippool.scheduler import tickets
 from clippool.scheduler.blocks import BlockEntry, comparable
-from clippool.scheduler.fleet import EVERYONE, Fleet, Worker
+from clippool.scheduler.fleet import Fleet, Worker
 from clippool.scheduler.identities import id_of
 from clippool.scheduler.job import TaskJob
 from clippool.scheduler.news import RESEND_S, hear, why_unfit
@@ -338,8 +338,6 @@ class TaskScheduler:
         if not job or not (report := self._assemblies.add(job, fragment)):
             return
         attempt = job.shards.attempt(report.shard, (report.attempt, report.generation, report.worker))
-        if attempt and attempt.report:  # it waits for a rival
-            return
         team = job.owner if id_of(report.worker, job.owner) in self.fleet.known else None
         worker = attempt.worker if attempt else self.fleet.named(report.worker, team)
         self.standings.apply_to(worker)
@@ -409,8 +407,6 @@ class TaskScheduler:
         for witness in self._witnesses.expire(now):
             witness.job.blocks.note_outcome(witness.lost_to.shard)
             self._score(witness.job, now)
-        do_shards_wait = any(job.shards.lack_slots for job in self._order)
-        self._shared.spares.review(self.fleet.census(EVERYONE, now).slots, now, do_shards_wait=do_shards_wait)
         was_in_doubt = self.standings.is_in_doubt
         self.standings.review(now)
         if self.standings.is_in_doubt and not was_in_doubt:
