@@ -20,9 +20,10 @@ from typing import Any
 import inspect_ai
 import numpy as np
 from inspect_ai._util.answer import answer_character
-from inspect_ai._util.registry import registry_params
+from inspect_ai._util.registry import has_registry_params, registry_params
 from inspect_ai.dataset import MemoryDataset, Sample
 from inspect_ai.hooks import Hooks, SampleEnd, hooks
+from inspect_ai.solver import chain
 
 from clippool.client import Client, JobHandle, Reporter
 from clippool.client.errors import Undelivered, raise_together
@@ -54,6 +55,7 @@ _DIFFERENCES = {
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
     "answers": "other right answers or pictures under these ids",
     "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
+    "solver": "other arguments for a solver",
     "reducer": "another way to reduce a sample's epochs",
 }
 
@@ -86,6 +88,8 @@ class _Plan:
         self.settings = _fingerprint(
             _settings(self.header, log.plan.model_dump(mode="json"), reducer_options)
         )
+        solver = options.get("solver") or task.solver
+        self.solver = _fingerprint(_arguments(chain(solver) if isinstance(solver, list) else solver))
         self.epochs = log.eval.config.epochs or 1
         self.is_mean = name == "mean"
         if reducer_options:
@@ -140,7 +144,7 @@ class _Plan:
 
     def params(self, known: Any) -> dict[str, Any]:
         """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
-        run = {"settings": self.settings, "reducer": self.reducer}
+        run = {"settings": self.settings, "solver": self.solver, "reducer": self.reducer}
         if type(known) is not dict or known.get("model") != self.model:
             return {"model": self.model, **self.fingerprints(), **run}
         fingerprints = self.fingerprints(known.get("samples") or known.get("answers")) | run
@@ -201,6 +205,15 @@ def _settings(header: Log, plan: Log, reducer_options: dict[str, Any]) -> list[A
         [[one["name"], one.get("options")] for one in header["eval"].get("scorers") or []],
         *filter(None, [inspect_tasks.role_settings(header), reducer_options]),
     ]
+
+
+def _arguments(value: Any) -> Any:
+    """A solver's, but for limits. Of a chain, such as `basic_agent`, a log has only the steps'."""
+    if has_registry_params(value):
+        value = registry_params(value)
+    if isinstance(value, dict):
+        return telling({str(k): _arguments(v) for k, v in value.items() if not str(k).endswith("_limit")})
+    return list(map(_arguments, value)) if isinstance(value, list) else value
 
 
 def _reducer_options(task: inspect_ai.Task, options: dict[str, Any], index: int) -> dict[str, Any]:

@@ -4,11 +4,12 @@ import base64
 
 import inspect_ai
 import pytest
-from inspect_ai import Epochs, SampleSource, Task
+from inspect_ai import Epochs, SampleSource, Task, task_with
 from inspect_ai.dataset import Sample
 from inspect_ai.log import HeadlineMetric
 from inspect_ai.model import ChatMessageUser, ContentImage, GenerateConfig, get_model
 from inspect_ai.scorer import Score, accuracy, at_least, grouped, includes, match, mean, scorer
+from inspect_ai.solver import basic_agent
 
 import clippool.inspect
 from tests.commands import as_json, run
@@ -124,10 +125,16 @@ def model(effort):
     return get_model(MODEL, config=GenerateConfig(reasoning_effort=effort))
 
 
+def agent(attempts):
+    return basic_agent(init=answer(), max_attempts=attempts)
+
+
 RUNS = {
     "model": lambda is_other: (pictures(), {"model": model("high" if is_other else "low")}),
     "role": lambda is_other: (pictures(), {"model_roles": {"grader": model("high" if is_other else "low")}}),
     "reducer": lambda is_other: (pictures(), {"epochs": Epochs(2, at_least(1, value=0.5 + is_other))}),
+    "agent": lambda is_other: (task_with(pictures(), solver=agent(1 + is_other)), {}),
+    "agent in the options": lambda is_other: (pictures(), {"solver": [agent(1 + is_other)]}),
     "images": lambda is_other: (pictures((1, 0) if is_other else (0, 1)), {}),
     "answers": lambda is_other: (pictures(targets="AB" if is_other else "AA"), {}),
 }
