@@ -3,7 +3,9 @@
 import asyncio
 import os
 import threading
+import time
 import types
+from unittest import mock
 
 import msgspec
 import pytest
@@ -15,6 +17,7 @@ from clippool.node import backup, disk_probe
 from clippool.node import ledger_process as ledger_process_module
 from clippool.node.folder import DataFolder
 from clippool.node.guard import Start
+from tests.node.test_guard import reports
 from tests.storage.test_bad_disks import spoil_page
 
 NODES = [
@@ -133,3 +136,32 @@ def test_a_member_whose_database_has_an_unreadable_page_waits_to_be_copied(tmp_p
     spoil_page(monkeypatch, database, 2)
     monkeypatch.setattr(member, "_decide", resume)
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_led", [False, True])
+def test_a_slow_member_gives_way_and_starts_again_only_as_the_guard_allows(is_led, tmp_path, monkeypatch):
+    async def gathered():
+        return reports((2, 7), (2, 7), (3, 8), claimed="n0 n2", led="n0 n2" * is_led, waiting="n1")
+
+    async def watch(_):
+        member.applied_index = 7 if is_led else None
+        member._disk.is_hung()  # as when a peer asks
+        await asyncio.Event().wait()
+
+    async def whole_log():
+        return types.SimpleNamespace(bad_tail=None, position=(2, 7))
+
+    member = ledger_process(tmp_path, monkeypatch)
+    tuning = types.SimpleNamespace(ledger_election_ms=1)
+    member._config.settings = types.SimpleNamespace(tuning=tuning, tls=False)
+    member._reports, member._watch, member._scrub, member._read_log = gathered, watch, watch, whole_log
+    monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.01))
+    monkeypatch.setattr(ledger_process_module, "Member", lambda *_: mock.AsyncMock())
+    monkeypatch.setattr(ledger_process_module.etcd_program, "command", lambda *_: ["sleep", "600"])
+    monkeypatch.setattr(ledger_process_module, "WATCH_EVERY_S", 0.001)
+    monkeypatch.setattr(ledger_process_module, "MIN_PATIENCE_S", 0.2)
+    with (tmp_path / "held").open("w") as held:
+        member._folder.lock_fd = held.fileno()
+        launch = ledger_process_module.Launch(NODES)
+        may_skip_guard = asyncio.run(asyncio.wait_for(member._run_etcd(launch), 30))
+    assert not may_skip_guard

@@ -41,6 +41,7 @@ class MemberReport(msgspec.Struct, frozen=True, kw_only=True):
     position: tuple[int, int] = (0, 0)  # the term and index of its last entry
     damaged: bool = False
     failing: bool = False  # its etcd keeps ending before it serves
+    waiting: bool = False  # it is stopped, and is asking whether it may start
 
     @property
     def sound(self) -> bool:
@@ -79,6 +80,26 @@ def decide(
     if unborn and roster.index == 0 and len(present) == len(voters):
         return _found(me, present, roster)
     return _resume(me, present, len(voters) // 2 + 1, forced=forced_without is not None)
+
+
+def is_in_the_way(me: str, reports: Mapping[str, MemberReport], *, is_slow: bool) -> bool:
+    """Whether a waiting member could resume, if only this running one were stopped too.
+
+    A leader hides how far the logs go. But if its quorum needs a slow disk, a join may never finish.
+    """
+    waiting = [name for name, report in reports.items() if report.waiting and not report.failing]
+    if any(report.led for report in reports.values()):
+        voters = {node.name for node in newest_roster(reports).voters}
+        return (
+            is_slow
+            and voters <= reports.keys()
+            and sum(reports[name].claimed for name in voters.difference([me], waiting)) <= len(voters) // 2
+            and any(reports[name].sound for name in voters.intersection(waiting))
+        )
+    without = {**reports, me: msgspec.structs.replace(reports[me], claimed=False)}
+    return any(
+        isinstance(decide(name, reports), Wait) and decide(name, without) is Start.RESUME for name in waiting
+    )
 
 
 def _found(me: str, founders: Mapping[str, MemberReport], roster: Roster) -> Start | Wait:

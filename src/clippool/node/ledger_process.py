@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable
@@ -37,6 +38,8 @@ FORCED_START_LASTS_S = 120
 STOP_TIMEOUT_S = 1  # etcd hands over its lead in far less, and waits for seconds if nobody can take it
 FAILING_AFTER_RUNS = 3
 SETTLED_AFTER_S = 30
+GIVE_WAY_AFTER_ELECTIONS = 10  # time-outs with no lasting leader
+GIVE_WAY_FOR_S, MIN_PATIENCE_S = 2, 5.0
 MIN_FREE_BYTES = 160 * 2**20  # etcd sets aside two log segments of 64 MB
 
 
@@ -51,14 +54,15 @@ class LedgerProcess:
         self._etcd = programs[0]
         self._tls = config.tls(node.name)
         self._link = Link(self._tls)
-        self._claimed = False
+        self._claimed = self._is_waiting = False
         self._serving: Member | None = None
         self._committed_index = 0
         self.applied_index: int | None = None  # while its member answers, and has a leader
         self._failed_runs = 0
+        self._turns = 0  # given up in a row. Each is longer, so that a slow start gets to its end
         self._child: asyncio.subprocess.Process | None = None
         self._disk, self._was_hung = DiskProbe(folder.path / "probe"), False
-        self._has_rotted = False
+        self._has_rotted = self._gives_way = False
         self._is_unreadable = False
         self._is_unfit = False  # no etcd here can open its data
         self._forced_without: tuple[list[str], float] = ([], 0)
@@ -85,6 +89,7 @@ class LedgerProcess:
             or self._is_unfit
             or self._is_unreadable
             or bool(own.unknown_type),
+            waiting=self._is_waiting,
         )
 
     def _stop_if_disk_hangs(self) -> None:
@@ -102,6 +107,7 @@ class LedgerProcess:
             while await self._run_etcd(launch):
                 await backoff.wait()
             self._claimed = self._was_hung = False
+            await asyncio.sleep(GIVE_WAY_FOR_S * self._gives_way)
             await backoff.wait()
 
     async def _wait_until_safe_to_start(self) -> Launch:
@@ -113,6 +119,7 @@ class LedgerProcess:
             except (Unavailable, OSError) as error:
                 outcome = Wait(f"this node's ledger member cannot start yet: {error}")
             if isinstance(outcome, Launch):
+                self._is_waiting = False
                 return outcome
             self._claimed = False
             self._folder.set_waiting(outcome.reason if outcome else None)
@@ -122,7 +129,7 @@ class LedgerProcess:
 
     async def _plan_start(self) -> Launch | Wait | None:
         """None if this node holds no member."""
-        known = self._folder.known
+        known, self._is_waiting = self._folder.known, False
         if not any(
             node.name == self._node.name and node.ledger for node in (*known.nodes, *known.roster.voters)
         ):
@@ -130,6 +137,7 @@ class LedgerProcess:
         if self._folder.free_bytes() < MIN_FREE_BYTES:
             self._failed_runs = 0
             return Wait(f"the ledger member needs {MIN_FREE_BYTES >> 20} MiB free in {self._folder.path}")
+        self._is_waiting = True
         await self._check_database()
         start = await self._decide()
         if self._is_unreadable and start is not Start.JOIN and len(known.roster.voters) > 1:
@@ -177,7 +185,7 @@ class LedgerProcess:
         self._etcd = chosen
         return None
 
-    async def _decide(self) -> Start | Wait:
+    async def _reports(self) -> dict[str, MemberReport]:
         me, known = self._node.name, self._folder.known
         peers = {
             node.name: node
@@ -186,8 +194,12 @@ class LedgerProcess:
         }
         reports = {me: await self.report()} | await self._link.reports(peers.values())
         self._folder.adopt(guard.newest_roster(reports))
+        return reports
+
+    async def _decide(self) -> Start | Wait:
+        reports = await self._reports()
         gone, until = self._forced_without
-        return guard.decide(me, reports, gone if time.monotonic() < until else None)
+        return guard.decide(self._node.name, reports, gone if time.monotonic() < until else None)
 
     async def _join(self) -> Launch | Wait | None:
         others = [node for node in self._folder.known.roster.voters if node.name != self._node.name]
@@ -236,13 +248,13 @@ class LedgerProcess:
         self._folder.set_waiting("this node's ledger member is catching up")
         if self._config.settings.tls and not etcd_versions.is_for_production(self._etcd.version):
             log.warning("%s is below etcd's minimum for production: run `clippool etcd`", self._etcd.path)
-        self._has_rotted = False
+        self._has_rotted = self._gives_way = False
         command = etcd_program.command(self._etcd, self._config, self._node, self._folder.ledger, *launch)
         member, started_at = Member(self._node, self._tls), time.monotonic()
         env, lock_fd = etcd_program.environment(), self._folder.lock_fd
         async with running(command, env, lock_fd, STOP_TIMEOUT_S, asyncio.subprocess.PIPE) as child:
             self._child = child
-            work = partial(self._watch, member), partial(self._scrub, child)
+            work = partial(self._watch, member), partial(self._scrub, child), partial(self._give_way, child)
             tasks = [asyncio.create_task(_restart_on_error(task)) for task in work]
             try:
                 await relay(child.stderr, logging.getLogger("etcd"), harmless=b"transport is closing")
@@ -263,7 +275,7 @@ class LedgerProcess:
             not self._has_rotted and not own.bad_tail and own.position[1] >= max(1, self._committed_index)
         )
         await self._check_database()
-        return code < 0 and is_whole and not (self._was_hung or self._is_unreadable)
+        return code < 0 and is_whole and not (self._was_hung or self._is_unreadable or self._gives_way)
 
     async def _watch(self, member: Member) -> None:
         caught_up, started_at, maintained_at = False, time.monotonic(), -1
@@ -299,6 +311,30 @@ class LedgerProcess:
                     voters = self._folder.known.roster.voters
                     self._has_rotted = await scrub.differs_from_the_rest(node, voters, self._tls)
         log.error("this ledger member's database differs from the others', and will be copied from them")
+        with contextlib.suppress(ProcessLookupError):
+            child.kill()
+
+    async def _give_way(self, child: asyncio.subprocess.Process) -> None:
+        """A member with a slow disk votes and commits too late. While a quorum needs it, a stopped member can
+        neither join nor resume. So they take turns."""
+        election_s = self._config.settings.tuning.ledger_election_ms / 1000
+        troubled_since = troubled_at = -math.inf
+        while not self._gives_way:
+            await asyncio.sleep(WATCH_EVERY_S)
+            if not (is_slow := self._disk.is_slower_than(election_s)) and self.applied_index is not None:
+                self._turns = 0
+                continue
+            patience_s = max(MIN_PATIENCE_S, GIVE_WAY_AFTER_ELECTIONS * election_s) * 2**self._turns
+            if (now := time.monotonic()) - troubled_at > patience_s:  # a brief leader ends no trouble
+                troubled_since = now
+            troubled_at = now
+            if now - troubled_since > patience_s:
+                reports = await self._reports()
+                self._gives_way = guard.is_in_the_way(self._node.name, reports, is_slow=is_slow)
+                if not any(report.waiting for report in reports.values()):
+                    troubled_since, self._turns = now, 0
+        self._turns += 1
+        log.warning("the ledger is held up with this member, which stops so that another may start")
         with contextlib.suppress(ProcessLookupError):
             child.kill()
 
