@@ -388,6 +388,18 @@ async def test_a_submit_from_before_a_reporter_is_hung_up_on_before_its_repeat_i
         assert not link.transport
 
 
+@on_fakes(1)
+async def test_a_client_that_has_only_submitted_beside_a_reporter_waits_through_an_outage(nodes):
+    async with client_of(nodes) as client:
+        client.reporter("w")
+        await client.call("PUT", "/v1/jobs/a")
+        nodes[0].kill()
+        began = time.monotonic()
+        with pytest.raises(clippool.Unavailable):
+            await client.call("GET", "/v1/jobs/a", timeout=4)
+        assert time.monotonic() - began > 3.5
+
+
 def test_a_submit_that_times_out_behind_a_proxy_with_no_upgrade_is_hung_up_on():
     async def proxy(reader, writer):
         with contextlib.closing(writer), contextlib.suppress(OSError, EOFError):

@@ -131,7 +131,7 @@ class Channel:
         self._last_id = PING_ID
         self._loop: asyncio.AbstractEventLoop | None = None
         self._ticker = Ticker()
-        self.reached = False
+        self._reached = False
         self._rescuing = False
         self._returning = False
         self._home_at = time.monotonic()  # when it last used or tried its first node
@@ -142,6 +142,15 @@ class Channel:
         self._aside: Channel | None = None
         self._beside: list[_Node] = []  # the nodes of its aside, or of the channel whose aside it is
         self.on_new_loop: Callable[[], None] = lambda: None
+
+    @property
+    def reached(self) -> bool:
+        """Whether a node has ever answered it, or its aside."""
+        return self._reached or bool(self._aside and self._aside.reached)
+
+    @reached.setter
+    def reached(self, has_reached: bool) -> None:
+        self._reached = has_reached
 
     def send(self, request: Request, done: Callable[[Outcome], None], after_s: float = 0) -> None:
         """`done` is called later, once, unless the request is abandoned."""
