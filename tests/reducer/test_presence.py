@@ -63,6 +63,16 @@ async def test_a_caller_who_waits_gets_only_the_start_of_any_answer(presence, ca
     assert caller.recv(100) == b"HTTP/1."
 
 
+@with_caller
+async def test_a_brief_look_needs_no_second_round_trip_just_after_the_first(presence, caller):
+    """Or a far caller's redo would lapse during each, while others redo the job."""
+    with pytest.MonkeyPatch.context() as patch:
+        for least_time_out_s, sent_bytes in (600, 1), (600, 1), (-1, 2):
+            patch.setattr("clippool.server.presence.LEAST_TIME_OUT_S", least_time_out_s)
+            await presence.confirm(is_thorough=False)
+            assert presence.sent_bytes == sent_bytes
+
+
 @pytest.mark.parametrize("has_fork", [False, True])
 def test_what_the_sdk_could_not_deliver_before_it_hung_up_never_arrives(has_fork):
     async def run():

@@ -1,8 +1,11 @@
-"""A batch that names many jobs holds up no other work, and is answered as one."""
+"""A batch that names many jobs or metrics holds up no other work, and is answered as one."""
 
 import asyncio
 import struct
 
+from clippool.model.errors import Unavailable
+from clippool.model.presence import PRESENT, Presence
+from clippool.protocol.batch import Batch
 from clippool.protocol.judging import Judge
 from tests.reducer.staging import finish, run, submit
 from tests.reducer.test_no_long_stalls import rows_of
@@ -35,5 +38,51 @@ def test_its_receipt_names_each_report_by_its_place_in_the_whole_batch():
             assert receipt.saved == 2 and 9_001 in receipt.conflicting
         assert world.processes["n1/0"].reducer.ingest.backlog_bytes == 0
         assert await finish(world, "small")
+
+    run(scenario)
+
+
+KINDS = {((f"metric {at}",), False): rows_of("known", [0]) for at in range(1000)}
+
+
+def save_kinds(world, kinds, presence=PRESENT):
+    return world.call(lambda reducer: reducer.ingest.save_kinds("first", kinds, 0, presence), "n1/0")
+
+
+def test_a_batch_with_many_sets_of_metrics_is_sent_with_other_work_in_between(monkeypatch):
+    async def scenario(world):
+        await submit(world, "known")
+        most = most_calls_at_one_instant(monkeypatch, Batch, "frames")
+        receipts = await save_kinds(world, KINDS)
+        assert [one.refused[0].code for one in receipts] == ["invalid"] * len(KINDS)
+        assert most() < 200
+
+    run(scenario)
+
+
+def test_its_last_report_is_still_earlier_than_a_rival_that_overtakes_it():
+    async def scenario(world):
+        await submit(world, "known")
+        row = rows_of("known", [0])
+        slow = asyncio.ensure_future(save_kinds(world, KINDS | {((), False): row}))
+        await asyncio.sleep(0.001)
+        await save(world, [row[:-8] + struct.pack("<d", 7)])
+        assert not slow.done()
+        assert (await slow)[-1].conflicting == [0]
+        await save(world, [rows_of("known", [1])])
+        closed = await world.call(lambda reducer: reducer.jobs.wait("known", 2), "n1/0")
+        assert closed.job.result.rollouts == 2
+
+    run(scenario)
+
+
+def test_the_rest_of_it_is_not_sent_once_its_caller_has_gone():
+    class Gone(Presence):
+        def check(self):
+            raise Unavailable("gone")
+
+    async def scenario(world):
+        assert str(await save_kinds(world, KINDS, Gone())) == "gone"
+        assert world.processes["n1/0"].reducer.ingest.reports_received < 200
 
     run(scenario)

@@ -17,6 +17,9 @@ class Presence:
         timed out.
         """
 
+    def check(self) -> None:
+        """As `confirm`, by what has reached this machine alone."""
+
     def briefly(self) -> "Presence":
         """The same caller, for a call that needs no thorough look."""
         return _Brief(self)
@@ -25,6 +28,9 @@ class Presence:
 class _Brief(Presence):
     def __init__(self, whole: Presence) -> None:
         self._whole = whole
+
+    def check(self) -> None:
+        self._whole.check()
 
     async def confirm(self, *, is_thorough: bool = True) -> None:
         await self._whole.confirm(is_thorough=False)

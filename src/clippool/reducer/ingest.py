@@ -8,8 +8,10 @@ import math
 from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 
 from clippool.model.errors import Overloaded, Unavailable
+from clippool.model.presence import Presence
 from clippool.model.report import Receipt, Refusal, packed
 from clippool.protocol import crowding
 from clippool.protocol.batch import VOTES, Batch, Routes
@@ -23,7 +25,7 @@ from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.ports import Clock
 from clippool.reducer.relay import Relays
 from clippool.reducer.tasks import resolve
-from clippool.reducer.wide import NEVER_WIDE_BYTES, Done, is_wide, parts_of
+from clippool.reducer.wide import MAX_KINDS, MAX_PARTS, NEVER_WIDE_BYTES, Done, is_wide, parts_of
 
 MAX_BACKLOG_BYTES = 64 * 2**20
 MAX_BATCH_BYTES = 2**19  # a batch this large goes without waiting for more
@@ -45,6 +47,7 @@ class Gathered:
     size_bytes: int = 0
     is_forwarded: bool = False
     sent_ns: int = 0  # the earliest of the forwarded frames'
+    stamp: int = 0  # if its request has waited
 
 
 class Reporters:
@@ -104,16 +107,21 @@ class Ingest:
         team: int = 0,
         *,
         has_room: bool = False,
+        stamp: int = 0,
     ) -> None:
         """`rows` is whole reports, packed in version 2. Each is saved unless `done` gets its refusal.
 
         `team` is the `team_key` of the caller's team. A call with several parts checks for room once, and
-        then says `has_room`, so that it is refused whole or not at all.
+        then says `has_room`, so that it is refused whole or not at all. A part that has waited gives its `stamp`.
         """
         if len(rows) > NEVER_WIDE_BYTES and is_wide(rows, len(metrics) or 1):
             if not has_room:
                 self.check_room()
-            self._start_in_parts((metrics, assigned), worker, rows, done, team)
+            self._start_in_parts((metrics, assigned), worker, rows, done, team, stamp)
+            return
+        if stamp:
+            alone = Gathered([rows], [worker], teams=[team], callbacks=[done], stamp=stamp)
+            self._start((metrics, assigned), alone)
             return
         if not (gathered := self._gathered.get(kind := (metrics, assigned))):
             if not has_room:
@@ -138,13 +146,34 @@ class Ingest:
         team: int = 0,
         *,
         has_room: bool = False,
+        stamp: int = 0,
     ) -> Receipt:
         future: asyncio.Future[tuple[list[Refusal], list[int]]] = self._loop.create_future()
-        self.submit(
-            worker, rows, metrics, lambda *answer: resolve(future, answer), assigned, team, has_room=has_room
-        )
+
+        def done(refused: list[Refusal], conflicting: list[int]) -> None:
+            resolve(future, (refused, conflicting))
+
+        self.submit(worker, rows, metrics, done, assigned, team, has_room=has_room, stamp=stamp)
         refused, conflicting = await future
         return Receipt(len(rows) // packed(len(metrics) or 1).size - len(refused), refused, conflicting)
+
+    async def save_kinds(
+        self, worker: str, kinds: dict[Kind, bytes], team: int, presence: Presence
+    ) -> list[Receipt]:
+        """One request's reports. Very many kinds go some at a time, with their stamps set on arrival."""
+        if len(kinds) <= 1:
+            return [await self.save(worker, rows, *kind, team) for kind, rows in kinds.items()]
+        self.check_room()
+        stamp = self._take_stamps(len(kinds) * MAX_PARTS) if len(kinds) > MAX_KINDS else 0
+        saving = (
+            self.save(worker, rows, *kind, team, has_room=True, stamp=stamp and stamp + at * MAX_PARTS)
+            for at, (kind, rows) in enumerate(kinds.items())
+        )
+        receipts = await asyncio.gather(*islice(saving, MAX_KINDS))
+        while len(receipts) < len(kinds):
+            presence.check()
+            receipts += await asyncio.gather(*islice(saving, MAX_KINDS))
+        return receipts
 
     def check_room(self) -> None:
         if not self._routes:
@@ -233,13 +262,18 @@ class Ingest:
 
     # Batches on their way
 
+    def _take_stamps(self, count: int = 1) -> int:
+        first = max(self._clock.wall_ns(), self._stamp + 1)
+        self._stamp = first + count - 1
+        return first
+
     def _batch_of(self, kind: Kind, gathered: Gathered) -> Batch:
-        self._stamp = max(self._clock.wall_ns(), self._stamp + 1)
+        stamp = gathered.stamp or self._take_stamps()
         chunks, gathered.chunks = gathered.chunks, []
         # A replica of release 0.4 checks no owner, so it would count a report that the others refuse.
         are_owners_checked = gathered.is_forwarded or not self._map or self._map.known_format >= 3
         teams = gathered.teams if are_owners_checked else []
-        batch = Batch(*kind, chunks, gathered.names, self._stamp, self._now(), gathered.name_counts, teams)
+        batch = Batch(*kind, chunks, gathered.names, stamp, self._now(), gathered.name_counts, teams)
         if self._crowded:
             batch.refuse_for_full_shards(self._crowded)
         self.backlog_bytes += batch.rows.nbytes
@@ -247,12 +281,16 @@ class Ingest:
             self.reports_received += len(batch.rows)
         return batch
 
-    def _start_in_parts(self, kind: Kind, worker: str, rows: bytes, done: Done, team: int) -> None:
+    def _start_in_parts(
+        self, kind: Kind, worker: str, rows: bytes, done: Done, team: int, stamp: int
+    ) -> None:
         if earlier := self._gathered.pop(kind, None):  # so that its stamp is earlier too
             self._start(kind, earlier)
         is_idle = not self._parts
-        for part, part_done in parts_of(rows, len(kind[0]) or 1, done):
-            gathered = Gathered([part], [worker], teams=[team], callbacks=[part_done])
+        for at, (part, part_done) in enumerate(parts_of(rows, len(kind[0]) or 1, done)):
+            gathered = Gathered(
+                [part], [worker], teams=[team], callbacks=[part_done], stamp=stamp and stamp + at
+            )
             self._parts.append((self._batch_of(kind, gathered), gathered))
         if is_idle:
             self._queue_part()

@@ -6,11 +6,14 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from clippool.model import limits
 from clippool.model.report import Refusal, packed
 from clippool.model.rows import report_dtype
 from clippool.protocol.names import distinct
 
 MAX_JOBS = 1000
+MAX_PARTS = limits.MAX_BATCH_REPORTS // MAX_JOBS
+MAX_KINDS = 64  # of one request on their way at once: each is a batch, however few its reports
 NEVER_WIDE_BYTES = MAX_JOBS * packed().size
 
 Done = Callable[[list[Refusal], list[int]], None]  # gets the `refused` and `conflicting` of a `Receipt`

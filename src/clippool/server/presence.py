@@ -47,10 +47,20 @@ class _Connected(Presence):
     def __init__(self, transport: asyncio.Transport | None) -> None:
         self._transport = transport
 
+    def check(self) -> None:
+        self._check()
+
     def _check(self) -> asyncio.Transport:
         if not self._transport or has_hung_up(self._transport):
             raise Unavailable("the caller has gone")
         return self._transport
+
+    def _is_heard_since(self, at: float) -> bool:
+        connection = self._check().get_extra_info("socket")
+        ages_ms = _LAST_HEARD.unpack(
+            connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_HEARD.size)
+        )
+        return bool(time.monotonic() - min(ages_ms) / 1000 > at)
 
 
 class OnStream(_Connected):
@@ -69,13 +79,6 @@ class OnStream(_Connected):
             self._prompt()
             await _wait_for(lambda: self._is_heard_since(began - LEAST_TIME_OUT_S))
 
-    def _is_heard_since(self, at: float) -> bool:
-        connection = self._check().get_extra_info("socket")
-        ages_ms = _LAST_HEARD.unpack(
-            connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_HEARD.size)
-        )
-        return bool(time.monotonic() - min(ages_ms) / 1000 > at)
-
 
 class AwaitingHttp(_Connected):
     """The round trip is a byte of the answer, sent early. An open socket acknowledges it, and a closed one
@@ -87,6 +90,8 @@ class AwaitingHttp(_Connected):
         self._answered_at, self.sent_bytes = answered_at, 0
 
     def is_recent(self) -> bool:
+        if self.sent_bytes:  # a caller who had gone would not have acknowledged them
+            return self._is_heard_since(time.monotonic() - LEAST_TIME_OUT_S)
         return time.monotonic() < self._answered_at + LEAST_TIME_OUT_S
 
     async def confirm(self, *, is_thorough: bool = True) -> None:

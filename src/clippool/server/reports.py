@@ -215,13 +215,8 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
             return _answer(await ingest.save(batch.worker, plain, (), team=team))
         refused, alike = await work_on(request.body, partial(_sorted_out, batch, secret))
         await request.presence.confirm(is_thorough=False)
-        if alike:
-            ingest.check_room()
-        saving = [
-            ingest.save(batch.worker, b"".join(rows.values()), names, assigned, team, has_room=True)
-            for (names, assigned), rows in alike.items()
-        ]
-        outcomes = [await saving[0]] if len(saving) == 1 else await asyncio.gather(*saving)
+        kinds = {kind: b"".join(rows.values()) for kind, rows in alike.items()}
+        outcomes = await ingest.save_kinds(batch.worker, kinds, team, request.presence)
         conflicting: list[int] = []
         for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
             refused += (Refusal(indexes[one.index], one.code, one.detail) for one in receipt.refused)
