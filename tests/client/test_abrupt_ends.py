@@ -250,3 +250,14 @@ os.wait()
 """
     command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", program]  # for a fork beside threads
     assert subprocess.run(command, capture_output=True, timeout=120).stderr == b""
+
+
+BOTH_END_ABRUPTLY = """
+    run_killed_child(), os._exit(0)
+"""
+
+
+@on_fakes(1)
+async def test_a_report_outlasts_the_abrupt_end_of_both_its_child_and_the_parent(nodes, tmp_path):
+    (await run_main(tmp_path, pool(BOTH_END_ABRUPTLY), nodes[0].url)).check_returncode()
+    assert nodes[0].shards

@@ -19,6 +19,7 @@ from tests.client.test_reporter import run_python
 WORK = """
 def work():
     sending = clippool.Client(sys.argv[1], "secret").reporter()
+    clippool.client.process.CHILDS_WAIT_S = 0
     sys.setswitchinterval(60)
     sending.report_many("j", range(20), 0.5, 10, 20)
     os.kill(os.getpid(), signal.SIGKILL)
@@ -46,6 +47,7 @@ AT_IMPORT = """
 import concurrent.futures, multiprocessing, sys, clippool
 reporter = clippool.Client(sys.argv[1], "secret").reporter()
 def work(shard):
+    clippool.client.process.CHILDS_WAIT_S = 0
     sys.setswitchinterval(60)
     reporter.report("j", shard, 0.5, 10, 20)
 if __name__ == "__main__":

@@ -35,6 +35,24 @@ def test_a_closed_job_refuses_late_rivals_past_its_limit():
     run(scenario)
 
 
+async def loop_with_no_pause(world):
+    """How many rivals are kept before the first refusal, and in how long."""
+    await close_with_shard_0(world)
+    began = world.now
+    for start in range(0, 10**5, 10):
+        if (await send_many(world, 1, range(start, start + 10))).refused[0].code == "invalid":
+            break
+    return start, world.now - began
+
+
+def test_a_loop_with_no_pause_is_refused_within_a_second(monkeypatch):
+    async def scenario(world):
+        assert (await loop_with_no_pause(world))[1] < 1
+
+    monkeypatch.setattr(crowding, "MAX_RIVALS", 20)
+    run(scenario)
+
+
 @pytest.mark.parametrize("shard", [0, 1])
 def test_no_replica_keeps_what_a_full_shard_refused_and_other_shards_take_theirs(shard, monkeypatch):
     async def scenario(world):

@@ -112,7 +112,7 @@ class Ingest:
         """`rows` is whole reports, packed in version 2. Each is saved unless `done` gets its refusal.
 
         `team` is the `team_key` of the caller's team. A call with several parts checks for room once, and
-        then says `has_room`, so that it is refused whole or not at all. A part that has waited gives its `stamp`.
+        then says `has_room`, so that it is refused whole or not at all. One that has waited has a `stamp`.
         """
         if len(rows) > NEVER_WIDE_BYTES and is_wide(rows, len(metrics) or 1):
             if not has_room:

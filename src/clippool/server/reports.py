@@ -1,6 +1,5 @@
 """Reports over HTTP, as JSON or packed. A bad report is refused alone."""
 
-import asyncio
 import json
 import math
 import struct
