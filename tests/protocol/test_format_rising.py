@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from clippool.model.spec import FORMAT
 from clippool.protocol.partitions import Run
+from clippool.protocol.recovery import DiskHistory
 from tests.protocol.cluster import NAMES, first_map
 
 SPARE = "d/0"
@@ -27,3 +28,11 @@ def test_a_member_with_no_partition_holds_the_upgrade_open_until_it_is_upgraded(
 def test_one_that_was_removed_or_given_up_does_not():
     assert upgraded_but_for_a_spare().excuse_all_but(NAMES).known_format == FORMAT
     assert upgraded_but_for_a_spare().give_up([SPARE]).known_format == FORMAT
+
+
+def test_an_old_process_that_was_given_up_loses_its_claim_but_its_disk_stays_good():
+    before = upgraded_but_for_a_spare()
+    after = before.give_up([SPARE]).accept_loss()
+    assert [after.run_of(name).id == before.run_of(name).id for name in (SPARE, NAMES[0])] == [False, True]
+    for runs, is_old in ([1], False), ([7], True):
+        assert DiskHistory(runs, {0: (0, "")}).check(after.run_of(SPARE)) == is_old

@@ -398,6 +398,7 @@ class Heartbeat(Message, tag=26):
     doubts_late: bool = False  # damage may have cost it late reports, so leavers must keep theirs
     clock_ms: int = 0  # its `SharedClock`
     settled_version: int = 0  # as its `Replica` has it
+    format: int = 5  # the latest that its release knows. One before 0.8 does not say, and may know less
 
 
 class GetMap(Message, tag=27):

@@ -4,7 +4,7 @@ Every change makes a new `version`, and etcd decides their order. A slot's *tenu
 last changed hands, was renewed, or saw its reducer restart. A partition's *epoch* is its latest tenure.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from functools import cached_property
 from typing import Any
 
@@ -89,8 +89,11 @@ class Run(msgspec.Struct, frozen=True):
     """One start of a reducer's process."""
 
     incarnation: int = 0  # the version at which it claimed its slots
-    id: int = 0  # random, and in its log before the claim
+    id: int = 0  # random, and in its log before the claim. Negated once the cluster's format has passed it
     format: int = FORMAT  # the latest format that its release knows
+
+    def is_among(self, ids: Container[int]) -> bool:
+        return abs(self.id) in ids
 
 
 class PartitionMap(msgspec.Struct, frozen=True, dict=True):
@@ -144,12 +147,17 @@ class PartitionMap(msgspec.Struct, frozen=True, dict=True):
         return self.known_format >= FORMAT or self.known_format >= spec.format
 
     def _next(self, **changes: Any) -> "PartitionMap":
-        """The next version. The change that upgrades or drops the last old reducer raises the format."""
+        """The next version. The change that upgrades or drops the last old reducer raises the format.
+
+        One that was given up may still run. It loses its claim then, since it would ignore newer fields.
+        """
         new = replace(self, version=self.version + 1, **changes)
         least = min(
             (run.format for name, run in new.runs.items() if name not in new.given_up), default=FORMAT
         )
-        return replace(new, known_format=max(self.known_format, min(least, FORMAT)))
+        known = max(self.known_format, min(least, FORMAT))
+        ended = {name: replace(run, id=-abs(run.id)) for name, run in new.runs.items() if run.format < known}
+        return replace(new, known_format=known, runs=new.runs | ended)
 
     def excuse_all_but(self, members: Iterable[str]) -> "PartitionMap | None":
         """The map in which reducers that have left the cluster hold no upgrade open. None if none does."""

@@ -132,7 +132,7 @@ class DiskHistory(msgspec.Struct):
 
     def check(self, last: Run) -> bool:
         """Whether this disk is an old copy: it has data, but no record of its reducer's last run."""
-        if is_old := bool(self.whole and last.incarnation and last.id not in self.runs):
+        if is_old := bool(self.whole and last.incarnation and not last.is_among(self.runs)):
             self.whole = {}
         return is_old
 

@@ -48,6 +48,7 @@ class Maps:
     def adopt(self, partition_map: PartitionMap) -> None:
         if partition_map.version > self.current.version:
             self.current, self._peers.version = partition_map, partition_map.version
+            self._peers.known_format = partition_map.known_format
             self._asked_at = -math.inf
             for listener in self.on_map:
                 listener(partition_map)

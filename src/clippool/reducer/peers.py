@@ -16,9 +16,11 @@ from msgspec.structs import replace
 
 from clippool.model.cluster import Node
 from clippool.model.errors import Unavailable
+from clippool.model.spec import FORMAT
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.messages import (
     Extension,
+    GetMap,
     Heartbeat,
     Message,
     Nothing,
@@ -62,9 +64,9 @@ class Peers:
         self.nodes: Sequence[Node] = ()
         self.everyone: list[str] = []
         self.siblings: set[str] = set()
-        self.version = 0
+        self.version = self.known_format = 0
         self.links = Links()
-        self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat()}
+        self.heartbeats: dict[str, Heartbeat] = {name: Heartbeat(format=FORMAT)}
         self.on_newer_map: Callable[[str], None] = lambda sender: None
         # For large proposals. `unwrap` calls back with the whole message, or with None if it cannot get that.
         self.wrap: Callable[[Message], Message] = lambda message: message
@@ -215,10 +217,17 @@ class Peers:
             call[1](message)
 
     def _dispatch(self, sender: str, reply: Reply, message: Any) -> None:
-        if isinstance(message, Parcelled):
+        if self._is_too_old(sender) and not isinstance(message, Heartbeat | GetMap):
+            reply(Nothing())
+        elif isinstance(message, Parcelled):
             self.unwrap(sender, message, partial(self._dispatch, sender, reply))
         else:
             self._handlers.get(type(message), _not_yet)(sender, message, reply)
+
+    def _is_too_old(self, reducer: str) -> bool:
+        """Even with no claim, such a process would act for its clients, by the rules of its release."""
+        heartbeat = self.heartbeats.get(reducer)
+        return heartbeat is not None and heartbeat.format < self.known_format
 
     def _send_answer(self, reducer: str, number: int, message: Message) -> None:
         self._network.send(reducer, self._frame(number, message))

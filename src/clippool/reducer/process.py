@@ -9,7 +9,7 @@ from functools import partial
 from clippool.model.cluster import Node, Tuning
 from clippool.model.errors import Unavailable
 from clippool.model.note import Note
-from clippool.model.spec import key_of
+from clippool.model.spec import FORMAT, key_of
 from clippool.protocol.admission import Admission, Led
 from clippool.protocol.messages import Copy, Heartbeat, decode_record
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, partition_of
@@ -298,5 +298,6 @@ class Reducer:
             doubts_late=self.ports.archive.doubts_late,
             refused_ms=self.driver.refused_ids.latest_ms,
             settled_version=replica.settled_version,
+            format=FORMAT,
         )
         self.peers.beat(self._heartbeat, lag_s, to_everyone=to_everyone)

@@ -74,7 +74,7 @@ class Rejoin:
                     break
                 if history.check(last):
                     logger.error("this disk counts as lost: it is a copy from before the last run")
-                if remembers_from is None or (last.incarnation and last.id not in history.runs):
+                if remembers_from is None or (last.incarnation and not last.is_among(history.runs)):
                     history.remembers_from = latest.version
                 for placement, partitions in latest.grouped if not last.incarnation else ():
                     if placement.kept_since(name) == 0:  # it has never voted, so it has forgotten nothing
