@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import math
 import socket
 import struct
 
@@ -56,6 +57,7 @@ async def test_a_round_trip_finds_a_hang_up_that_is_still_on_its_way(presence, c
 
 @with_caller
 async def test_a_caller_who_waits_gets_only_the_start_of_any_answer(presence, caller):
+    await AwaitingHttp(presence._transport, math.inf).confirm(is_thorough=False)
     for _ in ANY_ANSWER:
         await presence.confirm()
     with pytest.raises(Unavailable, match="other calls"):

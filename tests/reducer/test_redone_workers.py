@@ -10,6 +10,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.values import CONFLICTING
 from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import Team
+from tests.reducer.test_late_proofs import explained
 from tests.reducer.test_late_reports import taken_over
 
 
@@ -133,6 +134,8 @@ def test_a_from_job_takes_the_late_rerun_before_the_redone_workers_older_late_re
         await asyncio.sleep(1)
         await until(lambda: not world.waiting())
         assert await taken_over(world) == {1: "good", 2: "good", 3: "broken", 4: "broken"}
+        named = [(await explained(world, shard)).report.worker for shard in (1, 2, 3, 4)]
+        assert named == ["good", "good", "broken", "broken"]
 
     run(scenario)
 
@@ -149,5 +152,32 @@ def test_a_worker_of_another_job_is_refused_as_an_unknown_one_is():
         assert isinstance(await team.call("redo", [], ["elsewhere"]), Invalid)
         for generation, worker in enumerate(["displaced", "lost", "voided", "won"], 2):
             assert (await team.call("redo", [], [worker])).generation == generation
+
+    run(scenario)
+
+
+def test_a_job_that_took_reports_over_refuses_another_jobs_worker_too():
+    async def scenario(world):
+        for number in range(12):
+            old = await Team(world, f"old{number}").submit()
+            await old.report([0], worker="elsewhere" if number else "own")
+        await Team(world, "old0").call("cancel")
+        team = await Team(world).submit(from_job="old0", close="hold")
+        assert isinstance(await team.call("redo", [], ["elsewhere"]), Invalid)
+        assert list((await team.call("redo", [], ["own"])).shards) == [0]
+
+    run(scenario)
+
+
+def test_a_redone_workers_rerun_with_the_same_scores_is_no_resend():
+    async def scenario(world):
+        team = await Team(world, "old").submit(shards=5, close="hold")
+        await team.report([0])
+        await team.call("redo", [], ["w"])
+        for generation in 0, 1:
+            await team.report([1], generation=generation)
+        await team.report([1], attempt=1, generation=1, worker="backup")
+        await team.call("cancel")
+        assert await taken_over(world) == {1: "w"}
 
     run(scenario)

@@ -11,6 +11,7 @@ from clippool.model.job import Failure
 from clippool.model.report import packed
 from clippool.model.submission import Submission
 from clippool.protocol.values import Search
+from clippool.reducer.late import LateLost
 from tests.seeded import answers
 from tests.seeded.fleet import TASK, Fleet
 from tests.seeded.story import Report, require
@@ -172,7 +173,12 @@ class Teams:
             try:
                 return await reducer.reading.explain(story.id, shard)
             except Expired as error:
-                require(story.may_lose_counted, "lost late report", story, repr(error))
+                require(
+                    isinstance(error, LateLost) and story.may_lose_counted,
+                    "lost late report",
+                    story,
+                    repr(error),
+                )
                 raise
 
         await self._ask(story, explain, answers.check_explanation, allowed=[Expired])

@@ -82,7 +82,8 @@ static int differs(const Row *row, const Row *held, int metrics) {
 static int repeats(const Row *row, uint64_t stamp, const Row *held, int metrics) {
     uint64_t held_stamp;
     memcpy(&held_stamp, held->values + metrics, 8);
-    return row->attempt == held->attempt && stamp >= held_stamp && !differs(row, held, metrics);
+    return row->attempt == held->attempt && row->generation == held->generation && stamp >= held_stamp &&
+           !differs(row, held, metrics);
 }
 
 static int append(PyObject *list, Py_ssize_t number) {

@@ -389,7 +389,7 @@ class Table:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if not reports.rows:
             return
-        self.is_copied = True
+        self.is_copied |= bool(reports.stamps)
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
         tables, cells = self.tables, _cells_of(reports)
         rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)

@@ -10,6 +10,7 @@ from clippool.model.result import GroupResult, MetricResult, Redone
 from clippool.model.spec import Spec
 from clippool.model.views import Explanation, Peek, Provisional, ProvisionalMetric
 from clippool.protocol.job import headline_column
+from clippool.protocol.rivals import Outdated
 from clippool.protocol.values import CONFLICTING, Reports
 
 State = Literal["counted", "missing", "void", "late", "skipped", "unused"]
@@ -67,8 +68,12 @@ def peek(job_id: str, spec: Spec, pooled: Result, age_s: float, taken_over: int 
     )
 
 
-def _report_of(spec: Spec, reports: Reports, shard: int) -> CountedReport | None:
-    at = int(reports.array["shard"].searchsorted(shard))
+def _report_of(
+    spec: Spec, reports: Reports, shard: int, outdated: Outdated | None = None
+) -> CountedReport | None:
+    at, end = reports.array["shard"].searchsorted([shard, shard + 1]).tolist()
+    if end > at and outdated and outdated.generations:
+        at += int(outdated.are_older(reports.array[at:end]).argmin())
     return next((one for one in counted_reports(spec, reports, at, at + 1) if one.shard == shard), None)
 
 
@@ -107,14 +112,14 @@ def explain_open(
     return _explanation(job_id, spec, shard, f"has no report yet.{why}", state=state, failures=failures)
 
 
-def explain_closed(job: Job, shard: int, reports: Reports | None) -> Explanation:
+def explain_closed(job: Job, shard: int, reports: Reports | None, outdated: Outdated) -> Explanation:
     """`reports` is the counted ones if the shard is counted or unused, and else the late ones.
 
     It is None if they are no longer kept.
     """
     if not (result := job.result):
         raise ValueError(f"job {job.id} is not closed")
-    report = _report_of(job.spec, reports or Reports(), shard)
+    report = _report_of(job.spec, reports or Reports(), shard, outdated)
     unknown = "" if reports else " Whether one came later is not known, since late reports have expired."
     if shard in result.counted:
         flags = [flag for flag, shards in result.flags.items() if shard in shards]

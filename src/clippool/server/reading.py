@@ -21,6 +21,7 @@ from clippool.protocol.messages import JobState
 from clippool.protocol.notes import add_up
 from clippool.protocol.outcome import pool_reports, redone, running
 from clippool.protocol.redone import paint
+from clippool.protocol.rivals import Outdated
 from clippool.protocol.values import Closed, Entry, Reports
 from clippool.reducer.jobs import check_shard
 from clippool.reducer.late import LateLost
@@ -100,7 +101,7 @@ class JobReader:
                 raise
             except Expired:
                 reports = None
-            return explaining.explain_closed(answer.job, shard, reports)
+            return explaining.explain_closed(answer.job, shard, reports, Outdated(answer.outdated))
         failures = add_up([one.note for one in answer]).failures
         return explaining.explain_open(
             job_id, spec, shard, reports_in(answer), failures, redone(answer[0].redos)
