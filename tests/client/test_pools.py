@@ -143,3 +143,22 @@ os._exit(os.waitstatus_to_exitcode(os.wait()[1]))
 async def test_a_child_waits_out_one_late_answer_and_not_one_for_each_reporter(nodes):
     nodes[0].hold = True
     assert (await run_python(START + REPORTER_FOR_EACH_TASK, nodes[0].url)).returncode == 0
+
+
+KILLED_IN_A_CALLBACK = """
+def note(*_):
+    if multiprocessing.parent_process():
+        os.kill(os.getpid(), signal.SIGKILL)
+    print("a receipt")
+def work():
+    reporter.report("j", 0, 0.5, 10, 20)
+    time.sleep(600)
+with client.reporter(on_receipt=note) as reporter:
+    (child := forking.Process(target=work)).start()
+    child.join()
+"""
+
+
+@on_fakes(1)
+async def test_the_parent_gets_the_receipt_that_a_child_was_ended_in(nodes):
+    assert (await run_python(START + KILLED_IN_A_CALLBACK, nodes[0].url)).stdout == "a receipt\n"

@@ -61,3 +61,31 @@ def test_with_no_job_named_the_rivals_of_the_replaced_job_go_on(cluster, client,
     subprocess.run(command, env=os.environ | cluster.env(), check=True, timeout=120)
     job = client.job(new).status()
     assert list((job.result or job.progress).counted) == ([0, 1] if has_refused else [0])
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_an_open_job_keeps_its_rivals(cluster, client, name, tmp_path, is_named):
+    small, large = client.submit(name, shards=2, deadline_s=600), f"{name}-large"
+    client.submit(large, shards=9, deadline_s=600)
+    with suppress(Undelivered), client.reporter(spool=tmp_path) as reporter:
+        reporter.report_many(small.id, [0, 5], 0.0, 10, 20)  # shard 5 was meant for the other
+
+    async def leave_unsent():
+        cut_off = AsyncClient("http://127.0.0.1:9", TOKEN)
+        cut_off.reporter(spool=tmp_path).report(small.id, 0, 0.5, 10, 20)
+        with pytest.raises(Undelivered):
+            await cut_off.close(0)
+
+    asyncio.run(leave_unsent())
+    command = [
+        sys.executable,
+        "-m",
+        "clippool",
+        "resend",
+        tmp_path,
+        "--to",
+        large,
+        *["--job", name] * is_named,
+    ]
+    subprocess.run(command, env=os.environ | cluster.env(), check=True, timeout=120)
+    assert list(client.job(large).status().progress.counted) == [5]

@@ -1,6 +1,7 @@
 """The verb that empties a reporter's spool."""
 
 import math
+from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,6 +11,8 @@ import clippool
 from clippool.cli import render
 from clippool.cli.options import EXIT_ERROR, AsJson
 from clippool.model import limits
+from clippool.model.codec import to_json
+from clippool.model.spec import check_job_id
 
 if TYPE_CHECKING:
     from clippool.client import Unsaved
@@ -68,27 +71,36 @@ def resend(
 
 
 def _moving(client: "clippool.Client", folder: Path, job: str | None, to: str | None) -> int | None:
-    """The key of the job that `to` replaces: as named, or as the refused reports or its `from_job` show."""
-    from clippool.client import refused
+    """The key of the closed job that `to` replaces."""
     from clippool.client.names import job_key
 
-    if to is None or to == job or not any(folder.iterdir()):
+    if to is None or not any(folder.iterdir()):
         return None
-    if job is not None:
-        return job_key(job)
-    if len(keys := {refused.key_in(path) for path in refused.files_in(folder, None)}) > 1:
-        return None  # the reporter will ask which
-    if keys:
-        return None if (key := int(keys.pop(), 16)) == job_key(to) else key
+    old = job or _replaced_by(client, folder, to)
+    return job_key(old) if old and old != to and not _is_open(client, old) else None
+
+
+def _is_open(client: "clippool.Client", job: str) -> bool:
+    """Only an open job refuses a generation that it has not reached. This needs no token that can read."""
+    probe = to_json({"shard": 0, "error": "", "generation": limits.MAX_ATTEMPT, "dry_run": True})
+    answer = client.call("POST", f"/v1/jobs/{check_job_id(job)}/failures", probe)
+    return answer.status == HTTPStatus.UNPROCESSABLE_ENTITY
+
+
+def _replaced_by(client: "clippool.Client", folder: Path, to: str) -> str | None:
+    """As the refused reports show, or else its `from_job`."""
+    from clippool.client import refused
+
+    if jobs := {refused.job_in(path) for path in refused.files_in(folder, None)}:
+        return jobs.pop() if len(jobs) == 1 else None  # the reporter will ask which
     try:
-        old = client.job(to).status().spec.from_job
+        return client.job(to).status().spec.from_job
     except clippool.NotFound:
         return None
     except clippool.Forbidden:
         raise clippool.Invalid(
             f"this token cannot read which job {to} replaces: name it with --job"
         ) from None
-    return None if old is None else job_key(old)
 
 
 def _open(client: "clippool.Client", folder: Path, key: int | None) -> "clippool.Reporter":

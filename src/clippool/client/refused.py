@@ -5,6 +5,7 @@ The code is in the name where it changes how a report is sent again.
 """
 
 import os
+import re
 import time
 from pathlib import Path
 
@@ -48,6 +49,10 @@ def files_in(folder: Path, job: str | None) -> list[Path]:
 
 def key_in(path: Path) -> str:
     return path.stem.rpartition("-")[2]
+
+
+def job_in(path: Path) -> str:
+    return re.split("[@~+]", path.stem.rpartition("-")[0])[0]
 
 
 def are_moved(path: Path) -> bool:

@@ -160,22 +160,24 @@ class Sender:
             records, refused = self._settle_in_part(batch, request, refused)
         else:
             self.saved += self.outbox.settle(batch)
-        if self.outbox.parent:
-            self._tell_parent(batch.source, records, refused)
+        saved = self._tell_parent_of_refused(batch.source, records, refused)
+        if not self.receipts:
+            self._tell_parent_of_saved(batch.source, saved)
         if self._error and not self._retry_timer and not self._requests:
             self._forget_error()
         self.send_next()
         self._wake()
         if self.receipts:
             self.receipts.give(batch.source, records, refused)
+            self._tell_parent_of_saved(batch.source, saved)  # or it gives them, if this process is ended
 
     def _forget_error(self) -> None:
         self._error, self._retry_s = None, 0
         self._unknown_since.clear()
 
-    def _tell_parent(self, source: Source, records: bytes, refused: list[Refusal]) -> None:
-        assert self.outbox.parent
-        if refused:
+    def _tell_parent_of_refused(self, source: Source, records: bytes, refused: list[Refusal]) -> bytes:
+        """Returns the others."""
+        if refused and self.outbox.parent:
             others = set(range(len(records) // record_bytes(source.metrics))).difference(
                 one.index for one in refused
             )
@@ -186,7 +188,11 @@ class Sender:
                 refused_records = pick(records, source.metrics, (one.index for one in unknown))
                 self.outbox.parent.tell("unknown_job", source, "", refused_records)
             records = pick(records, source.metrics, others)
-        self.outbox.parent.tell("saved", source, "", records)
+        return records
+
+    def _tell_parent_of_saved(self, source: Source, records: bytes) -> None:
+        if self.outbox.parent:
+            self.outbox.parent.tell("saved", source, "", records)
 
     def tell_parent_of_raised(self) -> None:
         """The program has heard of the refusals so far, so its parent process need not raise them too.
