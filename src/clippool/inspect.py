@@ -8,13 +8,14 @@ import copy
 import hashlib
 import json
 import math
+import re
 import tempfile
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
-from pathlib import PurePath
+from pathlib import Path
 from typing import Any
 
 import inspect_ai
@@ -49,7 +50,9 @@ DEFAULT_DEADLINE_S = 7 * 86_400
 MIN_BATCH_ROLLOUTS, BATCH_WAVES = 200, 10
 # The scheduler runs a failed shard again, but not one that lacks a single epoch.
 SHARD_RETRIES = 2
+MEDIA_BYTES = 2**16  # of each file, with its size, tell it from the others
 
+_SIGNED_QUERY = re.compile(r"\?.*(sig|signature|token|expires)=.*", re.IGNORECASE)
 _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
 _DIFFERENCES = {
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
@@ -179,7 +182,7 @@ def _fingerprint_of_samples(samples: dict[str, Sample]) -> str:
 
 
 def _fingerprint_of_answers(samples: dict[str, Sample]) -> str:
-    """Of each id's right choices. Paths may vary, so media count only if the questions' texts repeat."""
+    """Of each id's right choices. Media count only if the questions' texts repeat."""
     texts = {inspect_tasks.input_text(one.model_dump(include={"input"})["input"]) for one in samples.values()}
 
     def answer(sample: Sample) -> list[Any]:
@@ -189,9 +192,18 @@ def _fingerprint_of_answers(samples: dict[str, Sample]) -> str:
         messages = sample.input if len(texts) < len(samples) and not isinstance(sample.input, str) else []
         parts = [part for one in messages if not isinstance(one.content, str) for part in one.content]
         media = [str(getattr(part, part.type, "")) for part in parts if part.type != "text"]
-        return [right, [one if one.startswith("data:") else PurePath(one).name for one in media]]
+        return [right, list(map(_content_of, media))]
 
     return _fingerprint({id: _fingerprint(answer(sample)) for id, sample in samples.items()})
+
+
+def _content_of(media: str) -> Any:
+    """A temporary file's name varies from run to run, and so does a URL's signature."""
+    if media.startswith("data:"):
+        return media
+    with suppress(OSError, ValueError), Path(media).open("rb") as file:
+        return [hashlib.blake2b(file.read(MEDIA_BYTES)).hexdigest(), Path(media).stat().st_size]
+    return Path(_SIGNED_QUERY.sub("", media)).name
 
 
 def _settings(header: Log, plan: Log, reducer_options: dict[str, Any]) -> list[Any]:

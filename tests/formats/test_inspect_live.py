@@ -159,3 +159,16 @@ def test_choices_in_another_order_are_the_same_run(options, client, name, count,
         task = Task([sample], solver=answer(), scorer=match())
         job = clippool.inspect.run(task, name, client=client, fail_on_error=False, **options)
         assert job.status().status == "running"
+
+
+def test_a_picture_is_known_by_its_bytes_and_a_url_without_its_signature(options, tmp_path):
+    def start(call, order):
+        for at in order:
+            (tmp_path / f"{call}-{at}.png").write_bytes(b"%d" % at)
+        images = [f"{tmp_path}/{call}-{at}.png" for at in order] + [f"http://127.0.0.1:9/a.png?sig={call}"]
+        task = pictures((0, 1, 2), "AAA")
+        for sample, image in zip(task.dataset, images, strict=True):
+            sample.input[0].content[0].image = image
+        return clippool.inspect.ShardFunction(lambda: task, log_dir=options["log_dir"]).spec(MODEL)["params"]
+
+    assert start("first", (0, 1)) == start("second", (0, 1)) != start("third", (1, 0))

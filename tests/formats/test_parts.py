@@ -298,3 +298,4 @@ def test_quotes_that_would_swallow_rows_of_a_tsv_are_refused():
     assert code and "line 2" in error and "quote" in error
     assert run("pool", stdin='task_id\tanswer\tscore\na\t"two\nlines"\t1\nb\tplain\t0\n')[0] == 0
     assert run("pool", stdin='task_id\tscore\tanswer\na\t1\t"42\n"\nb\t0\tplain\n')[0] == 0
+    assert run("pool", stdin='id\tanswer\tscore\na\t"\tif x:\n\t\treturn\n\tpass"\t1\nb\tplain\t0\n')[0] == 0

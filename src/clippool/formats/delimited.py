@@ -132,8 +132,10 @@ def _read_rows(text: str, header: _Header) -> tuple[list[str], list[int]]:
 
 def _check_one_row(row: list[str], line: int) -> None:
     """Some programs quote the cells of a TSV, and to others a quote is text."""
-    tabs = [one.count("\t") for one in "\t".join(row).split("\n") if one.strip()]
-    if len(row) > 1 and len(tabs) > 1 and set(tabs) == {len(row) - 1}:
+    lines = [one for one in "\t".join(row).split("\n") if one.strip()]
+    if row[0] and all(one.startswith("\t") for one in lines[1:]):  # indented text
+        return
+    if len(row) > 1 and len(lines) > 1 and {one.count("\t") for one in lines} == {len(row) - 1}:
         raise Invalid(
             f"line {line}: a quote opens a cell that takes in the next lines, though each is a whole row. "
             "Remove the quote, or save the file as CSV"
