@@ -3,6 +3,7 @@
 import json
 import math
 import statistics
+from collections import Counter
 
 import pytest
 
@@ -97,6 +98,20 @@ def test_replicate_does_not_favour_the_quick_outcome_if_only_some_shards_ignore_
     fleet = Fleet([Machine(120) for _ in range(10)], plan)
     job = fleet.submit(shards=600, redundancy="replicate:2", rollouts_per_shard=1)
     assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) > 0.45
+
+
+@known("three slow outcomes in a row look like a worker that has turned slow")
+def test_replicate_counts_the_first_attempts_of_a_worker_that_draws_several_slow_outcomes():
+    tries = Counter()
+
+    def plan(_worker, _job, shard):
+        passes = (shard >> tries[shard]) % 2  # as independent tosses, of which exactly half pass
+        tries[shard] += 1
+        return Plan(3 if passes else 14 + shard / 8, RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(24) for _ in range(6)], plan)
+    job = fleet.submit(shards=64, redundancy="replicate:2", rollouts_per_shard=1)
+    assert fleet.run() and statistics.fmean(each.values[0] for each in job.reports.values()) == 0.5
 
 
 @known("a slow outcome looks like a worker that has turned slow, or has hung")

@@ -218,3 +218,24 @@ def test_no_second_try_on_the_only_worker_replaces_a_slow_outcome(policy, rollou
     job = fleet.submit(shards=40, deadline_s=100, redundancy=policy, rollouts_per_shard=rollouts)
     assert fleet.run(until=38) and job.closed_at
     assert not any(report.attempt for report in job.reports.values())
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_a_new_scheduler_hears_of_first_attempts_before_it_counts_their_copies(copies):
+    def plan(*_):
+        passes = fleet.random.random() < 0.5
+        return Plan((4 if passes else 10) + fleet.random.random(), RECORDS[20 * passes], [])
+
+    fleet = Fleet([Machine(8 * copies) for _ in range(12)], plan)
+    job = fleet.submit(shards=64, redundancy=f"replicate:{copies}", rollouts_per_shard=1)
+    fleet.at(6, fleet.move_scheduler)
+    assert fleet.run(until=30) and job.closed_at
+    assert not any(report.attempt for report in job.reports.values())
+
+
+def test_a_new_scheduler_waits_one_lease_for_a_first_attempt_that_died_with_the_old():
+    machines = [Machine(8, dies_at=4), *(Machine(8) for _ in range(3))]
+    fleet = Fleet(machines, lambda worker, *_: Plan(2 if worker else 9, RECORDS[0], []))
+    job = fleet.submit(shards=12, redundancy="replicate:2")
+    fleet.at(4, fleet.move_scheduler)
+    assert fleet.run(until=11) and job.closed_at > 4

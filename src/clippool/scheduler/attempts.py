@@ -79,6 +79,7 @@ class OpenShard:
     lost_on: list[str] = field(default_factory=list)  # the worker of every loss
     first_lost_at: float = math.inf
     lost_at: float = -math.inf  # when the last attempt that counted as a loss fell silent
+    found_at: float = -math.inf  # when a worker first spoke of it, if an earlier scheduler dealt it
     backups: int = 0
     leeway: float = 1  # grows when a healthy worker's backup gains nothing
 

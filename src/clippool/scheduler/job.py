@@ -205,6 +205,8 @@ class TaskJob:
             shard.losses = max(shard.losses - 1, 0)
             if worker.name in shard.lost_on:
                 shard.lost_on.remove(worker.name)
+        else:
+            shards.opened(index).found_at = now
         member, started_at = self.paces.member(worker.name), now - news.elapsed_s
         attempt = Attempt(news.attempt, worker, member, zone, started_at, now, now, MAX_BEAT_S, generation)
         attempt.steps = news.steps

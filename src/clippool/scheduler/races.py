@@ -116,6 +116,8 @@ class Races:
             return best
         if best.worker.id not in self._shared.fleet.live or left_s < self._saving_s:
             return best
+        if best.number and now < shard.found_at + LEASE_S:  # an earlier attempt's worker may yet speak
+            return None
         wait_s = max(HASTY * max(best.elapsed_s, self._paces.shard_s), MIN_WAIT_S)
         wait_s = min(wait_s, most_s := best.elapsed_s + self._patience_s)
         ahead = [each for each in ranked[: ranked.index(best)] if not each.gives_way]
