@@ -59,7 +59,7 @@ async def test_a_parent_answers_for_a_child_that_is_ended(nodes, opened, closed)
 
 POOL = """
 def work(shard):
-    clippool.client.process.CHILDS_WAIT_S = 0
+    clippool.Reporter._wait_briefly = lambda _: None
     reporter.report("j", shard, 0.5, 10, 20)
 reporter = client.reporter()
 with forking.Pool(4) as pool:

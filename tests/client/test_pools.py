@@ -47,7 +47,7 @@ AT_IMPORT = """
 import concurrent.futures, multiprocessing, sys, clippool
 reporter = clippool.Client(sys.argv[1], "secret").reporter()
 def work(shard):
-    clippool.client.process.CHILDS_WAIT_S = 0
+    clippool.Reporter._wait_briefly = lambda _: None
     sys.setswitchinterval(60)
     reporter.report("j", shard, 0.5, 10, 20)
 if __name__ == "__main__":

@@ -7,9 +7,11 @@ import pytest
 from clippool.model.spec import key_of
 from clippool.protocol import tables, values
 from clippool.protocol.columns import Column
+from clippool.protocol.messages import Heartbeat
 from clippool.protocol.tables import Table
 from clippool.reducer.process import UPKEEP_S
 from tests.reducer.staging import links_of, run, submit
+from tests.reducer.test_catching_up import drop_frames
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_parcels import (
     fill_with_scores_that_do_not_compress,
@@ -84,4 +86,23 @@ def test_its_memory_is_freed_a_piece_at_a_time_and_then_serves_the_next_job(monk
     freed, real = [], Column.clear
     monkeypatch.setattr(Column, "clear", clear)
     monkeypatch.setattr(tables, "FREED_BYTES", 100 * CELL_BYTES, raising=False)
+    run(scenario)
+
+
+@pytest.mark.parametrize("behind", ["n0", "n2"])
+@pytest.mark.parametrize("is_needed", [False, True])
+def test_a_replica_that_is_far_behind_fetches_the_reports_and_is_not_flooded(behind, is_needed, monkeypatch):
+    async def scenario(world):
+        await submit(world, "job", shards=5 * SHARDS)
+        await asyncio.sleep(1)
+        with monkeypatch.context() as patch:
+            drop_frames(patch, f"{behind}/0", unless=Heartbeat)
+            await report(world, range(4 * SHARDS))
+        if is_needed:
+            world.shut_down(world.machines["n0" if behind == "n2" else "n2"])
+        copies = most_calls_at_one_instant(monkeypatch, Table, "copy")
+        closed = await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
+        assert len(closed.job.result.counted) == 4 * SHARDS
+        assert copies() < 20
+
     run(scenario)

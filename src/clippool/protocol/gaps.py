@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from clippool.protocol import values
 from clippool.protocol.comparing import agreeing, from_bitmap, hints, to_bitmap
 from clippool.protocol.job import JobReplica
-from clippool.protocol.messages import Copy, Decide, Fingerprints, Pull
+from clippool.protocol.messages import Copy, Decide, Fingerprints, Prepare, Pull
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.replica import Replica, next_slice
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
@@ -19,6 +19,7 @@ from clippool.protocol.values import Unreadable
 CONTENTS_FORMAT = 4  # an earlier release's fingerprint says only which shards have a report
 PULL_AGAIN_S = FAILURE_TIMEOUT_S
 MAX_PULLED_SHARDS = 200_000  # at a time; the rest wait for the next comparison
+MAX_FILLED_SLICES = 16  # a proposer sends all that a promise lacks at once, and a link holds only so much
 MAX_WANTED_JOBS = 500  # the same, since one batch of reports can name 50,000 jobs that do not exist
 
 
@@ -94,6 +95,20 @@ class Gaps:
         own, placement_of = self._replica.name, self._replica.map.placement_of
         sources = {key: [name for name in placement_of(key).reducers if name != own] for key in wanted}
         self._pull(sources, now, with_rows=False)
+
+    def pull_before_promising(self, sender: str, prepare: Prepare, now: float) -> int:
+        """How many of the proposer's reports it still lacks, or 0 if the proposer may send them all."""
+        job = self._state.jobs.get(prepare.key)
+        if not job or not job.entry or job.step != prepare.step:
+            return 0
+        table = job.table
+        most = MAX_FILLED_SLICES * values.SLICE_BYTES // table.tables.dtype.itemsize
+        if table.shards - table.count <= most:
+            return 0
+        if (lacking := int((from_bitmap(prepare.have, table.shards) > table.seen()).sum())) <= most:
+            return 0
+        self._pull({job.key: (sender,)}, now, with_rows=True)
+        return lacking
 
     def _pull(self, sources: Mapping[int, Iterable[str]], now: float, *, with_rows: bool) -> None:
         pulls: dict[str, list[tuple[int, int, bytes]]] = defaultdict(list)

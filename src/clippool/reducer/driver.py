@@ -44,6 +44,7 @@ from clippool.protocol.proposer import Proposer
 from clippool.protocol.refused_ids import RefusedIds
 from clippool.protocol.replica import Replica
 from clippool.protocol.rounds import Round
+from clippool.protocol.timing import TICK_S
 from clippool.protocol.values import Closed, Decision
 from clippool.reducer.courier import Courier
 from clippool.reducer.fillings import Fillings
@@ -55,6 +56,8 @@ from clippool.reducer.tasks import Tasks, resolve
 
 MAX_LOG_BACKLOG_BYTES = 64 * 2**20  # past this, a replica takes no reports, and the others carry on
 MIN_TIMER_S = 0.001
+
+MAX_FETCH_PAUSE_S = 10
 
 
 class Driver:
@@ -152,7 +155,23 @@ class Driver:
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
     ) -> None:
         self._take_frames()
-        self._snapshots.when_summed(message.key, partial(self._step, step, sender, message, reply))
+        promise = partial(self._step, step, sender, message, reply)
+        if self.gaps.pull_before_promising(sender, message, self._now()):
+            self._tasks.spawn(self._fetch_first(sender, message, promise))
+        else:
+            self._snapshots.when_summed(message.key, promise)
+
+    async def _fetch_first(self, sender: str, prepare: Prepare, promise: Callable[[], None]) -> None:
+        """For as long as reports keep coming. The protocol sees only a delay."""
+        last, since = 0, self._now()
+        while lacking := self.gaps.pull_before_promising(sender, prepare, now := self._now()):
+            if lacking != last:
+                last, since = lacking, now
+            elif now - since > MAX_FETCH_PAUSE_S:
+                break
+            self.flush_soon()
+            await asyncio.sleep(TICK_S)
+        self._snapshots.when_summed(prepare.key, promise)
 
     def _step_with_value(
         self, step: Callable[[str, Any, Reply, float], None], sender: str, message: Any, reply: Reply
