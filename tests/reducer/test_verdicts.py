@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from clippool.ledger.store import Txn
-from clippool.model.errors import ClippoolError
+from clippool.model.errors import ClippoolError, Unavailable
 from clippool.model.fleet import Verdict
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
@@ -237,5 +237,22 @@ def test_a_replica_that_does_not_vote_asks_for_no_redo():
         replica.epochs = epochs
         replica.enforce_verdicts(job, 0)
         assert job.notes.redos
+
+    run(scenario)
+
+
+def test_a_node_that_cannot_reach_the_ledger_bans_through_one_that_can():
+    """So it is behind one cut link, to the ledger's leader."""
+
+    async def fail(*_, **__):
+        raise Unavailable("the ledger is not answering")
+
+    async def scenario(world):
+        world.processes["n1/0"].reducer.ports.store._call = fail
+        await route(world, "/v1/workers/ban", {"worker": "w"}, nonce="a")
+        assert world.ledger.read([b"scheduling/verdicts/w"])[0]
+        await route(world, "/v1/workers/clear", {"worker": "w"})
+        await route(world, "/v1/workers/ban", {"worker": "w"}, nonce="a")
+        assert await banned(world, "n0/0") == []
 
     run(scenario)

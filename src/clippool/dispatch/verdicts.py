@@ -12,11 +12,12 @@ from contextlib import suppress
 
 import msgspec
 
+from clippool.dispatch.borrowed_ledger import LENDING_FORMAT, BorrowedLedger, lend_ledger
 from clippool.ledger.verdicts import change_ruling, read_rulings
 from clippool.model.errors import Unavailable
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import Presence
-from clippool.protocol.partitions import PARTITIONS
+from clippool.protocol.partitions import PARTITIONS, node_of
 from clippool.protocol.timing import RETRY_S, SLOW_TICK_S, TICK_S
 from clippool.protocol.values import Decision, Entry
 from clippool.protocol.verdicts import voiding_note
@@ -49,6 +50,7 @@ class Verdicts:
         reducer.before_voting.append(self._start)
         reducer.driver.on_decided.append(self._on_decided)
         self._peers.handle_extension("verdicts", self._on_exchange)
+        lend_ledger(self._peers, self._store)
 
     @property
     def all(self) -> list[Verdict]:
@@ -170,10 +172,25 @@ class Verdicts:
             self._rulings.merge([stored] if stored else [])
             return self._rulings.by_operator(worker, verdict, self._wall_ms())
 
-        if not (stored := await change_ruling(self._store, (worker, None), change, request, presence)):
+        try:
+            stored = await change_ruling(self._store, (worker, None), change, request, presence)
+        except Unavailable:
+            if not (borrowed := self._borrowed_ledger()):
+                raise
+            stored = await change_ruling(borrowed, (worker, None), change, request, presence)
+        if not stored:
             raise Unavailable(f"the stored ruling on {worker} cannot be read")
         self._learn([stored])
         return self._rulings.latest[worker, None]
+
+    def _borrowed_ledger(self) -> BorrowedLedger | None:
+        """From a healthy reducer on another node, since that one hears the ledger."""
+        peers = self._peers
+        others = (name for name in peers.everyone if node_of(name) != node_of(peers.name))
+        lenders = [name for name in others if peers.is_live(name) and not peers.heartbeats[name].waiting_for]
+        if not lenders or self._reducer.maps.current.known_format < LENDING_FORMAT:
+            return None
+        return BorrowedLedger(peers, self._reducer.ports.random.choice(lenders))
 
     async def spread(self, ruling: Ruling) -> None:
         """Returns once no job can close against it. The map may be changing, so it tries for a while."""

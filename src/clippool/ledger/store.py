@@ -25,13 +25,15 @@ class Txn(NamedTuple):
     deletes: Sequence[bytes] = ()
 
 
-class Store(Protocol):
+class Transacts(Protocol):
     async def commit(self, txn: Txn) -> list[Stored | None]:
         """What each key of `txn.guards` holds after the transaction, whether or not the guards held."""
 
     async def read(self, keys: Sequence[bytes]) -> list[Stored | None]:
         """A few keys at one instant. Never stale, even after a pause: it goes through the consensus log."""
 
+
+class Store(Transacts, Protocol):
     async def scan(
         self, start: bytes, end: bytes, *, limit: int = 0, keys_only: bool = False
     ) -> list[Stored]:

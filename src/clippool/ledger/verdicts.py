@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from clippool.ledger.store import PAST_ALL, Store, Stored, Txn
+from clippool.ledger.store import PAST_ALL, Store, Stored, Transacts, Txn
 from clippool.model.fleet import Ruling, Subject, Verdict
 from clippool.model.presence import PRESENT, Presence
 
@@ -60,7 +60,7 @@ async def read_rulings(store: Store) -> dict[Subject, Ruling]:
 
 
 async def change_ruling(
-    store: Store,
+    store: Transacts,
     subject: Subject,
     change: Callable[[Ruling | None], Ruling | None],
     request: bytes = b"",
