@@ -8,6 +8,7 @@ Two threads sent the same rivals of two workers to six closed jobs, and every co
 | Each of three disks in turn: damaged, rolled back, without `archive/late/`, and wiped. Then a restore into a new cluster | 9,486 | none |
 | A rolling upgrade from 0.7.0, with each node's late reports damaged as it restarts. Then two nodes lose `archive/late/` at once | 3,474 | none |
 | The same from 0.6.0 | 3,474 | none |
+| The first row's faults after [1246](1246-rivals-for-many-closed-jobs.md), with three workers and 32 jobs | 11,410 | none |
 
 A worker also sent a million different rivals for 500 shards, 20,000 at a time. 180,000 were kept and the rest refused. A `from_job` then took 0.4 s, and no reducer's memory passed 205 MB.
 

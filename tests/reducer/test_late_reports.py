@@ -412,3 +412,24 @@ def test_many_late_rivals_travel_in_slices(monkeypatch):
         assert 0 < max(sizes) < 2000
 
     run(scenario)
+
+
+def test_every_rival_is_said_to_conflict_though_one_frame_has_no_time_to_compare_them_all():
+    async def scenario(world):
+        jobs = [f"j{n}" for n in range(10)]
+        for job in jobs:
+            await finish(world, job)
+        await asyncio.sleep(2)
+        for process in world.processes.values():
+            archive = process.reducer.ports.archive
+
+            async def slowly(key, read=archive.counted):
+                await asyncio.sleep(0.2)
+                return await read(key)
+
+            archive.counted = slowly
+        rows = b"".join(packed().pack(key_of(job), 0, 1, 0, 0, 0, 0.9, math.inf, 1) for job in jobs)
+        receipt = await world.call(lambda reducer: reducer.ingest.save("rival", rows, ()), "n1/0")
+        assert (receipt.saved, receipt.conflicting) == (10, list(range(10)))
+
+    run(scenario)

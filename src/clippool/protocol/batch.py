@@ -302,7 +302,8 @@ class Batch:
                 continue
             has_no_quorum = has_lost_quorum(health, part.reducers)
             if has_no_quorum or part.is_stuck(health) or waited_s > 2 * TAKEOVER_S + 4 * lag_s:
-                places = self._give_up_on(part)
+                if len(places := self._give_up_on(part)) < len(part.places) and part.has_compared:
+                    self.started_at = now  # or a repeat of the whole request would get no further
                 if has_no_quorum or now - self.started_at > CALL_TIMEOUT_S + 8 * lag_s:
                     self._turn_away(places, f"fewer than {part.quorum} of its job's replicas can take it now")
                 elif len(places):

@@ -72,6 +72,11 @@ class Part:
         verdicts = list(map(_verdict, ballots, repeat(clean_acks), repeat(self.quorum)))
         return Votes(rows, [vote for vote, _ in verdicts], [detail for _, detail in verdicts])
 
+    @property
+    def has_compared(self) -> bool:
+        """Whether replicas read closed jobs' reports for it, of which one try has time for only so many."""
+        return any(_RIVAL in one.votes or Vote.COUNTED in one.votes for one in self.exceptions)
+
     def is_stuck(self, health: PeerHealth) -> bool:
         """Whether a replica has refused or failed, and the answers still expected cannot make a quorum."""
         if not self.exceptions and self.acks + len(self.awaited) == len(self.reducers):

@@ -14,7 +14,9 @@ from clippool.reducer.driver import Driver
 from clippool.reducer.peers import Reply
 from clippool.reducer.tasks import Tasks
 
-READ_FOR_S = SLOW_TICK_S  # the frame's sender is waiting, so after this its rows are kept without comparing
+READ_FOR_S = (
+    SLOW_TICK_S  # the frame's sender is waiting, so after this it must send the other jobs' rows again
+)
 
 
 class Rivals:
@@ -38,7 +40,12 @@ class Rivals:
             by_job[key].append(at)
         until = self._now() + READ_FOR_S
         for key, some in by_job.items():
-            take_rivals(self._driver.replica, frame, ack, key, some, await self._read(key, until))
+            counted = await self._read(key, until)
+            if counted or self._now() < until or key == keys[0]:  # so that each try settles some
+                take_rivals(self._driver.replica, frame, ack, key, some, counted)
+            else:
+                for at in some:
+                    ack.votes[at] = Vote.RETRY
         await self._driver.durable()
         reply(ack)
 
