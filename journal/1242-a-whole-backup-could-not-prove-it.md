@@ -1,6 +1,7 @@
 # A whole backup could not mend late reports that 0.7 had stored twice
 
 **Script:** `core4-full-backup-cannot-mend-resent`. **Found by** an independent test of the fixes to storage, run by a model.
+One of the operator's tools found it too: `ops5-restore-refuses-whole-backup`.
 
 **How it showed.** Every replica lost a job's late reports, one batch of which had been resent under 0.7. The backup had them all, yet the 410 stayed.
 

@@ -41,6 +41,7 @@ class LateGaps(msgspec.Struct, array_like=True, gc=False):
     partitions: list[int] = []  # any of their jobs is in doubt
     tags: dict[int, int] = {}  # by key, for a job in doubt: the tag of a copy that would end the doubt
     from_ms: int = 0  # those of jobs that closed before then may have expired
+    counted_from_ms: int = 0  # the same for counted reports
 
 
 class Grouped:

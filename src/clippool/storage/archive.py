@@ -216,10 +216,14 @@ class Archive:
         return self._late.from_ms
 
     def late_gaps(self, partitions: Sequence[int]) -> LateGaps:
-        return self._late.gaps(partitions)
+        gaps = self._late.gaps(partitions)
+        gaps.counted_from_ms = self._results.store.counted_from_ms
+        return gaps
 
     async def inherit_late_gaps(self, gaps: Sequence[LateGaps], *, is_rebuilt: bool) -> None:
         await self._write(lambda: self._late.inherit(gaps, is_rebuilt=is_rebuilt))
+        if from_ms := min((one.counted_from_ms for one in gaps), default=0):
+            await self._write(partial(self._results.store.raise_counted_from, from_ms))
 
     def doubted_late(self) -> frozenset[int]:
         """The jobs whose late reports are in doubt for damage of their own."""
@@ -327,7 +331,7 @@ class Archive:
 
         while await self._write(
             lambda: (
-                expire_one(self._counted.store, self._counted.store.remove)
+                expire_one(self._counted.store, self._counted.remove)
                 or expire_one(self._late.store, self._late.remove)
             )
         ):
@@ -371,6 +375,9 @@ class Archive:
     async def lacking_among(self, keys: Sequence[int]) -> list[int]:
         """Those of these jobs whose counted reports should be here and are not."""
         return await self._read(lambda: list(filter(self._counted.lacks, keys)))
+
+    async def never_expired_among(self, keys: list[int]) -> list[int]:
+        return keys and await self._read(lambda: [k for k in keys if not self._counted.may_have_expired(k)])
 
     async def is_lost_copy_of(self, key: int, closed: Closed) -> bool:
         """Whether `closed` is this job's corrupt result, so that a backup may repair it but not replace

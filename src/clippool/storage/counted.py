@@ -59,6 +59,18 @@ class Counted:
             self.unchecked.add(number)
         return keys
 
+    def remove(self, number: int) -> None:
+        """Remove a segment that has expired."""
+        self._results.store.raise_counted_from(self.store.spans[number].newest_ms + 1)
+        self.store.remove(number)
+
+    def may_have_expired(self, key: int) -> bool:
+        """Even if `keep_reports_s` has grown since."""
+        with suppress(Unreadable):
+            record = self._results.record(key)
+            return record is not None and record.closed_ms < self._results.store.counted_from_ms
+        return False
+
     def lacks(self, key: int) -> bool:
         if self.store.index.get(key) is None:
             with suppress(Unreadable):

@@ -451,7 +451,8 @@ class Repair:
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
                 rest, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
-                waiting, lost = waiting + len(rest), lost + more_lost
+                waiting += len(await self._archive.never_expired_among(rest))
+                lost += await self._archive.never_expired_among(more_lost)
         if len(lost) > self.lost:
             logger.error(
                 "no replica has a good copy of the result or the reports of %d closed jobs", len(lost)
@@ -470,7 +471,9 @@ class Repair:
         """Fetch these jobs' reports, if they lack them. Returns the jobs that wait for a holder."""
         with _unless_disk_fails():
             keys = await self._archive.lacking_among(keys)
-        return (await self._copy_from_any("counted", keys, holders_of, set()))[0]
+        keys, _ = await self._copy_from_any("counted", keys, holders_of, set())
+        with _unless_disk_fails():
+            return await self._archive.never_expired_among(keys)
 
     async def _copy_from_any(
         self, kind: Kind, keys: list[int], holders_of: Holders, silent: set[str]

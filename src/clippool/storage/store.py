@@ -42,6 +42,7 @@ class Manifest(msgspec.Struct):
     lengths: dict[int, int] = {}  # by segment; 0 for the one that grows
     dropped: dict[int, int] = {}  # by partition, the place before which its records are void
     late_from_ms: int = 0  # in the store of results: see `LateReports.from_ms`
+    counted_from_ms: int = 0  # likewise: counted reports of jobs that closed before then may have expired
 
 
 class Span(NamedTuple):
@@ -118,6 +119,15 @@ class SegmentStore:
         if ms > self.late_from_ms:
             self._catch_up()
             self._save(late_from_ms=ms)
+
+    @property
+    def counted_from_ms(self) -> int:
+        return self._manifest.counted_from_ms
+
+    def raise_counted_from(self, ms: int) -> None:
+        if ms > self.counted_from_ms:
+            self._catch_up()
+            self._save(counted_from_ms=ms)
 
     def ever_dropped(self) -> set[int]:
         return set(self._manifest.dropped)
