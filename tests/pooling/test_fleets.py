@@ -88,10 +88,42 @@ def test_two_odd_scores_seldom_convict_a_worker_in_a_small_job(shards, rate):
     assert sum(bool(pooled(run, assignment="random").suspect_workers) for run in runs) <= 4
 
 
-@pytest.mark.parametrize("shards", [32, 33, 64, 96])
-def test_the_bound_holds_where_one_report_changes_the_votes_that_a_pair_must_pass(shards):
+@pytest.mark.parametrize("assignment", ["unknown", "random"])
+def test_a_small_tied_job_cuts_two_broken_workers_and_doubts_one(assignment):
+    worker = np.arange(30) // 2
+    one, two = (
+        pooled(Run.of_passes(next(rngs(1)), 1.0 * (worker >= broken), 20, worker), assignment=assignment)
+        for broken in (1, 2)
+    )
+    assert len(two.suspect_workers) == 2 and two.estimate == 1
+    assert not one.suspect_workers and one.other_reading == 1 and list(one.flags["undecided"]) == [0, 1]
+
+
+def test_large_workers_do_not_hide_small_broken_ones():
+    def named(rng):
+        worker = np.where(rng.random(2000) < 0.8, rng.integers(600, 610, 2000), rng.integers(600, size=2000))
+        run = Run.of_passes(rng, rng.beta(7, 3, 2000) * (worker >= 60), 10, worker)
+        return len(pooled(run).suspect_workers)
+
+    assert np.mean(list(map(named, rngs(20)))) > 7  # of about 9 that ran several shards
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_bound_holds_where_busy_workers_vote_from_a_sample(seed):
+    rng = np.random.default_rng(seed)
+    worker = rng.permutation(np.repeat(np.arange(23), [2] * 20 + [17] * 3))
+    x = np.where(worker < 2, rng.normal(2.3, 0.1, len(worker)), rng.standard_normal(len(worker)))
+    case = Case(
+        [(one, 4.0, 1, f"w{at}") for one, at in zip(x, worker, strict=True)], {"assignment": "random"}
+    )
+    assert largest_move(case, rng, 60)[0] <= case.pool().clip_bound
+
+
+@pytest.mark.parametrize("second", [[], [20], [20, 21]])
+@pytest.mark.parametrize("shards", [30, 32, 33, 64, 96])
+def test_the_bound_holds_where_one_report_changes_the_votes_that_a_pair_must_pass(shards, second):
     rng = np.random.default_rng(shards)
-    x = np.isin(np.arange(shards), [0, 1, *range(2, 2 * (shards // 32), 2)])
+    x = np.isin(np.arange(shards), [0, 1, *second, *range(2, 2 * (shards // 32), 2)])
     case = Case([(1.0 * one, np.inf, 1, f"w{at // 2}") for at, one in enumerate(x)], {"assignment": "random"})
     assert largest_move(case, rng, 60)[0] <= case.pool().clip_bound
 
@@ -113,6 +145,15 @@ def test_a_goal_weighs_as_its_baseline_does(way):
     second = b.closed("b", structs.replace(spec, equal_groups=False, weighting="auto"))
     found = compare_jobs(*a.closed("a", group=group, rollouts_per_shard=40, **way), *second)
     assert second[0].result.stop.outcome == "worse" and found.interval == second[0].result.stop.interval
+
+
+def test_equal_groups_in_a_baseline_with_no_groups_does_nothing():
+    a, b, group = two_suites()
+    spec = goal_against(a, rollouts_per_shard=40, equal_groups=True)
+    assert (
+        b.pool(spec=structs.replace(spec, groups=b.spec(group).groups, equal_groups=False)).stop.outcome
+        == "better"
+    )
 
 
 def test_a_goal_against_equal_groups_needs_the_groups():

@@ -106,6 +106,8 @@ def pool_counted(
     planned, of_report = np.array([total_shards]), None
     if group is not None and len(group_names):
         planned, of_report = np.bincount(group, minlength=len(group_names)), group[shard]
+    elif version >= 7:  # it has no groups to weigh alike, so it must not ask that of a job paired with it
+        equal_groups = False
     plan = Plan(
         total_shards, () if of_report is None else tuple(group_names), planned, metrics, value_range, judged
     )

@@ -42,6 +42,8 @@ def interval_of(fit: Fit) -> Interval:
         if reports.groups.several and reports.most_sent > 1 and settings.version >= 7:
             _if_workers_are_stuck(interval, reports.cell)
             _if_workers_differ_in_a_group(interval)
+        if fit.judge.survey.workers_vote and settings.version >= 7:
+            _if_spared_workers_are_broken(interval)
         _if_a_pile_lies(interval)
         (_if_far_reports_gather if fit.judge.survey.workers_vote else _if_far_set_lies)(interval)
     else:
@@ -117,6 +119,13 @@ def _if_excused_are_broken(interval: Interval) -> None:
             alike &= reports.each(reports.worker_sum(outward) > 0)
             suspects, kept = suspects | alike & (fit.kept > 0), kept * ~alike
     interval.consider("workers_counted", suspects, kept)
+
+
+def _if_spared_workers_are_broken(interval: Interval) -> None:
+    """A worker whose reports are all far may be broken, though chance makes too many such to cut it."""
+    fit = interval.fit
+    trust = fit.judge.reports.each(fit.judge.doubted())
+    interval.consider("workers_counted", trust < fit.kept_alone, trust)
 
 
 def _if_sole_sources_are_broken(interval: Interval) -> None:

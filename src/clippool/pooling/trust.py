@@ -11,7 +11,7 @@ import numpy as np
 
 from clippool.pooling.proof import EXPLAINED_ERRORS, proof
 from clippool.pooling.reports import HUGE, WITNESSES, Floats, count, most
-from clippool.pooling.survey import SIDES, STRICT, Survey, fade, largest, ordered, upper_quartile
+from clippool.pooling.survey import HERE, SIDES, STRICT, Survey, fade, largest, ordered, upper_quartile
 
 NEAR, LONE, FENCE = 1.55, 2.5, 7.0  # in typical distances
 GATHERING = 30.0, 300.0  # in typical distances: past these, votes must scatter to count
@@ -23,6 +23,14 @@ TIED_ROLLOUTS, SMALL_JOB = 4.0, 1000
 REPORTS_PER_VOTE = 32  # in a job with fewer, the few odd reports often meet at one worker by chance
 LEAN_DEVIATIONS, LEAN_MEDIANS = 4.2, 4.0
 LEAN_LEAST, LEAN_REPORTS = 7, 14  # the test has no power below the first, and always applies from the second
+
+
+def _vote(votes: Floats, rank: int, side: int, raised: int = 1) -> float:
+    """A change can take two workers' votes away, and raise that of the new report's sender.
+
+    Where workers vote from a sample, it can also raise that of the one whose report leaves the sample.
+    """
+    return largest(votes, rank + (0, -raised, 2)[side])
 
 
 class Judge:
@@ -61,10 +69,6 @@ class Judge:
         self.liars[side] = max(count(nearest > NEAR * typical + slack) - 2 * side - CHANCE_ALL_FAR, 0)
         return ordered(self.farthest(side) * (nearest <= typical + slack))
 
-    def _vote(self, rank: int, side: int) -> float:
-        """A change can take two workers' votes away, but can raise only that of the new report's sender."""
-        return largest(self.votes[side], rank + (0, -1, 2)[side]) + side * self.survey.drift
-
     def _gather(self, level: float, side: int) -> bool:
         """Whether the votes past so many typical distances come from a few workers that keep sending such.
 
@@ -84,7 +88,7 @@ class Judge:
     def _vouched(self, side: int) -> float:
         survey = self.survey
         if survey.workers_vote:  # some liars get a vote by luck, so the more there are, the more it takes
-            vouched = self._vote(WITNESSES + self.liars[side] // 2, side)
+            vouched = _vote(self.votes[side], WITNESSES + self.liars[side] // 2, side) + side * survey.drift
             for level in GATHERING:
                 if VOTES * vouched > level * survey.typical[side] and self._gather(level, side):
                     return level * survey.typical[side] / VOTES
@@ -164,9 +168,8 @@ class Judge:
         """From 0 to 1, for each worker."""
         if not self.survey.workers_vote:
             return self.leaning(side, is_touched=False)
-        levels = np.array([2 * HUGE, *self._levels(side)]).take(self.reports.sent, mode="clip")
-        nearest, trust = self.nearest - side * self.survey.drift, self.leaning(side, is_touched=False)
-        return np.minimum(fade(nearest, levels, TRUST_END), trust) if count(nearest > levels) else trust
+        by_levels, trust = self._by_levels(side), self.leaning(side, is_touched=False)
+        return trust if isinstance(by_levels, float) else np.minimum(by_levels, trust)
 
     def trust_if_touched(self) -> tuple[Floats, Floats]:
         """The least trust in a worker that loses the changed report, and in one that gains it."""
@@ -177,14 +180,33 @@ class Judge:
         inside = self.reports.worker_sum(self.survey.distance <= self._levels(STRICT)[-1] - self.survey.drift)
         return trust * (inside >= 2), trust * (inside >= 1)
 
-    def _levels(self, side: int) -> tuple[float, float, float]:
+    def doubted(self) -> Floats:
+        """The trust in each worker by the levels that all reports set, with no allowance for a small job."""
+        return self._by_levels(HERE, to_cut=False)
+
+    def _by_levels(self, side: int, to_cut: bool = True) -> Floats:
+        levels = np.array([2 * HUGE, *self._levels(side, to_cut)]).take(self.reports.sent, mode="clip")
+        nearest = self.nearest - side * self.survey.drift
+        return fade(nearest, levels, TRUST_END) if count(nearest > levels) else 1.0
+
+    def _levels(self, side: int, to_cut: bool = True) -> tuple[float, float, float]:
         """A worker is cut if all its reports lie past the level for one, two, or more reports."""
-        survey, is_new = self.survey, self.survey.settings.version >= 7
-        k = (len(survey.ascending) if is_new else self.reports.count) - side  # a busy worker has one vote too
-        typical, ranks = survey.typical[side], [WITNESSES + k // part for part in (200, 25)]
-        if is_new and survey.is_tied(upper_quartile(self.reports.count), side):
-            ranks[0] = min(ranks[0], k // REPORTS_PER_VOTE)  # every odd report is past the typical distance
-        pair, several = (max(self._vote(rank, side), NEAR * typical) for rank in ranks)
+        survey, is_careful = self.survey, to_cut and self.survey.settings.version >= 7
+        k, votes, raised, slack = self.reports.count - side, self.votes[side], 1, side * survey.drift
+        typical = survey.typical[side]
+        if is_careful and survey.changes > 1:  # a busy worker has one vote too, so it votes from a sample
+            sampled = self.reports.worker_max(self.believable(side) * survey.reference)
+            votes = ordered(sampled * (self._nearest_of_several <= typical + slack))
+            k, raised = len(survey.ascending) - side, survey.changes
+
+        def level(rank: int) -> float:
+            return max(_vote(votes, rank, side, raised) + slack, NEAR * typical)
+
+        pair, several = (level(WITNESSES + k // part) for part in (200, 25))
+        if is_careful and survey.is_tied(upper_quartile(self.reports.count), side):
+            # Every odd report is past the typical distance. Chance gives a pair to one worker, seldom to two.
+            all_far = count(self._nearest_of_several - slack > pair) - 2 * side
+            pair = max(pair, level(max(k // REPORTS_PER_VOTE, all_far * (all_far > 1))))
         if not self.liars[side]:  # one far report convicts only among liars
             return HUGE, pair, several
         return max(1.2 * self._vouched(side), LONE * typical, pair), pair, several
