@@ -232,3 +232,15 @@ async def test_a_close_that_was_seen_before_a_redo_does_not_act_again_after_it(w
         peers.handle(AddNote, handle)
     assert await closing is None
     assert not (await other.read()).progress.map_ended
+
+
+@scenario
+async def test_a_second_close_that_expects_more_waits_for_those_shards_too(world):
+    team = await Team(world).submit(min_coverage=0.8, close="manual")
+    await team.report(range(5))
+    await team.call("end_map", 5)
+    await asyncio.sleep(3)
+    await team.call("end_map", 10)
+    await team.report(range(5, 8))
+    await asyncio.sleep(1)
+    assert await team.report(range(8, 10)) == []

@@ -229,7 +229,7 @@ class Ending:
         self.ended_at: float | None = None
         self.expect: int | Ranges | None = None
         self._spec, self._covered_at = spec, math.inf
-        self._expected_count = -1
+        self._expected_count, self._expected_at = -1, -math.inf
         # Expected shards that had no report at the last check.
         self._lacking_ids: NDArray[np.int64] | None = None
 
@@ -245,6 +245,7 @@ class Ending:
             count = len(ids := ids_in(expect, self._spec.shards, "expect"))
         if count > self._expected_count:
             self.expect, self._expected_count, self._lacking_ids = expect, count, ids
+            self._expected_at = now
 
     @property
     def waits_for_coverage(self) -> bool:
@@ -281,4 +282,4 @@ class Ending:
         is_enough = self._expected_count >= self._spec.min_shards or arrivals.came_after_drain(self.ended_at)
         if has_all and is_enough:
             return self.ended_at, "map_ended"
-        return drained_at if has_all else max(drained_at, self.ended_at + EXPECT_S), "map_ended"
+        return drained_at if has_all else max(drained_at, self._expected_at + EXPECT_S), "map_ended"
