@@ -1,15 +1,22 @@
 # The scheduler, measured for 0.8.0
 
-**A recorded load.** Seven real workers of unlike speeds ran 739 held jobs on three nodes, under five policies, with an occasional silent shard of 13 s. Meanwhile there were 1,046 redos, 38 bans, and 15 kills or pauses
-of a node, at random times. Every job became final. Of 10,346 counted reports, none began before its shard's redo, or came from a worker that the team had redone or that was banned at the close. A ban was in force at 557 of the closes.
+These are of the code after [three fixes were undone](1292-three-fixes-to-the-scheduler-undone.md), and after [the fix to failovers](1293-a-new-scheduler-counted-waiting-copies.md).
 
-**No stalls.** The property in `tests/scheduler/test_no_stalls.py` held on seeds 0 to 999.
+**A recorded load.** Seven real workers of unlike speeds ran 531 held jobs on three nodes, under five policies, with an occasional silent shard of 13 s. Meanwhile there were 803 redos, 46 bans, and 23 kills or pauses
+of a node, at random times. Every job became final. Of 7,434 counted reports, none began before a redo that named its shard was sent, or came from a worker that the team had redone or that was banned at the close.
+A ban was in force at 398 of the closes.
 
-**Convictions,** in one wave each of 40 jobs of 200 shards on 40 workers, four of them broken. Each took as many shards as in 0.7.0, and no honest worker was convicted.
+**No stalls.** The property in `tests/scheduler/test_no_stalls.py` held on seeds 0 to 999. Of 1,000 other fleets (`python -m benchmarks.scheduling fleets 1000`), two left a job unfinished.
+In one, two shards really failed three times, as in 0.7.0. The other, seed 387, finishes in 0.7.0. Under `replicate:2`, both copies of a shard failed twice in an outage of 5 s, and that counted as three failures.
+Copies that ran together should count once. `scheduler/retries.py` is as in 0.7.0, so the bug is probably old, and met by a change of timing. Its cause was not traced.
+No fix was tried, and the case is in `tests/known_issues/test_workers.py`.
 
-| Fault | Shards under `hedge` | Under `replicate:2` |
+**Convictions on 600 workers.** `broken 1` and `midwave 1` gave the medians and shares covered [of 0.7.0](967-the-scheduler-measured-for-0-7.md), with one honest worker convicted, as then. At a quarter of a deviation,
+the median was 643 shards and intervals covered 89%, as in a rerun of 0.7.0. `false 4` convicted none in 2,400 worker-days.
+
+**Convictions on 40 workers,** four of them broken, in one wave each of 40 jobs of 200 shards. No honest worker was convicted.
+
+| Fault | Median shards under `hedge` | Under `replicate:2` |
 |---|---|---|
-| Zeros | 9 to 11 | 11 to 17 |
-| 0.7 times the rate | 36 to 44 | 51 to 69 |
-
-The waves of [600 workers](967-the-scheduler-measured-for-0-7.md) were not run again.
+| Zeros | 11 | 14 |
+| 0.7 times the rate | 33 | 58 |
