@@ -7,9 +7,7 @@ of a node, at random times. Every job became final. Of 7,434 counted reports, no
 A ban was in force at 398 of the closes.
 
 **No stalls.** The property in `tests/scheduler/test_no_stalls.py` held on seeds 0 to 999. Of 1,000 other fleets (`python -m benchmarks.scheduling fleets 1000`), two left a job unfinished.
-In one, two shards really failed three times, as in 0.7.0. The other, seed 387, finishes in 0.7.0. Under `replicate:2`, both copies of a shard failed twice in an outage of 5 s, and that counted as three failures.
-Copies that ran together should count once. `scheduler/retries.py` is as in 0.7.0, so the bug is probably old, and met by a change of timing. Its cause was not traced.
-No fix was tried, and the case is in `tests/known_issues/test_workers.py`.
+In one, two shards really failed three times, as in 0.7.0. The other showed [a bug](1294-two-copies-counted-as-two-tries.md), which was fixed after these runs.
 
 **Convictions on 600 workers.** `broken 1` and `midwave 1` gave the medians and shares covered [of 0.7.0](967-the-scheduler-measured-for-0-7.md), with one honest worker convicted, as then. At a quarter of a deviation,
 the median was 643 shards and intervals covered 89%, as in a rerun of 0.7.0. `false 4` convicted none in 2,400 worker-days.

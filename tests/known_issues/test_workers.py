@@ -13,7 +13,6 @@ from clippool.wire.work import WorkerInfo
 from tests.reducer.staging import run
 from tests.reducer.test_generations import Team
 from tests.scheduler.fleet import Fleet, Machine, Plan
-from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.test_hangs import fleet_of
 from tests.scheduler.test_identities import is_dealt
 from tests.scheduler.test_no_stalls import record
@@ -178,12 +177,6 @@ def test_a_sound_shard_that_is_silent_until_the_jobs_last_minutes_is_not_restart
     fleet = Fleet([Machine(8)], lambda _, __, shard: Plan(250 if shard else 3500, ends=[]))
     job = fleet.submit(shards=8, redundancy=policy)
     assert fleet.run(until=3600) and job.closed_at
-
-
-@known("two rounds of two copies are counted as three failures")
-def test_a_replicated_shard_outlasts_a_short_outage():
-    _, _, troubles = check_fleet(387)
-    assert not troubles
 
 
 @known("a shard that was lost looks like one that is still running")

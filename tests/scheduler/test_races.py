@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from clippool.model.spec import Metric
 from tests.scheduler.fleet import Fleet, Machine, Plan
+from tests.scheduler.random_fleets import check_fleet
 from tests.scheduler.test_no_stalls import record
 from tests.scheduler.test_own_scores import liar_and_two
 from tests.scheduler.waves import RECORDS
@@ -239,3 +240,8 @@ def test_a_new_scheduler_waits_one_lease_for_a_first_attempt_that_died_with_the_
     job = fleet.submit(shards=12, redundancy="replicate:2")
     fleet.at(4, fleet.move_scheduler)
     assert fleet.run(until=11) and job.closed_at > 4
+
+
+def test_a_copy_that_is_dealt_at_the_instant_of_its_rivals_failure_is_the_same_try():
+    _, _, troubles = check_fleet(387)
+    assert not troubles

@@ -92,7 +92,7 @@ class Retries:
     def note_failure(self, shard: OpenShard, attempt: Attempt, eligibility: Eligibility, now: float) -> None:
         worker, deadline_s = attempt.worker, self._spec.deadline_s
         # Copies that ran together are one try, and so is whatever an outage left running.
-        counts = attempt.started_at >= max(shard.failed_at, self._recovered_at)
+        counts = attempt.started_at > shard.failed_at and attempt.started_at >= self._recovered_at
         strike = Strike(self._job, shard.index, worker.name, not shard.strikes, counts)
         shard.strikes = [each for each in shard.strikes if each.counts or each.worker != worker.name]
         shard.strikes.append(strike)
