@@ -5,7 +5,7 @@ import pytest
 
 from clippool import pool
 from clippool.model.stop import Goal
-from tests.pooling.worlds import Run, compare, holds
+from tests.pooling.worlds import Run, compare, holds, stop
 
 IDS = np.arange(2000)
 
@@ -49,6 +49,16 @@ def test_plausible_zeros_from_workers_that_ran_one_shard_each(rng):
     rates = rng.beta(0.5, 0.5, 2000)
     run = Run.of_passes(rng, rates, 20, IDS).sending(IDS < 60, x=0.0, precision=np.inf)
     assert holds(run.pool().interval_these_tasks, rates.mean())
+
+
+@known("in an early look most workers have one report, so a shift in some looks like a change in the model")
+def test_a_goal_where_a_tenth_of_many_workers_keep_under_half_of_their_passes():
+    def covers(rng):
+        rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
+        a, b = (Run.of_passes(rng, rates * np.where(worker < 60, kept, 1), 20, worker) for kept in (1, 0.43))
+        return holds(stop(a, b, rollouts_per_shard=20).interval, 0)
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(10)) >= 9
 
 
 @known("a vast honest score looks like a lie")

@@ -16,8 +16,9 @@ from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import GroupResult, MetricResult, Result
 from clippool.model.shardset import ShardSet
+from clippool.model.stop import Stop
 from clippool.pooling import ESTIMATOR_VERSION, arguments_of
-from clippool.pooling.pairs import MIN_PAIRS, Paired, Pairs
+from clippool.pooling.pairs import MIN_PAIRS, ROUNDING, Paired, Pairs
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping import unmet_share, widened
 from clippool.stopping.baseline import is_read_alike
@@ -189,19 +190,20 @@ def _after_looks(found: Difference, a: Job, b: Job, unmet: float, counted: Seque
         is_of_first = headlines(a, b)[job is b] in (None, *list(job.spec.metrics or ())[:1])
         if job.spec.stop and job.spec.stop.baseline == other.id and stop.interval and is_of_first:
             low, high = sorted(way * end for end in stop.interval)
-            figures = {
-                "difference": way * (stop.difference or 0),
-                "stderr": stop.stderr,
-                "interval": (low, high),
-            }
             if found.paired and counted and not _is_verdict_ours(job, counted[job is a]):
-                # An earlier estimator lacked some readings, so its verdict stands only if ours agrees.
-                ours = found.interval
-                if replace(found, interval=(low, high)).finding("") not in (found.finding(""), NO_FINDING):
-                    figures["interval"] = min(low, ours[0]), max(high, ours[1])
+                # An earlier estimator lacked some readings, so its interval stands only if it holds ours.
+                slack = ROUNDING * (high - low)
+                if found.interval[0] < low - slack or high + slack < found.interval[1]:
+                    ours = _with_looks(found, stops, unmet).interval
+                    return replace(found, interval=(min(low, ours[0]), max(high, ours[1])))
             if not found.paired:
                 found = replace(found, paired=True, pairs=len(_final(job).counted), widened={})
-            return replace(found, **figures)
+            difference = way * (stop.difference or 0)
+            return replace(found, difference=difference, stderr=stop.stderr, interval=(low, high))
+    return _with_looks(found, stops, unmet)
+
+
+def _with_looks(found: Difference, stops: list[tuple[Job, Stop]], unmet: float) -> Difference:
     if not stops or not found.paired:  # each job's own interval allows for its looks
         return found
     width = max(ends[1] - ends[0] for job, _ in stops if (ends := job.spec.first_range))

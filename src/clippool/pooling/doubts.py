@@ -4,13 +4,14 @@ import math
 
 import numpy as np
 
-from clippool.pooling.chance import Z_975, Reading
+from clippool.pooling.chance import Reading
 from clippool.pooling.estimator import Fit
 from clippool.pooling.interval import Interval
 from clippool.pooling.proof import EXPLAINED_ERRORS
-from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, Reports, count, most, total
+from clippool.pooling.reports import TINY, WITNESSES, Floats, Ints, Mask, count, most, total
+from clippool.pooling.shifts import LYING_SHARE, Shifts
 from clippool.pooling.suites import ENOUGH_WITNESSES
-from clippool.pooling.survey import ABSURD_N, HERE, ordered
+from clippool.pooling.survey import ABSURD_N, HERE, Survey, ordered
 from clippool.pooling.trust import FAR_MEDIANS, FENCE, NEAR
 
 CLEAR_DEVIATIONS = 4.0
@@ -22,7 +23,7 @@ BY_CHANCE, MAX_RUN = 0.05, 32  # honest jobs with a worker in doubt, and the mos
 THINNING = 1.5  # times as many scores farther in as next to an end
 CELL_ODDS, CELL_MEDIANS = 3.0, 4.0  # a logarithm, which leaves about 1 honest job in 100; in deviations
 STUCK_ROOTS = 1.4  # the root of a count varies by a half
-LYING_SHARE, MAX_FAR_SHARE = 0.1, 0.2
+MAX_FAR_SHARE = 0.2
 
 
 def interval_of(fit: Fit) -> Interval:
@@ -160,7 +161,7 @@ def _if_workers_differ(interval: Interval) -> None:
     # A suite that shard ids show is known to differ, and has a reading of its own.
     kept = fit.kept_by_group
     rest = interval.chance if fit.kept is kept else interval.read(kept, fit.full)
-    if (margin := _margin_by_worker(reports, rest)) is None:
+    if (margin := _margin_by_worker(fit.judge.survey, rest)) is None:
         return
     # Workers that stand out from the rest's differences, or one that ran much of the job, may be broken.
     share = reports.groups.each(rest.planned)
@@ -172,29 +173,25 @@ def _if_workers_differ(interval: Interval) -> None:
     if count(suspects := is_busy if count(is_busy) else is_apart) and count(kept * ~suspects):
         interval.consider("outvoted" if count(is_busy) else "workers_counted", suspects, 0.0)
         if not count(is_busy):
-            rest = interval.read(kept * ~suspects, fit.full)
-            margin = _margin_by_worker(reports, rest)
+            rest = interval.read(kept := kept * ~suspects, fit.full)
+            margin = _margin_by_worker(fit.judge.survey, rest)
     if margin is not None:
+        interval.differing = kept >= 1
         interval.hold("workers_differ", rest.mean - margin, rest.mean + margin)
 
 
-def _margin_by_worker(reports: Reports, reading: Reading) -> Floats | None:
+def _margin_by_worker(survey: Survey, reading: Reading) -> Floats | None:
     """A margin that allows for differences between workers. None if they differ only by chance."""
+    reports = survey.reports
     share = reports.groups.each(reading.planned)
-    terms = share * reading.terms
-    terms /= (unit := math.sqrt(total(terms * terms)) + TINY)  # so that their fourth powers stay in range
-    sums, squares = reports.worker_sum(terms), reports.worker_sum(terms * terms)
-    excess = total(sums * sums) - total(squares)  # as in a one-way analysis of variance
-    if excess <= CLEAR_DEVIATIONS * math.sqrt(total(squares * squares)) + 1e-9:
+    found = Shifts.of(
+        reports.worker, len(reports.sent), reports.senders, share * reading.terms, share * reading.parts
+    )
+    by_chance = max(found.squares - found.fourths * (survey.settings.version >= 7), 0.0)
+    if found.excess <= CLEAR_DEVIATIONS * math.sqrt(by_chance) + 1e-9:
         return None
-    parts, workers = share * reading.parts, reports.senders
-    own = total(parts * parts)
-    variance = excess / max(total(np.square(reports.worker_sum(parts))) - own, own)
-    # Were a tenth of the workers shifted, their variance would be 9 times the squared bias.
-    shift = math.sqrt(variance * LYING_SHARE / (1 - LYING_SHARE)) * unit
-    spread = Z_975 * math.sqrt(total(sums * sums) * workers / (workers - 1))
-    by_group = np.maximum(reading.stderr / (reports.groups.of_job(reading.stderr) + TINY), 1.0)
-    return np.maximum(spread * unit * by_group + shift, reading.margin)
+    margin = found.margin(reading.stderr, reports.groups.of_job(reading.stderr))
+    return np.maximum(margin + found.bias, reading.margin)
 
 
 def _if_workers_differ_in_a_group(interval: Interval) -> None:

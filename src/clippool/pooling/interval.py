@@ -45,6 +45,7 @@ class Interval:
         self.undecided = np.zeros(len(fit.kept), bool)
         # The other readings. `compare` and a look pair two jobs under these same ones.
         self.other_kept: list[Floats] = []
+        self.differing = np.zeros(len(fit.kept), bool)  # the reports among whose workers some are shifted
         self.unclipped: Sized | None = None
         self.blanks: Blanks | None = None
 

@@ -16,12 +16,14 @@ from clippool.pooling.chance import error_of_shares, t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
-from clippool.pooling.reports import ESTIMATOR_VERSION, TINY, Floats, Ints, Mask, total
+from clippool.pooling.reports import ESTIMATOR_VERSION, TINY, Floats, Ints, Mask, Workers, total
+from clippool.pooling.shifts import Shifts
 from clippool.pooling.sides import Side
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
 ROUNDING = 1e-6
+IN_PAIRS, IN_OTHER_JOB = 0.5, 0.85  # of a job's shifts: with less, or with more, they are its tasks' own
 LEAST_STEP = 1e-30  # of the largest score, so that no difference is too many steps to square
 
 _OF_WORKERS = ("workers_cut", "workers_counted", "workers_differ", "outvoted")
@@ -131,6 +133,8 @@ class Pairs:
         for side, own in zip(self.sides, self.at, strict=True):
             if (found := self._judge_workers(side, own)) is not None:
                 ends, other = _hull(ends, found[:2]), _farther(mean, other, found[2])
+        if self._version >= 7:
+            ends = _hull(ends, self._if_workers_differ())
         with_sizes = whole = _hull(ends, self._if_size_follows_score())
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
@@ -169,6 +173,32 @@ class Pairs:
             farthest.append([own[1 + at] for at in sorted(chosen)])
         yield from starmap(read, product(*farthest))
 
+    def _if_workers_differ(self) -> Floats:
+        """The ends if some workers are shifted in each job that found so.
+
+        Workers that only ran other tasks differ too, but so do the other job's scores, and not the pairs.
+        """
+        differing = [side.differing[at] for side, at in zip(self.sides, self.at, strict=True)]
+        doubted = [job for job in (0, 1) if differing[job].any()]
+        kept = np.all([self.trusted, *(differing[job] for job in doubted)], axis=0)
+        if not doubted or total(kept) < MIN_PAIRS:
+            return np.array([self._likelier.difference] * 2)
+        reading = self._read(kept, self.weights)
+        share, margin, bias = reading.shares[self.group], reading.margin, 0.0
+        scores = (side.estimate[at] for side, at in zip(self.sides, self.at, strict=True))
+        terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
+        for job in doubted:
+            worker = Workers(self.sides[job].worker[self.at[job]]).of_report
+            in_job, in_other, in_pairs = (
+                Shifts.of(worker, 0, len(np.unique(worker[kept])), share * own, share * reading.parts)
+                for own in (terms[job], terms[1 - job], reading.terms)
+            )
+            if in_pairs.bias > IN_PAIRS * in_job.bias and in_other.bias < IN_OTHER_JOB * in_job.bias:
+                margin = np.maximum(margin, in_pairs.margin(reading.stderr, reading.stderr[-1]))
+                bias += max(in_job.bias, in_pairs.bias)
+        ends = reading.difference - margin - bias, reading.difference + margin + bias
+        return np.where((reading.pairs > 0) & (bias > 0), ends, self._likelier.difference)
+
     def _judge_workers(self, side: Side, own: Ints) -> Floats | None:
         """The ends and the estimate of the settled differences, pooled by one job's workers, if those differ.
 
@@ -178,6 +208,10 @@ class Pairs:
         settled = self.trusted & ~a.undecided[i] & ~b.undecided[j]
         kept = np.flatnonzero(settled)[own[settled].argsort()]
         if len(np.unique(workers := side.worker[own[kept]])) < 2:
+            return None
+        if (
+            self._version >= 7 and not self.differences[kept].any()
+        ):  # all agree, and no sign tells the jobs apart
             return None
         # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
         unit = math.copysign(self._step, total(self.differences[kept]) or self.differences[kept][0])

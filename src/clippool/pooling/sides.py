@@ -25,6 +25,7 @@ class Side(NamedTuple):
     undecided: Mask
     worker: NDArray[np.uint64]  # 0 for none, and where the job's scores are its own
     others: Mask  # a row for each other reading: the shards that it believes
+    differing: Mask  # the shards among whose workers some are shifted, if the job found that
     unclipped: Floats  # the size, had a doubtful n not been clipped
     extremes: Range  # of any score
     limit: float  # on the size of a shard with no report; infinite if none was declared
@@ -101,6 +102,7 @@ def _side(interval: Interval, n: Floats, ran: Floats, worker: NDArray[np.uint64]
         by_shard(interval.undecided, False),
         worker,
         np.array(list(others.values()), bool).reshape(-1, len(ran)),
+        by_shard(interval.differing, False),
         unclipped,
         extremes,
         survey.settings.rollouts_per_shard or math.inf,

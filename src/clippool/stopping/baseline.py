@@ -17,7 +17,7 @@ from clippool.pooling.survey import ABSURD_N
 
 # A row for each shard, with the fields of `Side`. Stored specs hold it, so it must not change. A second
 # zlib stream follows, which nodes of 0.5 ignore: `limit` and `unclipped` as floats, and `others` as bytes.
-# A third, which nodes before 0.8 ignore, has `by_shard` and `equal_groups`, if either is set.
+# A third, which nodes before 0.8 ignore, has `by_shard`, `equal_groups` and `differing`, if any is set.
 _ROW = np.dtype(
     [
         *((name, "<f8") for name in ("estimate", "size", "low", "high")),
@@ -58,14 +58,14 @@ def packed(side: Side) -> str:
     rows["worker"] = (np.unique(side.worker, return_inverse=True)[1] + 1) * (side.worker != 0)
     sizes = np.append(side.limit, side.unclipped * (side.unclipped > side.size)).astype("<f8")
     streams = [rows.tobytes(), sizes.tobytes() + side.others.tobytes()]
-    if side.by_shard or side.equal_groups:
-        streams.append(bytes([side.by_shard, side.equal_groups]))
+    if side.by_shard or side.equal_groups or side.differing.any():
+        streams.append(bytes([side.by_shard, side.equal_groups]) + side.differing.tobytes())
     return base64.b64encode(b"".join(map(zlib.compress, streams))).decode()
 
 
 def is_read_alike(spec: Spec, baseline: Side) -> bool:
     """Whether the spec holds this side's readings, which it may not if an earlier release accepted it."""
-    held, names = unpacked(spec), ("trusted", "others", "by_shard", "equal_groups")
+    held, names = unpacked(spec), ("trusted", "others", "differing", "by_shard", "equal_groups")
     return bool(held) and all(np.array_equal(getattr(held, at), getattr(baseline, at)) for at in names)
 
 
@@ -76,10 +76,12 @@ def unpacked(spec: Spec) -> Side | None:
     rows = np.frombuffer(stream.decompress(base64.b64decode(spec.stop.baseline_scores)), _ROW)
     columns: dict[str, Any] = {name: rows[name].copy() for name in (_ROW.names or ())[:-1]}
     trusted, undecided, size = rows["trusted"], rows["undecided"], rows["size"]
+    columns["differing"] = np.zeros(len(rows), bool)
     if second := stream.unused_data:
         rest = (stream := zlib.decompressobj()).decompress(second)
         if stream.unused_data:
-            columns["by_shard"], columns["equal_groups"] = map(bool, zlib.decompress(stream.unused_data))
+            third = np.frombuffer(zlib.decompress(stream.unused_data), bool)
+            columns.update(by_shard=bool(third[0]), equal_groups=bool(third[1]), differing=third[2:])
         sizes = np.frombuffer(rest, "<f8", len(rows) + 1)
         limit, unclipped = float(sizes[0]), np.maximum(size, sizes[1:])
         others = np.frombuffer(rest, bool, offset=sizes.nbytes).reshape(-1, len(rows))

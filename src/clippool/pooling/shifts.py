@@ -1,0 +1,41 @@
+"""Workers that are each shifted too little to name still show in their totals, of scores or of pairs."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from clippool.pooling.chance import Z_975
+from clippool.pooling.reports import TINY, Floats, Ints, total
+
+LYING_SHARE = 0.1  # of the workers
+
+
+class Shifts(NamedTuple):
+    """A one-way analysis of variance by worker. Its figures are in `unit`, so fourth powers stay in range."""
+
+    unit: float
+    excess: float  # the sum of the products of one worker's different terms
+    squares: float  # the sum of the squares of all its products
+    fourths: float  # the part of that from each term with itself
+    variance: float  # between workers
+    spread: float  # the mean's 95% margin, with workers as the sample
+
+    @classmethod
+    def of(cls, worker: Ints, slots: int, senders: int, terms: Floats, parts: Floats) -> "Shifts":
+        """`worker` is under `slots`. `terms` and `parts` are each report's error and weight in the mean."""
+        terms = terms / (unit := math.sqrt(total(terms * terms)) + TINY)
+        sums, squares, weights = (np.bincount(worker, own, slots) for own in (terms, terms * terms, parts))
+        excess, own = total(sums * sums) - total(squares), total(parts * parts)
+        variance = excess / max(total(np.square(weights)) - own, own, TINY)
+        spread = Z_975 * math.sqrt(total(sums * sums) * senders / max(senders - 1, 1))
+        return cls(unit, excess, total(squares * squares), total(np.square(terms * terms)), variance, spread)
+
+    @property
+    def bias(self) -> float:
+        """Were a tenth of the workers shifted, their variance would be 9 times its square."""
+        return math.sqrt(max(self.variance, 0.0) * LYING_SHARE / (1 - LYING_SHARE)) * self.unit
+
+    def margin(self, stderr: Floats, of_job: float) -> Floats:
+        """For figures with these errors, before the bias."""
+        return self.spread * self.unit * np.maximum(stderr / (of_job + TINY), 1.0)

@@ -1,0 +1,63 @@
+"""A comparison and a goal hold what each job's own interval holds."""
+
+import numpy as np
+import pytest
+
+from clippool.client.audit import scores_and_names
+from clippool.client.compare import compare_jobs
+from clippool.stopping import Rule
+from tests.pooling.test_fleets import rngs
+from tests.pooling.worlds import Run, compare, goal_against, holds
+
+pytestmark = pytest.mark.filterwarnings("error")
+
+
+def with_shifted_workers(rng, *factors):
+    """One model's runs, in each of which a tenth of the workers pass so many times as often."""
+    rates = rng.beta(12, 8, 1000)
+    for factor in factors:
+        worker = rng.integers(300, size=1000)
+        yield Run.of_passes(rng, np.minimum(rates * np.where(worker < 30, factor, 1), 1), 20, worker)
+
+
+@pytest.mark.parametrize("factors", [(1, 0.6), (0.6, 1), (1.4, 0.6)])
+def test_workers_that_differ_in_their_job_give_no_false_verdict(factors):
+    assert sum(holds(compare(*with_shifted_workers(rng, *factors)).interval, 0) for rng in rngs(30)) >= 28
+
+
+@pytest.mark.parametrize("factors", [(1, 0.6), (0.6, 1)])
+def test_a_goals_last_look_holds_that_either_jobs_workers_differ(factors):
+    for rng in rngs(5):
+        a, b = with_shifted_workers(rng, *factors)
+        rule = Rule(spec := goal_against(a, rollouts_per_shard=20))
+        ended = rule.look(rule.order, *scores_and_names(spec, b.reports())).difference
+        assert all(holds(ended.interval, value) for value in (0, *compare(a, b).interval))
+
+
+def test_workers_that_only_ran_other_tasks_cost_a_comparison_no_width():
+    worker = np.arange(1000) // 5
+    for rng in rngs(10):
+        rates = rng.uniform(0.3, 0.7, 200)[worker]
+        a, b = (Run.of_passes(rng, rates, 20, worker) for _ in "ab")
+        assert "workers_differ" in [doubt.cause for doubt in b.pool().doubts]
+        assert np.ptp((found := compare(a, b)).interval) < 4.5 * found.stderr
+
+
+def test_compare_does_not_repeat_an_earlier_releases_false_within():
+    rng, is_large = np.random.default_rng(1), np.arange(2000) < 1800
+    a, b = (
+        Run.of_passes(rng, np.where(is_large, *rates), 20, np.arange(2000) % 100)
+        for rates in ((0.6, 0.7), (0.655, 0.2))
+    )
+    fields = {"group": is_large, "rollouts_per_shard": 20}
+    second = b.closed("b", goal_against(a, 0.08, **fields))  # 0.7 held no baseline's way to weigh
+    assert second[0].result.stop.outcome == "within"
+    found = compare_jobs(*a.closed("a", equal_groups=True, **fields), *second)
+    assert holds(found.interval, -0.2225) and found.difference < -0.15
+
+
+def test_a_comparison_mirrors_where_every_pair_ties():
+    group = np.arange(60) // 10
+    run = Run.of_passes(np.random.default_rng(0), 0.5, 1, group)
+    low, high = compare(run, run, group=group).interval
+    assert low == pytest.approx(-high)
