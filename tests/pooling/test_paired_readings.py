@@ -61,3 +61,27 @@ def test_a_comparison_mirrors_where_every_pair_ties():
     run = Run.of_passes(np.random.default_rng(0), 0.5, 1, group)
     low, high = compare(run, run, group=group).interval
     assert low == pytest.approx(-high)
+
+
+@pytest.mark.parametrize(("rate", "rollouts"), [(0.3, 1), (0.7, 1), (0.7, 2)])
+def test_a_suite_of_small_tasks_does_not_narrow_a_tied_suite(rate, rollouts):
+    rng, is_quiz = np.random.default_rng(1), np.arange(530) >= 30
+    n, worker = np.where(is_quiz, rollouts, 20), np.arange(530) % 8
+    a, b = (Run.of_passes(rng, 1.0 * (is_quiz & (rng.random(530) < rate)), n, worker) for _ in "ab")
+    assert b.pool(group=is_quiz).by_group["g0"].interval[1] > 0.1
+    assert compare(a, b, group=is_quiz).by_group["g0"].interval[1] > 0.1
+
+
+def test_a_comparison_of_skewed_costs_has_room_on_the_long_side():
+    fields, held = {"group": np.arange(100) // 5, "value_range": None, "own_scores": True}, 0
+    for rng in rngs(20):
+        costs = rng.lognormal(0, 1, (100, 1))
+        a, b = (
+            Run.of_rollouts(factor * costs * rng.gamma(10, 0.1, (100, 10)), np.zeros(100, int))
+            for factor in (1, 2)
+        )
+        found = compare(a, b, **fields)
+        held += sum(holds(one.interval, np.exp(0.5)) for one in found.by_group.values())
+        assert compare(b, a, **fields).interval == pytest.approx(-np.flip(found.interval))
+        assert not found.widened
+    assert held >= 0.93 * 400

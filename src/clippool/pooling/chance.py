@@ -82,12 +82,12 @@ class Chance:
         odd = most(survey.root * survey.distance * (self.fit.kept > 0))
         unit = ends[1] - ends[0] if ends else abs(survey.centre) or 1.0
         if odd <= noise * survey.cap:
-            return is_tied * unit, self._together(is_tied, np.inf)
+            return is_tied * unit, self._together(is_tied, np.inf, unit)
         if not ends and most(1.0 * is_tied):
             unit = groups.ops.maximum(unit, self._step())
-        return is_tied * groups.ops.minimum(odd, unit), self._together(is_tied, odd / unit)
+        return is_tied * groups.ops.minimum(odd, unit), self._together(is_tied, odd, unit)
 
-    def _together(self, is_tied: Floats, limit: Floats) -> Floats:
+    def _together(self, is_tied: Floats, odd: float, unit: Floats) -> Floats:
         """The job's design effect: 1 if rollouts differ as freely within a task as between, and n if never.
 
         Where nothing differs, they may all go together. A look makes its own room for tasks not yet met.
@@ -95,16 +95,21 @@ class Chance:
         survey, groups = self.fit.judge.survey, self.fit.judge.reports.groups
         if survey.settings.is_look or survey.settings.version < 6 or not most(1.0 * is_tied):
             return 1.0
-        size, weights = survey.size, survey.size * self.fit.kept
+        size, weights, ops = survey.size, survey.size * self.fit.kept, groups.ops
         apart = np.abs(survey.offset - groups.each(self.fit.means - survey.centre))
         between = np.square(apart * (survey.root * apart > survey.noise[HERE]))
-        spread = total(weights * (between + np.square(self.error) * (survey.believed_n - 1)))
-        effect = groups.sum(weights * size) / (groups.sum(weights) + TINY)
-        if spread > 0:
-            effect = groups.ops.minimum(effect, total(weights * size * between) / spread)
-        return groups.ops.where(
-            self._is_suite(), 1.0, groups.ops.maximum(groups.ops.minimum(effect, limit), 1.0)
-        )
+        spread = weights * (between + np.square(self.error) * (survey.believed_n - 1))
+        effect = usual = groups.sum(weights * size) / (groups.sum(weights) + TINY)
+        if total(spread) > 0:
+            effect = ops.minimum(effect, total(weights * size * between) / total(spread))
+        effect = ops.minimum(effect, odd / unit)
+        if survey.settings.version >= 7:
+            # Small tasks cannot show a large one's effect. From two rollouts up, they show the correlation.
+            room, shared = total(spread * (size - 1)), total(weights * size * between - spread)
+            correlation = min(shared / room, 1.0) if room > 0 else 1.0
+            limit = usual * most(np.abs(survey.offset) * (weights > 0)) / unit
+            effect = ops.maximum(effect, ops.minimum(1 + (usual - 1) * correlation, limit))
+        return ops.where(self._is_suite(), 1.0, ops.maximum(effect, 1.0))
 
     def _is_suite(self) -> Floats:
         reports = self.fit.judge.reports

@@ -12,13 +12,16 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from clippool.model.result import Result
 from clippool.pooling.chance import error_of_shares, t_975
 from clippool.pooling.counted import pool_counted
 from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
+from clippool.pooling.interval import Interval
 from clippool.pooling.reports import ESTIMATOR_VERSION, TINY, Floats, Ints, Mask, Workers, total
 from clippool.pooling.shifts import Shifts
 from clippool.pooling.sides import Side
+from clippool.pooling.skew import skewed_ends
 
 MIN_PAIRS = 3
 TIE_ROLLOUTS = 1.5  # no disagreement in 600 rollouts is not +/- 0
@@ -120,7 +123,8 @@ class Pairs:
         if likelier.pairs[-1] < MIN_PAIRS:
             return [None] * len(likelier.pairs)
         mean, margin = likelier.difference, likelier.margin
-        ends, other = np.array([mean - margin, mean + margin]), mean
+        by_chance = _hull(np.array([mean - margin, mean + margin]), self._skewed_ends())
+        ends, other = by_chance, mean
         rooms: list[tuple[Floats, Floats]] = []
         for reading, beliefs in self._readings():
             own = np.array([reading.difference - reading.margin, reading.difference + reading.margin])
@@ -138,7 +142,7 @@ class Pairs:
         with_sizes = whole = _hull(ends, self._if_size_follows_score())
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
-        spans = np.diff([2 * margin, *(one[1] - one[0] for one in (ends, with_sizes, whole))], axis=0)
+        spans = np.diff([one[1] - one[0] for one in (by_chance, ends, with_sizes, whole)], axis=0)
 
         def paired(at: int) -> Paired:
             widths = zip(("undecided", "sizes", "missing"), spans[:, at].tolist(), strict=True)
@@ -213,25 +217,50 @@ class Pairs:
             self._version >= 7 and not self.differences[kept].any()
         ):  # all agree, and no sign tells the jobs apart
             return None
-        # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
-        unit = math.copysign(self._step, total(self.differences[kept]) or self.differences[kept][0])
-        pooled = pool_counted(
-            np.arange(len(kept)),
-            np.stack(np.broadcast_arrays(self.differences[kept] / unit, math.inf, 1.0), axis=-1)[:, None],
-            workers,
-            str,
-            total_shards=len(kept),
-            group=self.group[kept],
-            group_names=[str(group) for group in range(len(self._count))],
-            weighting="shards",
-            version=self._version,
-        )
+        unit, pooled = self._pooled(kept, 1.0, worker=workers, weighting="shards")
         if not any(doubt.cause in _OF_WORKERS for doubt in pooled.doubts):
             return None
         parts: list[Any] = [*pooled.by_group.values(), pooled]
         ends = unit * np.array([part.interval or (None, None) for part in parts], np.float64).T
         estimates = [part.estimate if pooled.suspect_workers else None for part in parts]
         return np.array([*np.sort(ends, axis=0), unit * np.array(estimates, np.float64)])
+
+    def _pooled(self, kept: Ints, n: Floats, **settings: Any) -> tuple[float, Result]:
+        """A unit, and these pairs' differences in it, pooled as a job's scores are."""
+        # Pooling knows scales that start at 0, so it gets the same values whichever job is first.
+        differences = self.differences[kept]
+        first = differences[(differences != 0).argmax() if self._version >= 7 else 0]
+        unit = math.copysign(self._step, total(differences) or first)
+        return unit, pool_counted(
+            np.arange(len(kept)),
+            np.stack(np.broadcast_arrays(differences / unit, math.inf, n), axis=-1)[:, None],
+            name_of=str,
+            total_shards=len(kept),
+            group=self.group[kept],
+            group_names=[str(group) for group in range(len(self._count))],
+            version=self._version,
+            **settings,
+        )
+
+    def _skewed_ends(self) -> Floats:
+        """The room that a job with these differences for scores has on its long side, as far as scores go."""
+        (a, b), mean, kept = self.sides, self._likelier.difference, np.flatnonzero(self.trusted)
+        ends, found = np.array([mean, mean]), dict[int, Interval]()
+        if self._is_look or self._version < 7 or not self.differences[kept].any():
+            return ends
+        unit, _ = self._pooled(
+            kept,
+            self.weights[kept],
+            worker=np.zeros(len(kept), np.uint64),
+            own_scores=True,
+            equal_groups=self._strata.are_equal,
+            on_interval=found.__setitem__,
+        )
+        for interval in found.values():
+            room = unit * (np.array(skewed_ends(interval.fit, interval.chance)) - interval.chance.mean)
+            ends[:, [*interval.groups.present, -1]] += np.sort(room.reshape(2, -1), axis=0)
+        least, most = b.extremes[0] - a.extremes[1], b.extremes[1] - a.extremes[0]
+        return np.clip(ends, np.minimum(least, mean), np.maximum(most, mean))
 
     def _if_size_follows_score(self) -> Floats:
         """The interval's ends with a group's tasks weighing alike, where that is clearly another figure."""
@@ -272,6 +301,10 @@ class Pairs:
         # Where no pair disagrees, nothing shows that a task's rollouts would not all change together.
         by_task = widest <= ROUNDING * step and not self._is_look and self._version >= 6
         odd = self._sum(parts if by_task else parts / self._sizes)
+        if self._version >= 7 and not self._is_look:
+            # A large task may move as far as a small one did. Single rollouts say nothing of that.
+            moved = float((self._disagreement / self._sizes)[kept & (self._sizes > 1)].max(initial=0)) / step
+            odd = np.maximum(odd, self._sum(parts) * (moved if moved > ROUNDING else 1.0))
         hidden = np.square(TIE_ROLLOUTS * step * odd / np.maximum(pairs, 1))
         is_tied = (2 * self._max(in_group) > pairs) & ~is_single
         job_hidden = (square * hidden * (is_tied | (2 * in_job.max(initial=0) > total(pairs)))).max()
