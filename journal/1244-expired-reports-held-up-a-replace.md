@@ -9,6 +9,7 @@
 **Fix.** An archive's manifest says how far its counted reports have expired, and a rebuilt replica inherits the earliest of its donors' times. Such reports are still asked for, since
 one clock may have been ahead. They are not waited for, or logged as lost. Earlier releases ignore the new fields.
 
-**Limit.** If the setting was raised under an earlier release, nothing tells those reports from lost ones, until later ones expire. `recover --without` ends that wait.
+**Limit.** If the setting was raised under an earlier release, nothing tells those reports from lost ones, until later ones expire. `recover --without` ends that wait,
+as it does for reports that were really lost, and `/healthz` now names it.
 
 **Test:** `tests/reducer/test_expired_reports.py`.

@@ -25,3 +25,15 @@ def test_a_dead_replica_is_not_awaited_for_them(caplog):
 
     run(scenario, nodes=4, replace_after_s=10)
     assert "no replica has a good copy" not in caplog.text
+
+
+def test_a_wait_for_reports_that_only_a_dead_replica_may_have_names_the_way_out():
+    async def scenario(world):
+        closed = await finish(world, "j")
+        world.shut_down(world.machines["n2"])
+        await world.call(lambda reducer: reducer.ports.archive.put([(key_of("bare"), closed, None)]), "n0/0")
+        world.processes["n0/0"].reducer.ports.archive.on_corrupt()
+        await asyncio.sleep(30)
+        assert "recover DIR --without n2" in world.waiting()["n0/0"]
+
+    run(scenario)

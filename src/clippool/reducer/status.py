@@ -101,7 +101,10 @@ class Status:
         if awaited := self._catch_up.awaited_for_late():
             return self._rejoin.with_advice(f"{awaited} to send late reports that are damaged here", awaited)
         if self._catch_up.lacks_copies:
-            return LACK_OF_ROOM if self._replica.spared else "copies of the reports of closed jobs"
+            if self._replica.spared:
+                return LACK_OF_ROOM
+            reason, awaited = "copies of the reports of closed jobs", self._catch_up.repair.awaited
+            return self._rejoin.with_advice(reason, awaited) if awaited else reason
         return self._waiting_to_leave(self._replica.name)
 
     def _lost_with_drained(self) -> str | None:

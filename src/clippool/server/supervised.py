@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Container
+from contextlib import suppress
 from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
@@ -21,7 +22,7 @@ from clippool.model.spec import key_of
 from clippool.protocol.late import AWAITED_FORMAT, awaiting
 from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
-from clippool.protocol.values import Closed, Reports
+from clippool.protocol.values import Closed, Reports, Unreadable
 from clippool.reducer.process import Reducer
 from clippool.storage.archive import Item
 from clippool.storage.encoding import (
@@ -33,7 +34,7 @@ from clippool.storage.encoding import (
     unpack_closed,
     unpack_reports,
 )
-from clippool.storage.late_tags import UNKNOWN_TAG
+from clippool.storage.late_tags import UNKNOWN_TAG, unfound
 from clippool.wire.frames import LENGTH, with_length
 
 MAX_LISTED_KEYS = 65_536
@@ -154,13 +155,22 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
 
 
 async def _note_lost_late(reducer: Reducer, jobs: LostLate, tags: LateTags) -> None:
-    """Of a job that is closed here, this replica knows more than the backup does."""
+    """A job that is closed here may have come from an older backup, so its late reports must prove the tags.
+
+    Those that no backup gave it need not, since this replica knows more of them.
+    """
     state, archive = reducer.state, reducer.ports.archive
     new = []
     for key, (closed_ms, nonce) in jobs.items():
-        is_another = (job := state.jobs.get(key)) and job.entry and job.entry.nonce != nonce
-        if not (is_another or key in archive or key in state.unarchived):
-            new += [(key, closed_ms, tag) for tag in (UNKNOWN_TAG, *tags.get(key, ()))]
+        if (job := state.jobs.get(key)) and job.entry and job.entry.nonce != nonce:
+            continue
+        if key not in archive and key not in state.unarchived:
+            new += [(key, closed_ms, tag) for tag in unfound(tags.get(key, ()), []) or [UNKNOWN_TAG]]
+            continue
+        with suppress(Unreadable):
+            closed = state.closed(key)
+            if closed and closed.nonce == nonce and (closed.late_before_ns or archive.needs("late", key)):
+                new += [(key, closed_ms, tag) for tag in tags.get(key, ()) if tag != UNKNOWN_TAG]
     if new:
         await archive.note_lost_late(new)
 

@@ -178,6 +178,7 @@ class Repair:
         self.told_broken: dict[int, tuple[int, int, int]] = {}
         self._lost_results: set[int] = set()  # the keys of those that no holder could read
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
+        self.awaited: str | None = None  # a silent holder, if that left some waiting
 
     async def answer(self, body: bytes) -> bytes:
         request = unseal(body, Request)
@@ -457,7 +458,7 @@ class Repair:
             logger.error(
                 "no replica has a good copy of the result or the reports of %d closed jobs", len(lost)
             )
-        self.lost = len(lost)
+        self.lost, self.awaited = len(lost), min(silent, default=None) if waiting else None
         return waiting
 
     async def copy_all_late(self, holders_of: Holders) -> None:
