@@ -52,9 +52,7 @@ async def is_refused_or_has(world, shards):
         assert len(await taken_over(world)) == shards
 
 
-@known(
-    "a job that was restored with no late report is not marked, so with a new one it passes for the original"
-)
+@known("a job restored with no late report is not marked, so with a new one it passes for the original")
 def test_a_new_late_report_between_two_restores_hides_no_loss(tmp_path, monkeypatch):
     async def scenario(world):
         await restore(world, "older")
@@ -87,6 +85,7 @@ def test_an_old_releases_backup_mends_repeats_that_were_lost_before_the_upgrade_
         await close_with_shard_0(world)
         await send(world, "slow", 1)
         await back_up(world, tmp_path / "whole", monkeypatch)
+        await asyncio.sleep(10)  # so that this start's rewrite comes before the repeat
         with monkeypatch.context() as patch:
             store_repeats(patch)
             await send(world, "slow", 1)

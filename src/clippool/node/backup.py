@@ -26,6 +26,7 @@ from clippool.node.operations import Operator
 from clippool.protocol.late import are_awaited
 from clippool.protocol.layout import reducers_of
 from clippool.protocol.partitions import PARTITIONS, PartitionMap, majority
+from clippool.protocol.rivals import OUTDATED_RESULT_FORMAT
 from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, LateTags, Listing, ListJobs, LostLate, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed
@@ -37,6 +38,7 @@ LIST_TIMEOUT_S = 5
 RESTART_TIMEOUT_S = 30  # for reducers that are restarting
 RESTART_POLL_S = 0.5
 LOST_LATE_FORMAT = 5  # an earlier release ignores `Restore.lost_late`
+LATE_TAGS_FORMAT = 6  # and `Restore.late_tags`
 
 Home = tuple[Node, int]
 
@@ -288,14 +290,19 @@ def _replicas_of(saved: CheckedJob, partition_map: PartitionMap) -> tuple[str, .
     return partition_map.placement_of(key_of(saved.closed.summary.id)).reducers
 
 
+def _format_needed_for(saved: CheckedJob) -> int:
+    for_loss = LATE_TAGS_FORMAT if saved.late_tags else LOST_LATE_FORMAT
+    return max(for_loss if saved.lacks_late else 0, OUTDATED_RESULT_FORMAT if saved.closed.outdated else 0)
+
+
 def _by_replicas(
     page: list[CheckedJob], partition_map: PartitionMap, summary: Summary
 ) -> dict[tuple[str, ...], list[CheckedJob]]:
     """Less the jobs that must wait for an upgrade, which `summary` gets."""
     groups: dict[tuple[str, ...], list[CheckedJob]] = {}
     for saved in page:
-        would_hide_loss = saved.lacks_late and partition_map.known_format < LOST_LATE_FORMAT
-        if would_hide_loss or not partition_map.all_know(saved.closed.spec):
+        would_forget = partition_map.known_format < _format_needed_for(saved)
+        if would_forget or not partition_map.all_know(saved.closed.spec):
             summary.too_new.append(saved.closed.summary.id)
         else:
             groups.setdefault(_replicas_of(saved, partition_map), []).append(saved)
