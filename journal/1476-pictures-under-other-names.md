@@ -8,4 +8,4 @@
 
 **Fix.** It has the file's size and first 64 KiB, and a URL's name without a signed query.
 
-**Test:** the last of `tests/formats/test_inspect_live.py`.
+**Test:** `test_a_picture_is_known_by_its_bytes_and_a_url_without_its_signature` in `tests/formats/test_inspect_live.py`.

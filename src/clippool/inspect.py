@@ -53,6 +53,7 @@ SHARD_RETRIES = 2
 MEDIA_BYTES = 2**16  # of each file, with its size, tell it from the others
 
 _SIGNED_QUERY = re.compile(r"\?.*(sig|signature|token|expires)=.*", re.IGNORECASE)
+_LIMITS = "_limit", "max_messages"
 _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
 _DIFFERENCES = {
     "samples": "other samples under these ids, as after a shuffle with no seed or ids",
@@ -89,7 +90,7 @@ class _Plan:
             task, options, (log.eval.config.epochs_reducer or [name]).index(name)
         )
         self.settings = _fingerprint(
-            _settings(self.header, log.plan.model_dump(mode="json"), reducer_options)
+            _settings(self.header, _without_message_ids(log.plan.model_dump(mode="json")), reducer_options)
         )
         solver = options.get("solver") or task.solver
         self.solver = _fingerprint(_arguments(chain(solver) if isinstance(solver, list) else solver))
@@ -222,10 +223,19 @@ def _settings(header: Log, plan: Log, reducer_options: dict[str, Any]) -> list[A
 def _arguments(value: Any) -> Any:
     """A solver's, but for limits. Of a chain, such as `basic_agent`, a log has only the steps'."""
     if has_registry_params(value):
-        value = registry_params(value)
+        value = _without_message_ids(registry_params(value))
     if isinstance(value, dict):
-        return telling({str(k): _arguments(v) for k, v in value.items() if not str(k).endswith("_limit")})
+        return telling({str(k): _arguments(v) for k, v in value.items() if not str(k).endswith(_LIMITS)})
+    if isinstance(value, str) and value.startswith("/"):  # a path, which may be a temporary one
+        return None
     return list(map(_arguments, value)) if isinstance(value, list) else value
+
+
+def _without_message_ids(value: Any) -> Any:
+    """Inspect draws them at random."""
+    if isinstance(value, dict):
+        return {k: _without_message_ids(v) for k, v in value.items() if k != "id" or "role" not in value}
+    return list(map(_without_message_ids, value)) if isinstance(value, list) else value
 
 
 def _reducer_options(task: inspect_ai.Task, options: dict[str, Any], index: int) -> dict[str, Any]:

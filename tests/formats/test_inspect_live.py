@@ -9,7 +9,7 @@ from inspect_ai.dataset import Sample
 from inspect_ai.log import HeadlineMetric
 from inspect_ai.model import ChatMessageUser, ContentImage, GenerateConfig, get_model
 from inspect_ai.scorer import Score, accuracy, at_least, grouped, includes, match, mean, scorer
-from inspect_ai.solver import basic_agent
+from inspect_ai.solver import basic_agent, chain, solver
 
 import clippool.inspect
 from tests.commands import as_json, run
@@ -172,3 +172,19 @@ def test_a_picture_is_known_by_its_bytes_and_a_url_without_its_signature(options
         return clippool.inspect.ShardFunction(lambda: task, log_dir=options["log_dir"]).spec(MODEL)["params"]
 
     assert start("first", (0, 1)) == start("second", (0, 1)) != start("third", (1, 0))
+
+
+@solver
+def with_examples(examples, is_chain, folder=None, max_messages=None):
+    return chain(answer()) if is_chain else answer()
+
+
+@pytest.mark.parametrize("is_chain", [False, True])
+def test_the_ids_of_a_solvers_messages_do_not_make_another_run(options, client, name, is_chain):
+    for call in 1, 2:
+        more = {"folder": f"/scratch/{call}", "max_messages": call} if is_chain else {}
+        task = task_with(
+            pictures(), solver=with_examples([ChatMessageUser(content="1 + 1")], is_chain, **more)
+        )
+        job = clippool.inspect.run(task, name, client=client, fail_on_error=False, **options)
+        assert job.status().status == "running"

@@ -84,7 +84,7 @@ def test_a_restore_puts_what_skips_the_register_on_a_quorum(returns, monkeypatch
     tries, operator = [], types.SimpleNamespace(link=types.SimpleNamespace(call=call))
     homes, jobs = (
         {node.name: (node, 0) for node in NODES},
-        [types.SimpleNamespace(packed=None, lacks_late=False)],
+        [types.SimpleNamespace(packed=None, lacks_late=False, late_tags=[])],
     )
     restoring = backup._restore_to(operator, homes, 2, jobs, {"n1", "n2"})
     if returns:
