@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MODEL = Path(__file__).with_name("partition.pml")
+RIVALS_MODEL = MODEL.with_name("rivals.pml")  # for the settings that have RIVALS
 ENTRY = "LAST_STEP=0"  # only the first register
 RESULT = "FIRST_STEP=1"  # the job starts out accepted
 REDO = "FIRST_STEP=1 LAST_STEP=2"
@@ -17,6 +18,7 @@ MOVED = "MOVED_FIRST NO_PREPARES BARE_QUORUM"
 MOVE = "MOVES=1 SPARES=1"
 HELD_FRAME = "REPORT FENCES"
 BAN = "REPORT BAN"
+TWO_RIVALS = "RIVALS WORKERS=2 REDOS=1"
 
 SMALL = {
     "submit, restart": f"{ENTRY} RESTARTS=1",
@@ -28,6 +30,8 @@ SMALL = {
     "held frame, submit, restart": f"{ENTRY} {HELD_FRAME} ROUNDS=1 RESTARTS=1",
     "held frame, close, restart": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=1",
     "held frame, redo": f"{REDO} {HELD_FRAME}",
+    "three rivals, redo": "RIVALS REDOS=1",
+    "two rivals, redo, two restarts": f"{TWO_RIVALS} RESTARTS=2",
     "ban, close": f"{RESULT} {BAN}",
     "close, redo": f"{REDO} CLOSE HELD NO_READ",
     "decide, move, restart": f"{ENTRY} ROUNDS=1 {MOVE} RESTARTS=1 DECIDED_FIRST NO_PREPARES",
@@ -45,6 +49,8 @@ LARGE = {
     "refuse, move": f"{ENTRY} REFUSE {MOVE}",
     "refuse, five slots": f"{ENTRY} REFUSE SLOTS=5",
     "held frame, two restarts": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=2",
+    "three rivals, two redos, restart": "RIVALS RESTARTS=1",
+    "two rivals, five slots": f"{TWO_RIVALS} SLOTS=5",
     "ban, redo": f"{REDO} {BAN}",
     "ban, restart": f"{RESULT} {BAN} ROUNDS=1 RESTARTS=1",
     "ban, move": f"{RESULT} {BAN} ROUNDS=1 {MOVE}",
@@ -119,6 +125,9 @@ BUGS = {
     "REDO_BYPASSES_REGISTER": (REDO, "one_decision"),
     "REDO_REPEATS": ("FIRST_STEP=1 LAST_STEP=3", "redo_applies_once"),
     "NO_GENERATIONS": (f"{REDO} REPORT", "void_never_counts"),
+    "BEATEN_DROPPED": (TWO_RIVALS, "best_saved_counts"),
+    "NOT_RANKED_AGAIN": (TWO_RIVALS, "best_saved_counts"),
+    "BEATEN_NOT_COPIED": (f"{TWO_RIVALS} RESTARTS=2", "best_saved_counts"),
     "WITHDRAW_ON_ONE_FENCE": (f"{ENTRY} WITHDRAW", "reads_never_go_back"),
     "WITHDRAW_AFTER_PREPARE": (f"{ENTRY} ROUNDS=3 WITHDRAW NO_READ", "one_decision"),
     "ANY_REDO_KEEPS_CLOSE": (f"{REDO} CLOSE HELD NO_READ", "redo_undoes_close"),
@@ -165,8 +174,8 @@ def check(settings: str, memory_mb: int = 2000) -> Verdict:
         def run(*command: str) -> str:
             return subprocess.run(command, cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-        large = memory_mb > 2000
-        run("spin", "-a", *(f"-D{setting}" for setting in settings.split()), str(MODEL))
+        large, model = memory_mb > 2000, RIVALS_MODEL if "RIVALS" in settings.split() else MODEL
+        run("spin", "-a", *(f"-D{setting}" for setting in settings.split()), str(model))
         run(
             "cc",
             "-O2" if large else "-O1",

@@ -7,6 +7,9 @@ import pytest
 from clippool.model.errors import Invalid, Unavailable
 from clippool.model.presence import Presence
 from clippool.model.spec import key_of
+from clippool.protocol.messages import Accept, Decide, Prepare
+from clippool.protocol.replay import replay
+from clippool.protocol.state import State
 from clippool.protocol.values import CONFLICTING
 from tests.reducer.staging import links_of, restart, run, until
 from tests.reducer.test_generations import Team
@@ -179,5 +182,41 @@ def test_a_redone_workers_rerun_with_the_same_scores_is_no_resend():
         await team.report([1], attempt=1, generation=1, worker="backup")
         await team.call("cancel")
         assert await taken_over(world) == {1: "w"}
+
+    run(scenario)
+
+
+async def redone_without_n2(world):
+    team = await Team(world).submit(shards=100, close="hold")
+    await team.report([0], worker="broken")
+    for kind in Prepare, Accept, Decide:
+        world.processes["n2/0"].reducer.peers.handle(kind, lambda *_: None)
+    world.cuts.update(links_of(world, "n2"))
+    await asyncio.sleep(0.3)
+    await team.call("redo", [], ["broken"])
+    world.cuts.clear()
+    return team
+
+
+def test_a_replica_hears_of_a_workers_redo_while_the_job_is_busy():
+    async def scenario(world):
+        team = await redone_without_n2(world)
+        for shard in range(1, 30):
+            await team.report([shard])
+            await asyncio.sleep(0.1)
+        assert [job.table.generation for job in team.replicas()] == [1] * 3
+
+    run(scenario)
+
+
+def test_a_job_that_is_rewritten_in_the_log_keeps_its_beaten_reports():
+    async def scenario(world):
+        team = await Team(world).submit(close="hold")
+        for worker in "won", "beaten":
+            await team.report([0], worker=worker)
+        await asyncio.sleep(0.1)
+        reducer, state = world.processes["n0/0"].reducer, State(lambda key: None)
+        replay(state, reducer.archiver._copies(reducer.state.jobs[key_of("job")]), 0)
+        assert set(state.jobs[key_of("job")].table.workers().tolist()) == {key_of("won"), key_of("beaten")}
 
     run(scenario)

@@ -147,16 +147,16 @@ def _headline(spec):
 
 
 def _check_choice(story, counted):
-    """Of a shard's saved reports, the lowest attempt counts, and a difference is flagged."""
+    """Of a shard's saved reports, the lowest attempt that is not outdated counts. Conflicts are flagged."""
     values = defaultdict(set)
     requests = (story.redo_requests.get(redone.request) for redone in story.redone)
     redone_in = {worker: at for at, asked in enumerate(requests, 1) for worker in (asked[1] if asked else ())}
     for report in story.standing(story.closed_at):
         values[report.shard].add(report.values)
         _, attempt, generation, *_, worker = counted[report.shard]
-        is_its_like = (worker, generation) == (report.worker, report.generation)
-        comes_last = report.generation < redone_in.get(report.worker, 0) and not is_its_like
-        require(attempt <= report.attempt or comes_last, "wrong report", story, f"beats {report}")
+        rank = generation < redone_in.get(worker, 0), attempt
+        its_rank = report.generation < redone_in.get(report.worker, 0), report.attempt
+        require(rank <= its_rank, "wrong report", story, f"beats {report}")
     for shard, seen in values.items():
         is_flagged = (
             shard in story.closed.job.result.flags["conflicting"] or shard in story.closed.job.result.unused

@@ -50,7 +50,8 @@ def donate(state: State, recover: Recover, after: int, donation: Donation, now: 
                 size += len(closed.body)
                 continue
             have = recover.have.get(key, b"")
-            donation.copies.append(copy := job.copy(state.names, now, but=have, part=part, whole=is_last))
+            copy = job.copy(state.names, now, but=have, part=part, whole=is_last, with_beaten=True)
+            donation.copies.append(copy)
             size += sum(FAILURE_BYTES + len(one.error) + len(one.worker) for one in copy.note.failures)
             size += len(encode(copy.redos)) if copy.redos else 0
             if job.entry:

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping
 from clippool.protocol import values
 from clippool.protocol.comparing import agreeing, from_bitmap, hints, to_bitmap
 from clippool.protocol.job import JobReplica
-from clippool.protocol.messages import Copy, Decide, Fingerprints, Prepare, Pull
+from clippool.protocol.messages import Copy, Decide, Fingerprints, Prepare, Pull, Reconcile
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.replica import Replica, next_slice
 from clippool.protocol.timing import FAILURE_TIMEOUT_S, TRANSFER_S_PER_SHARD
@@ -37,12 +37,18 @@ class Gaps:
     def tell(self, keys: Iterable[int], now: float, quiet_s: float, *, again: bool) -> None:
         """Send fingerprints of the jobs that were quiet for `quiet_s`; only changed ones, unless `again`.
 
-        Busy jobs are skipped, because their replicas always differ by the frames in flight.
+        Busy jobs are skipped, because their replicas always differ by the frames in flight. But a replica may
+        have missed the redo of a worker, and should not rank rivals for long without it.
         """
         told: dict[str, list[tuple[int, int, int]]] = defaultdict(list)
+        redone: dict[str, list[int]] = defaultdict(list)
         for key in keys:
             job = self._state.jobs.get(key)
-            if not job or not job.entry or now - max(job.table.changed_at, job.noted_at) < quiet_s:
+            if not job or not job.entry:
+                continue
+            if now - max(job.table.changed_at, job.noted_at) < quiet_s:
+                for name in self._replica.siblings(key) if job.table.outdated.generations else ():
+                    redone[name].append(key)
                 continue
             if (fingerprint := self._fingerprint(job)) is None:
                 continue
@@ -52,6 +58,7 @@ class Gaps:
             for name in self._replica.siblings(key):
                 told[name].append((key, job.step, fingerprint))
         self._out.messages += [(name, Fingerprints(jobs)) for name, jobs in told.items()]
+        self._out.messages += [(name, Reconcile(some)) for name, some in redone.items()]
         self._pulled_until = {key: until for key, until in self._pulled_until.items() if until > now}
 
     def on_fingerprints(self, sender: str, message: Fingerprints, now: float) -> None:

@@ -84,9 +84,9 @@ class JobReplica:
             self._next_step()
             if one.request:
                 self.table.redo(shards_of(one), now)
-                self.table.outdate(Outdated.by([one], self.table.generation))
                 self._closes_from = self._closes_from if one.keeps_close else self.table.generation
         if self.table.generation > before:
+            self.table.outdate(Outdated.by([redo, *redo.then], before + 1))
             self.notes.drop_redos(self.redos)
             self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
             self.setbacks.clear()
@@ -184,16 +184,25 @@ class JobReplica:
         return replace(total, map_ended=True, expect=ending.expect, generation=self.table.generation)
 
     def copy(
-        self, names: Names, now: float, *, but: bytes = b"", part: slice = WHOLE, whole: bool = False
+        self,
+        names: Names,
+        now: float,
+        *,
+        but: bytes = b"",
+        part: slice = WHOLE,
+        whole: bool = False,
+        with_beaten: bool = False,
     ) -> Copy:
         """A copy of `part`, less the shards in the bitmap `but`. Only a `whole` copy has the register.
 
-        The note may be large, so only the first part has it.
+        The note may be large, so only the first part has it. A copy that a replica is rebuilt from must be
+        `with_beaten`.
         """
         register = replace(self.register) if whole else None
         if not self.entry:
             return Copy(self.key, None, [], Reports(), Note(), 0, register)
-        reports = self.table.copy(names, ~from_bitmap(but, self.spec.shards) if but else None, part)
+        wanted = ~from_bitmap(but, self.spec.shards) if but else None
+        reports = self.table.copy(names, wanted, part, with_beaten=with_beaten)
         note = Note() if part.start else self.note()
         return Copy(self.key, self.entry, self.redos[:], reports, note, now - self.opened_at, register)
 

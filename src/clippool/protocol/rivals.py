@@ -48,23 +48,37 @@ def differ(ones: Cells, others: Cells) -> NDArray[np.bool_]:
     return differs
 
 
+def are_alike(ones: Cells, others: Cells) -> NDArray[np.bool_]:
+    """For each pair of one job's reports, whether they are rivals whose order no redo can change."""
+    alike: NDArray[np.bool_] = (ones["worker"] == others["worker"]) & (ones["shard"] == others["shard"])
+    alike &= ones["generation"] == others["generation"]
+    return alike
+
+
+def rank_keys(cells: Cells) -> tuple[Cells, Cells]:
+    """For `np.lexsort`, of cells with their fields."""
+    return cells["stamp"], cells["row"]["attempt"] & (CONFLICTING - 1)
+
+
 def resolve(
     held: Cells,
     dtype: np.dtype[np.void],
     duplicates: Cells,
     bases: NDArray[np.int64] | int,
     outdated: Sequence[Outdated] = (),
-) -> None:
-    """Keep the winning report of each duplicated shard. `bases` is where each one's table starts."""
+) -> tuple[Cells, NDArray[np.int64]]:
+    """Keep the winning report of each duplicated shard. `bases` is where each one's table starts.
+
+    Gives the beaten reports that a redo could put first, and their places, which ascend.
+    """
     wanted = duplicates.view(dtype)["row"]["shard"].astype(np.int64) + bases
     contested = distinct(wanted)
     cells, places = (
         np.concatenate([held.take(contested), duplicates]),
         np.concatenate([contested, wanted]),
     )
-    rows, stamps = cells.view(dtype)["row"], cells.view(dtype)["stamp"]
     are_outdated = [one.among(cells.view(dtype), places) for one in outdated if one.generations]
-    order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), *are_outdated, places))
+    order = np.lexsort((*rank_keys(cells.view(dtype)), *are_outdated, places))
     cells, places = cells.take(order), places.take(order)
     rows, starts = cells.view(dtype)["row"], places.searchsorted(contested)
     winners = cells.take(starts)
@@ -72,3 +86,5 @@ def resolve(
     differs = differ(rows, beaten_by) | (rows["attempt"] >= CONFLICTING)
     winners.view(dtype)["row"]["attempt"][np.logical_or.reduceat(differs, starts)] |= CONFLICTING
     held[contested] = winners
+    may_win = ~are_alike(rows, beaten_by)
+    return cells.compress(may_win), places.compress(may_win)

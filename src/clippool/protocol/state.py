@@ -163,7 +163,7 @@ class State:
 
     def prune_names(self) -> None:
         if self.names.needs_pruning:
-            self.names.keep_only([job.table.column("worker") for job in self.jobs.values() if job.entry])
+            self.names.keep_only([job.table.workers() for job in self.jobs.values() if job.entry])
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
         if not job.entry and not job.is_sealed:

@@ -20,6 +20,7 @@ from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.protocol import values
 from clippool.protocol._place import gather, malformed, place
+from clippool.protocol.beaten import Beaten
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.redone import paint
@@ -254,7 +255,11 @@ class Tables:
         for workers in rows["worker"], held["worker"]:
             for base, worker in zip(bases.tolist(), workers.tolist(), strict=True):
                 rivals[base].add(worker)
-        resolve(cells, self.cell_dtype, duplicates, bases, [table.outdated for table in tables])
+        beaten, places = resolve(cells, self.cell_dtype, duplicates, bases, [one.outdated for one in tables])
+        spans = places.searchsorted([(one.base, one.base + one.shards) for one in tables]).tolist()
+        for table, (start, end) in zip(tables, spans, strict=True):
+            if start < end:
+                table._beaten.add(beaten[start:end], table._own(self._cells), table.outdated)
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have changed and reached their `wake_at_count`, which is then cleared."""
@@ -285,6 +290,7 @@ class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
     __slots__ = (
+        "_beaten",
         "_packed",
         "_snapshot",
         "_summed",
@@ -303,8 +309,9 @@ class Table:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation = 0
         self.outdated = Outdated({}, base, base + shards)
+        self._beaten = Beaten(tables.cell_dtype, min(shards, self._slice_shards))
         self.rivals: set[int] = set()  # the workers whose reports have met another for their shard
-        self.is_copied = False  # in part, from a checkpoint or a peer, which hand over no beaten rivals
+        self.is_copied = False  # in part, from a checkpoint or a peer, which do not hand over every rival
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
 
@@ -364,8 +371,17 @@ class Table:
         return int(np.count_nonzero((stamps == 0) & self._own(self.tables._seen)))
 
     def outdate(self, more: Outdated) -> None:
+        """Call after a decision's redos. A beaten report takes its shard back from an outdated one."""
         self._settle()
         self.outdated.generations.update(more.generations)
+        self._beaten.drop_void(self._own(self.tables._floors))
+        for cells in self._beaten.take_challengers(self._own(self.tables._cells), self.outdated):
+            self._resolve(cells)
+
+    def _resolve(self, duplicates: Cells) -> None:
+        tables = self.tables
+        beaten, _ = resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
+        self._beaten.add(beaten, self._own(tables._cells), self.outdated)
 
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
@@ -378,6 +394,13 @@ class Table:
         self._settle()
         column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
         return column.compress(self._own(self.tables._seen), axis=0)
+
+    def workers(self) -> NDArray[np.uint64]:
+        """Of its reports, beaten ones too."""
+        workers = self.column("worker")
+        if self._beaten:
+            return np.append(workers, self._beaten.within(range(self.shards))["row"]["worker"])
+        return workers
 
     def has_heard_from(self, workers: list[int], names: Names) -> bool:
         if self.is_copied:
@@ -410,7 +433,7 @@ class Table:
                 duplicates != self._own(tables._cells).take(shards[is_duplicate])
             )
         ):  # few cells differ, if any
-            resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
+            self._resolve(duplicates)
         tables._edit += 1
         tables.count[self.handle] += np.count_nonzero(is_new)
         tables.edits[self.handle], tables.changed_at[self.handle] = tables._edit, now
@@ -423,6 +446,7 @@ class Table:
     def redo(self, shards: ShardSet, now: float) -> None:
         tables = self.tables
         self._settle()
+        self._beaten.trim(self._own(tables._cells), self.outdated)
         self.generation += 1
         paint(self._own(tables._floors), shards, self.generation)
         paint(seen := self._own(tables._seen), shards, False)
@@ -450,16 +474,31 @@ class Table:
             self._packed = self.edit, rows, distinct(np.frombuffer(rows, self.tables.dtype)["worker"])
         return self._packed[1:]
 
+    @property
+    def _slice_shards(self) -> int:
+        return max(values.SLICE_BYTES // self.tables.dtype.itemsize, 1)
+
     def slices(self) -> list[slice]:
         """Its shards, in slices of about `SLICE_BYTES`."""
-        step = max(values.SLICE_BYTES // self.tables.dtype.itemsize, 1)
+        step = self._slice_shards
         return [slice(start, start + step) for start in range(0, self.shards, step)]
 
-    def copy(self, names: Names, wanted: NDArray[np.bool_] | None = None, part: slice = WHOLE) -> Reports:
-        """Its reports with their stamps, for another replica to merge."""
+    def copy(
+        self,
+        names: Names,
+        wanted: NDArray[np.bool_] | None = None,
+        part: slice = WHOLE,
+        *,
+        with_beaten: bool = False,
+    ) -> Reports:
+        """Its reports with their stamps, for another replica to merge. The part's beaten ones come last."""
         rows = self._rows(wanted, part)
-        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"]
-        return reports_of(rows, names, stamps[rows["shard"]].tobytes())
+        stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
+        if with_beaten and self._beaten:
+            beaten = self._beaten.within(range(self.shards)[part])
+            rows = np.frombuffer(rows.tobytes() + beaten["row"].tobytes(), rows.dtype)
+            stamps = np.append(stamps, beaten["stamp"])
+        return reports_of(rows, names, stamps.tobytes())
 
     def words(self, wanted: NDArray[np.bool_], part: slice = WHOLE) -> NDArray[np.uint64]:
         """Those shards' reports without their stamps, a row of words for each."""

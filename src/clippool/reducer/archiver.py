@@ -162,7 +162,7 @@ class Archiver:
                 return
             if is_last := part is parts[-1]:
                 job.segment = segment
-            yield job.copy(self._state.names, self._now(), part=part, whole=is_last)
+            yield job.copy(self._state.names, self._now(), part=part, whole=is_last, with_beaten=True)
 
     def _needed_bytes(self) -> int:
         """What a rewrite of every open job would take.

@@ -1,0 +1,114 @@
+/*
+ * Which of one shard's rival reports counts, while workers are redone and replicas hear of that at any later time.
+ *
+ * Each worker has one report, of generation 0, and a lower number is a lower attempt or an earlier stamp. A set of
+ * reports or workers is a bit mask. That a step has one decision is taken from partition.pml.
+ */
+
+#ifndef SLOTS
+#define SLOTS 3
+#endif
+#ifndef WORKERS
+#define WORKERS 3
+#endif
+#ifndef REDOS
+#define REDOS 2
+#endif
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
+
+#define BIT(n) (1 << (n))
+#define SIZE(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1))
+#define IS_QUORUM(set) (2 * SIZE(set) > SLOTS)
+#define FIRST(set) ((set) & -(set))
+#define BEST(set, at) (((set) & ~redone[at]) -> FIRST((set) & ~redone[at]) : FIRST(set))
+
+byte held[SLOTS], winner[SLOTS], step[SLOTS];
+byte sealed;            /* the replicas that have promised at their own step */
+byte votes[WORKERS];
+byte steps;             /* how many redos are decided */
+byte redone[REDOS + 1]; /* the workers that are outdated at each step */
+byte promised, offered; /* at the latest step: who has promised, and their winners */
+byte restarts;
+bool is_over;
+hidden byte i, best_saved_counts;
+
+inline take(n, reports) {
+    held[n] = held[n] | reports;
+    winner[n] = BEST(winner[n] | reports, step[n]);
+#ifdef BUG_BEATEN_DROPPED
+    held[n] = winner[n]
+#endif
+}
+
+inline learn(n, at) {
+    if
+    :: at > step[n] ->
+        step[n] = at; sealed = sealed & ~BIT(n);
+#ifndef BUG_NOT_RANKED_AGAIN
+        winner[n] = BEST(held[n], step[n])
+#endif
+    :: else
+    fi
+}
+
+/* With an empty disk, from all the others, or from all but one of four. */
+inline recover(n, spared) {
+    restarts++; held[n] = 0; winner[n] = 0; step[n] = 0; sealed = sealed & ~BIT(n);
+    for (i : 0 .. SLOTS - 1) {
+        if
+        :: i != n && (SLOTS < 5 || i != spared) ->
+            learn(n, step[i]);
+#ifdef BUG_BEATEN_NOT_COPIED
+            take(n, winner[i]);
+#else
+            take(n, held[i]);
+#endif
+            sealed = sealed | (step[i] == step[n] && (sealed & BIT(i)) -> BIT(n) : 0)
+        :: else
+        fi
+    }
+    promised = 0; offered = 0; /* a new epoch */
+    for (i : 0 .. WORKERS - 1) { votes[i] = (IS_QUORUM(votes[i]) -> votes[i] : 0) }
+    skip
+}
+
+inline close() {
+    is_over = true; best_saved_counts = true;
+    for (i : 0 .. WORKERS - 1) {
+        best_saved_counts = best_saved_counts &&
+            (!IS_QUORUM(votes[i]) || BEST(offered | BIT(i), steps) == BEST(offered, steps))
+    }
+    assert(best_saved_counts)
+}
+
+#define ON_REPORT(w) d_step { w < WORKERS && !is_over && !(sealed & BIT(_pid)) -> take(_pid, BIT(w)); \
+    votes[w % WORKERS] = (IS_QUORUM(votes[w % WORKERS] | BIT(_pid)) -> BIT(SLOTS) - 1 : votes[w % WORKERS] | BIT(_pid)) }
+/* A pull or a promise brings only the winner, and a seal does not stop it. */
+#define ON_COPY(m) d_step { m < SLOTS && !is_over -> learn(_pid, step[m % SLOTS]); take(_pid, winner[m % SLOTS]) }
+#define ON_WIPE(m) d_step { m < SLOTS && !is_over && restarts < RESTARTS -> recover(_pid, m) }
+/* A redo of the winner's worker makes all of the shard's reports void. */
+#define ON_REDO(workers) d_step { workers < BIT(WORKERS) && !is_over && steps < REDOS && IS_QUORUM(promised) -> \
+    is_over = (BEST(offered, steps) & workers) != 0; \
+    redone[steps + 1] = redone[steps] | workers; steps++; promised = 0; offered = 0 }
+
+active [SLOTS] proctype replica() {
+end:
+    do
+    :: ON_REPORT(0) :: ON_REPORT(1) :: ON_REPORT(2)
+    :: ON_COPY(0) :: ON_COPY(1) :: ON_COPY(2) :: ON_COPY(3) :: ON_COPY(4)
+    :: ON_WIPE(0) :: ON_WIPE(1) :: ON_WIPE(2) :: ON_WIPE(3) :: ON_WIPE(4)
+    :: d_step { !is_over && step[_pid] < steps -> learn(_pid, step[_pid] + 1) }
+    :: d_step { !is_over && step[_pid] == steps ->
+        sealed = sealed | BIT(_pid); promised = promised | BIT(_pid); offered = BEST(offered | winner[_pid], steps) }
+    od
+}
+
+active proctype proposer() {
+end:
+    do
+    :: ON_REDO(1) :: ON_REDO(2) :: ON_REDO(3) :: ON_REDO(4) :: ON_REDO(5) :: ON_REDO(6) :: ON_REDO(7)
+    :: d_step { !is_over && IS_QUORUM(promised) -> close() }
+    od
+}
