@@ -50,7 +50,7 @@ LARGE = {
     "refuse, five slots": f"{ENTRY} REFUSE SLOTS=5",
     "held frame, two restarts": f"{RESULT} {HELD_FRAME} ROUNDS=1 RESTARTS=2",
     "three rivals, two redos, restart": "RIVALS RESTARTS=1",
-    "two rivals, five slots": f"{TWO_RIVALS} SLOTS=5",
+    "two rivals, five slots": f"{TWO_RIVALS} SLOTS=5 WATCHED=2",
     "ban, redo": f"{REDO} {BAN}",
     "ban, restart": f"{RESULT} {BAN} ROUNDS=1 RESTARTS=1",
     "ban, move": f"{RESULT} {BAN} ROUNDS=1 {MOVE}",

@@ -14,6 +14,9 @@
 #ifndef REDOS
 #define REDOS 2
 #endif
+#ifndef WATCHED
+#define WATCHED 7 /* the reports whose votes are counted */
+#endif
 #ifndef RESTARTS
 #define RESTARTS 0
 #endif
@@ -40,6 +43,12 @@ inline take(n, reports) {
 #ifdef BUG_BEATEN_DROPPED
     held[n] = winner[n]
 #endif
+}
+
+inline confirm(n, w) {
+    take(n, BIT(w));
+    votes[w] = (WATCHED & BIT(w) -> votes[w] | BIT(n) : 0);
+    votes[w] = (IS_QUORUM(votes[w]) -> BIT(SLOTS) - 1 : votes[w])
 }
 
 inline learn(n, at) {
@@ -83,8 +92,7 @@ inline close() {
     assert(best_saved_counts)
 }
 
-#define ON_REPORT(w) d_step { w < WORKERS && !is_over && !(sealed & BIT(_pid)) -> take(_pid, BIT(w)); \
-    votes[w % WORKERS] = (IS_QUORUM(votes[w % WORKERS] | BIT(_pid)) -> BIT(SLOTS) - 1 : votes[w % WORKERS] | BIT(_pid)) }
+#define ON_REPORT(w) d_step { w < WORKERS && !is_over && !(sealed & BIT(_pid)) -> confirm(_pid, w % WORKERS) }
 /* A pull or a promise brings only the winner, and a seal does not stop it. */
 #define ON_COPY(m) d_step { m < SLOTS && !is_over -> learn(_pid, step[m % SLOTS]); take(_pid, winner[m % SLOTS]) }
 #define ON_WIPE(m) d_step { m < SLOTS && !is_over && restarts < RESTARTS -> recover(_pid, m) }
