@@ -34,9 +34,9 @@ def small_slices(monkeypatch):
 def most_calls_at_one_instant(monkeypatch, kind, method):
     calls, real = Counter(), getattr(kind, method)
 
-    def counted(*arguments):
+    def counted(*arguments, **named):
         calls[loop := asyncio.get_running_loop(), loop.time()] += 1
-        return real(*arguments)
+        return real(*arguments, **named)
 
     monkeypatch.setattr(kind, method, counted)
     return lambda: max(calls.values(), default=math.inf)
