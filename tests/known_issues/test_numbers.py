@@ -143,3 +143,21 @@ def test_one_report_with_a_false_n_and_no_score_costs_no_width(rng):
     x = rng.normal(0.6, 0.1, 2000)
     n = {"pass": np.where(IDS == 0, 30000, 20), "safe": np.where(IDS == 0, 0, 20)}
     assert np.ptp(pool({"pass": x, "safe": x}, 100.0, n).metrics["safe"].interval) < 0.2
+
+
+@known("one suite's rollouts that differ one by one suggest that another's do")
+def test_rare_tasks_that_always_pass_beside_a_suite_whose_rollouts_do_not_go_together(rng):
+    is_quiz = IDS[:530] >= 30  # two fifths of samples meet none of the 3% of the other tasks that pass
+    run = Run.of_passes(rng, 0.7 * is_quiz, np.where(is_quiz, 2, 20), IDS[:530] % 8)
+    assert holds(run.pool(group=is_quiz).by_group["g0"].interval, 0.03)
+
+
+@known("noise gives a small rise in skewed costs two tails")
+def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
+    def covered(rng):
+        costs = rng.lognormal(0, 1, (100, 1))
+        a, b = (Run.of_rollouts(by * costs * rng.gamma(10, 0.1, (100, 10)), IDS[:100] % 4) for by in (1, 1.1))
+        found = compare(a, b, group=IDS[:100] // 5, value_range=None, own_scores=True)
+        return [holds(one.interval, 0.1 * np.exp(0.5)) for one in found.by_group.values()]
+
+    assert np.mean([covered(np.random.default_rng(seed)) for seed in range(100)]) >= 0.93
