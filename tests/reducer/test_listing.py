@@ -2,11 +2,15 @@ import asyncio
 
 from msgspec.structs import replace
 
+from clippool.model.codec import to_json
 from clippool.model.spec import key_of
 from clippool.protocol.register import Proposal
 from clippool.protocol.state import Unarchived
 from clippool.protocol.values import Search
+from clippool.reducer import listing
 from tests.reducer.staging import finish, run, submit, until
+from tests.reducer.test_generations import Team
+from tests.reducer.test_parcels import most_calls_at_one_instant
 
 JOBS = [f"job-{number}" for number in range(6)]
 
@@ -39,5 +43,20 @@ def test_a_vote_for_a_submit_that_lost_is_not_listed_beside_the_job():
         pages = [await stale.listing.page(Search(limit=1))]
         pages.append(await reader.listing.page(Search(limit=1, before=(rival.accepted_ms, 0))))
         assert [[job.id for job in page.jobs] for page in pages] == [[], ["job"]]
+
+    run(scenario)
+
+
+def test_a_page_of_jobs_with_many_labels_is_decoded_and_encoded_between_other_work(monkeypatch):
+    async def scenario(world):
+        labels = {f"key{number}": "value" for number in range(3000)}
+        for number in range(20):
+            team = await Team(world, f"job-{number}").submit(labels=labels)
+            await team.call("cancel")
+        most = [most_calls_at_one_instant(monkeypatch, listing, name) for name in ("_summary", "to_json")]
+        page = await world.call(lambda reducer: reducer.listing.page(Search(limit=500)), "n1/0")
+        assert [job.labels for job in page.jobs] == [labels] * 20
+        assert await listing.page_json(page) == to_json(page)
+        assert max(one() for one in most) <= 6
 
     run(scenario)

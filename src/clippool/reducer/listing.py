@@ -7,6 +7,7 @@ from collections import Counter
 import msgspec
 from msgspec.structs import replace
 
+from clippool.model.codec import to_json
 from clippool.model.errors import NotFound, Unavailable
 from clippool.model.job import JobPage, JobSummary
 from clippool.protocol.messages import Find, Found
@@ -16,6 +17,14 @@ from clippool.protocol.values import Closed, Listed, Search
 from clippool.reducer.jobs import Jobs
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
+from clippool.reducer.tasks import Pauses
+
+
+class _Status(msgspec.Struct, gc=False):
+    status: str
+
+
+_status = msgspec.json.Decoder(_Status).decode
 
 
 class JobLister:
@@ -45,20 +54,23 @@ class JobLister:
                 heard.update(answer.partitions)
                 for listed in answer.jobs:
                     place = listed.accepted_ms, listed.key
-                    if place not in found or _summary(found[place]).status == "running":
+                    if place not in found or _status(found[place].summary_json).status == "running":
                         found[place] = listed
         if not heard:
             raise Unavailable("no replica can list its jobs now")
         newest = [found[place] for place in heapq.nlargest(search.limit + 1, found)]
         shown = newest[: search.limit]
-        current = await asyncio.gather(*map(self._current, shown))
+        summaries, pauses = list[JobSummary](), Pauses()
+        for listed in shown:
+            summaries.append(_summary(listed))
+            await pauses.after(len(listed.summary_json))
+        current = await asyncio.gather(*map(self._current, shown, summaries))
         jobs = [job for job, _ in current if job and search.status in (None, job.status)]
         cursor = f"{shown[-1].accepted_ms:012x}{shown[-1].key:016x}" if len(newest) > len(shown) else None
         return JobPage(jobs, cursor, partial=not is_whole() or not all(is_sure for _, is_sure in current))
 
-    async def _current(self, listed: Listed) -> tuple[JobSummary | None, bool]:
+    async def _current(self, listed: Listed, summary: JobSummary) -> tuple[JobSummary | None, bool]:
         """The job as a quorum has it, and whether that is certain. A listed submit may have lost a race."""
-        summary = _summary(listed)
         if summary.status != "running":
             return summary, True
         try:
@@ -74,6 +86,14 @@ class JobLister:
             return decided.summary, True
         count = 0 if isinstance(answer, Closed) else max(one.count for one in answer)
         return replace(summary_of(running(decided)), coverage=count / decided.spec.shards), True
+
+
+async def page_json(page: JobPage) -> bytes:
+    jobs, pauses = list[msgspec.Raw](), Pauses()
+    for job in page.jobs:
+        jobs.append(msgspec.Raw(to_json(job)))
+        await pauses.after(len(jobs[-1]))
+    return to_json(replace(page, jobs=jobs))
 
 
 def _summary(listed: Listed) -> JobSummary:

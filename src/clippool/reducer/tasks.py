@@ -10,6 +10,7 @@ from clippool.protocol.timing import TICK_S
 
 MAX_DRIFT_S = TICK_S / 15
 SWEPT_JOBS, SWEEP_REST_S = 500, 2 * TICK_S
+PAUSE_AFTER_BYTES, PAUSE_S = 2**18, 0.001
 
 
 class Tasks:
@@ -59,6 +60,19 @@ async def sweep(keys: Iterable[int]) -> AsyncIterator[list[int]]:
         if start:
             await asyncio.sleep(SWEEP_REST_S)
         yield listed[start : start + SWEPT_JOBS]
+
+
+class Pauses:
+    """Lets other work run after each slice of a long task."""
+
+    def __init__(self) -> None:
+        self._done_bytes = 0
+
+    async def after(self, size_bytes: int) -> None:
+        self._done_bytes += size_bytes
+        if self._done_bytes > PAUSE_AFTER_BYTES:
+            self._done_bytes = 0
+            await asyncio.sleep(PAUSE_S)
 
 
 def resolve(future: "asyncio.Future[Any]", value: Any = None) -> None:

@@ -20,6 +20,7 @@ from clippool.protocol.outcome import without_unused
 from clippool.protocol.values import Closed, Entry, Search
 from clippool.protocol.verdicts import teams_request
 from clippool.reducer.jobs import owner_of
+from clippool.reducer.listing import page_json
 from clippool.reducer.process import Reducer
 from clippool.reducer.sharing import SharedReads
 from clippool.server import rendering
@@ -196,7 +197,7 @@ def routes(reducer: Reducer, reading: JobReader) -> list[Route]:
             return Response(to_json(await reading.explain(request.params["id"], int(shard))))
 
     async def page(request: Request) -> Response:
-        return Response(to_json(await reducer.listing.page(_search(request))))
+        return Response(await page_json(await reducer.listing.page(_search(request))))
 
     return [
         Route("GET", "/v1/jobs/{id}", ("read", "submit"), read, query=("wait",)),
