@@ -3,7 +3,8 @@
 Every rival for a shard is kept, since which one counts depends on the job that takes them over.
 """
 
-from collections.abc import Iterable, Sequence
+import io
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from itertools import pairwise
 
 import msgspec
@@ -11,9 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
+from clippool.protocol import values
 from clippool.protocol.values import CONFLICTING, Closed, Reports, row_dtype
 
 AWAITED_FORMAT = 6  # an earlier release would store a restored job without its `late_before_ns`
+RANKED_SLICES = 4  # that are put in order at a time
 
 LateOfJob = tuple[int, int, Reports]  # a job's key, when it closed, and reports
 
@@ -106,21 +109,67 @@ def ranked(parts: Sequence[Reports]) -> Reports:
     """One job's late rows without exact repeats: by shard, then the lowest attempt, then the earliest."""
     if not (parts := [part for part in parts if part.rows]):
         return Reports()
-    packed, metrics, stamps = b"".join([part.rows for part in parts]), parts[0].metrics, stamps_of(parts)
-    rows = np.frombuffer(packed, row_dtype(metrics))
-    if len(rows) > 1:
-        order = np.lexsort((stamps, rows["attempt"] & (CONFLICTING - 1), rows["shard"]))
-        shards = rows["shard"].take(order)
-        if (is_next_alike := shards[1:] == shards[:-1]).any():
+    metrics, size = parts[0].metrics, sum(len(part.rows) for part in parts)
+    packed = io.BytesIO(bytes(size))  # it takes memory as it is written, and `getvalue` will not copy it
+    kept_stamps, workers = [], set[int]()
+    for rows, stamps in _in_order(parts):
+        if (is_next_alike := rows["shard"][1:] == rows["shard"][:-1]).any():
             is_kept = ~(np.append(is_next_alike, False) | np.append(False, is_next_alike))
-            contested = (~is_kept).nonzero()[0]
-            whole = _taken(packed, order.take(contested), metrics).view((np.void, rows.itemsize))
-            is_kept[contested.take(np.unique(whole, return_index=True)[1])] = True
-            order = order.compress(is_kept)
-        rows, stamps = _taken(packed, order, metrics), stamps.take(order)
-    workers = set(rows["worker"].tolist())
+            contested, whole = (~is_kept).nonzero()[0], rows.view((np.void, rows.itemsize))
+            is_kept[contested.take(np.unique(whole.take(contested), return_index=True)[1])] = True
+            rows, stamps = whole.compress(is_kept).view(rows.dtype), stamps.compress(is_kept)
+        packed.write(rows.view(np.uint8).data)
+        kept_stamps.append(stamps)
+        workers.update(rows["worker"].tolist())
+    packed.truncate()
+    stamps = np.concatenate(kept_stamps)
     names = {worker: part.names[worker] for part in parts for worker in part.names.keys() & workers}
-    return Reports(rows.tobytes(), names, metrics, stamps.tobytes() if stamps.any() else b"")
+    return Reports(packed.getvalue(), names, metrics, stamps.tobytes() if stamps.any() else b"")
+
+
+def _in_order(parts: Sequence[Reports]) -> Iterator[tuple[Rows, NDArray[np.uint64]]]:
+    """The rows by rank, with their stamps, a few slices at a time. A shard's rows stay together."""
+    dtype, stamps = row_dtype(parts[0].metrics), stamps_of(parts)
+    blocks = [np.frombuffer(block, dtype) for block in _blocks(parts)]
+    if len(stamps) == 1:
+        yield blocks[0], stamps
+        return
+    shards, attempts = (np.concatenate([block[name] for block in blocks]) for name in ("shard", "attempt"))
+    order = np.lexsort((stamps, attempts & (CONFLICTING - 1), shards))
+    shards, whole = shards.take(order), np.dtype((np.void, dtype.itemsize))
+    start, step = 0, max(values.SLICE_BYTES // dtype.itemsize, 1) * RANKED_SLICES
+    while start < len(order):
+        end = int(shards.searchsorted(shards[min(start + step, len(order)) - 1], "right"))
+        places, rows, first = order[start:end], np.empty(end - start, whole), 0
+        for block in blocks:
+            if len(at := ((first <= places) & (places < first + len(block))).nonzero()[0]):
+                rows[at] = block.view(whole).take(places.take(at) - first)
+            first += len(block)
+        yield rows.view(dtype), stamps.take(places)
+        start = end
+
+
+def _blocks(parts: Sequence[Reports]) -> Iterator[bytes]:
+    """The parts' rows, with small neighbours joined. A large part is not copied."""
+    runs, size = list[list[bytes]](), 0
+    for part in parts:
+        if not runs or size + len(part.rows) > RANKED_SLICES * values.SLICE_BYTES:
+            runs.append([])
+            size = 0
+        runs[-1].append(part.rows)
+        size += len(part.rows)
+    return (b"".join(run) if run[1:] else run[0] for run in runs)
+
+
+def of_shards(late: Reports, shards: Collection[int] | None) -> Reports:
+    """The rows of those shards, or of all for None, and the earliest row, which `are_awaited` needs."""
+    if shards is None or not late.rows:
+        return late
+    stamps, is_kept = stamps_of([late]), np.isin(late.array["shard"], list(shards))
+    is_kept[stamps.argmin()] = True
+    rows = _taken(late.rows, is_kept.nonzero()[0], late.metrics)
+    names = {key: late.names[key] for key in late.names.keys() & set(rows["worker"].tolist())}
+    return Reports(rows.tobytes(), names, late.metrics, stamps.compress(is_kept).tobytes())
 
 
 def awaiting(closed: Closed, late: Reports) -> Closed:

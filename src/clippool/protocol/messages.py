@@ -283,6 +283,7 @@ class Fetch(Message, tag=16):
     version: int = 0  # late reports need a quorum of one epoch
     start: int = 0  # counted reports come a slice at a time, from this byte on
     takes_parcel: bool = False
+    shard: int | None = None  # the only one whose late reports are needed. Releases before 0.8 give all
 
 
 class Fetched(Message, tag=17):

@@ -509,12 +509,12 @@ class Jobs:
             rows.write(more.reports.rows)
         return replace(first.reports, rows=rows.getvalue())
 
-    async def late(self, closed: Closed) -> Reports:
+    async def late(self, closed: Closed, shard: int | None = None) -> Reports:
         """The job's late reports, `ranked`, from a quorum. Each was saved on one before it was answered."""
         job_id = closed.summary.id
         if self._has_expired(closed):
             raise Expired(f"any late reports of job {job_id} are past the cluster's keep_reports_s")
-        return await self._late.read(key_of(job_id), closed)
+        return await self._late.read(key_of(job_id), closed, shard)
 
     async def _fetch(self, holder: str, closed: Closed, fetch: Fetch) -> Fetched | None:
         timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD

@@ -6,12 +6,13 @@ whatever the others have lost.
 
 import asyncio
 import logging
+from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 
 from clippool.model.errors import Expired, Unavailable
 from clippool.protocol import values
-from clippool.protocol.late import are_awaited, by_job, ranked
+from clippool.protocol.late import are_awaited, by_job, of_shards, ranked
 from clippool.protocol.messages import Fetch, Fetched
 from clippool.protocol.replica import Replica
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S, TRANSFER_S_PER_SHARD
@@ -19,6 +20,7 @@ from clippool.protocol.values import Closed, Reports, Unreadable
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
 from clippool.reducer.quorum import Quorum
+from clippool.reducer.sharing import SharedReads
 from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.parcels import Parcels, joined
 from clippool.storage.repair import FetchSlice, seal, unseal
@@ -38,6 +40,8 @@ class LateReads:
         self._lost: set[int] = set()  # the keys of broken chains that a quorum could not make up for
         self._expired: set[int] = set()  # those of them that were due to go anyway
         self._tried: set[int] = set()  # and of all that were judged since their doubt ended
+        self._reads = SharedReads[Fetched | None]()
+        self._asked: dict[int, set[int | None]] = {}  # by key, the shards for its next read. None is all
         self.parcels = Parcels()
         peers.handle_extension("late", self._answer_slice)
 
@@ -45,9 +49,27 @@ class LateReads:
         """Raises `OSError` or `Unreadable`."""
         if not self._replica.votes_on(key := fetch.key, fetch.version):
             return None
-        recent = [reports for _, _, reports in by_job(self._state.late, key)]
+        self._asked.setdefault(key, set()).add(fetch.shard)
+        own = await self._reads.get(key, partial(self._read_asked, key))
+        if not self._replica.votes_on(key, fetch.version):  # it may have left while it waited
+            return None
+        if not own or not own.reports:
+            return own
+        reports = of_shards(own.reports, None if fetch.shard is None else [fetch.shard])
+        if len(reports.rows) <= values.SLICE_BYTES or sender == self._peers.name or not fetch.takes_parcel:
+            return Fetched(reports)
+        packed = await self._offload(partial(pack_reports, reports, with_stamps=True))
+        return Fetched(None, len(packed), parcel=self.parcels.keep(packed))
+
+    async def _read_asked(self, key: int) -> Fetched | None:
+        asked = self._asked.pop(key)
+        shards = [shard for shard in asked if shard is not None]
+        return await self._read_own(key, None if None in asked else shards)
+
+    async def _read_own(self, key: int, shards: Collection[int] | None) -> Fetched | None:
+        recent = [of_shards(reports, shards) for _, _, reports in by_job(self._state.late, key)]
         try:
-            reports = await self._archive.late(key) or Reports()
+            reports = await self._archive.late(key, shards) or Reports()
         except Unreadable:
             reports = None
         closed = self._state.closed(key)
@@ -61,26 +83,24 @@ class LateReads:
             return Fetched(None, is_lost=True)
         if len(reports.rows) + sum(len(one.rows) for one in recent) <= values.SLICE_BYTES:
             return Fetched(ranked([reports, *recent]))
-        reports = await self._offload(partial(ranked, [reports, *recent])) if recent else reports
-        if sender == self._peers.name or not fetch.takes_parcel:
-            return Fetched(reports)
-        packed = await self._offload(partial(pack_reports, reports, with_stamps=True))
-        return Fetched(None, len(packed), parcel=self.parcels.keep(packed))
+        return Fetched(await self._offload(partial(ranked, [reports, *recent])) if recent else reports)
 
     async def _answer_slice(self, body: bytes) -> bytes:
         request = unseal(body, FetchSlice)
         return seal(self.parcels.slice(request.parcel, request.start))
 
-    async def read(self, key: int, closed: Closed) -> Reports:
-        """They are `ranked`."""
+    async def read(self, key: int, closed: Closed, shard: int | None = None) -> Reports:
+        """They are `ranked`. With a `shard`, those of others may be left out."""
         with suppress(Unavailable):
-            return await self._read_once(key, closed)
+            return await self._read_once(key, closed, shard)
         await asyncio.sleep(SLOW_TICK_S)  # the first read may be what finds damage, which is soon mended
-        return await self._read_once(key, closed)
+        return await self._read_once(key, closed, shard)
 
-    async def _read_once(self, key: int, closed: Closed) -> Reports:
+    async def _read_once(self, key: int, closed: Closed, shard: int | None = None) -> Reports:
         placement = self._quorum.placement(key)
-        fetch = Fetch(key, late=True, version=self._quorum.maps.current.version, takes_parcel=True)
+        fetch = Fetch(
+            key, late=True, version=self._quorum.maps.current.version, takes_parcel=True, shard=shard
+        )
         timeout_s = CALL_TIMEOUT_S + closed.summary.shards * TRANSFER_S_PER_SHARD
         live = filter(self._peers.is_live, placement.reducers)
         given = await asyncio.gather(*(self._fetch(name, fetch, timeout_s) for name in live))

@@ -94,9 +94,8 @@ class JobReader:
         if isinstance(answer, Closed):
             result = answer.job.result
             was_sealed = result and (shard in result.counted or shard in result.unused)
-            fetch = self._jobs.counted if was_sealed else self._jobs.late
             try:
-                reports = await fetch(answer)
+                reports = await (self._jobs.counted(answer) if was_sealed else self._jobs.late(answer, shard))
             except LateLost:
                 raise
             except Expired:

@@ -6,9 +6,18 @@ to fetch again. If the archive may have lost track of a job, it calls `on_damage
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Container, Iterator, Mapping, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Container,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar, get_args
@@ -87,6 +96,7 @@ class Archive:
             must_exist=len(self) > 0,
             witness=witness,
         )
+        self._exporting_late = asyncio.Lock()  # each export holds two copies of a job's late reports
         self._late = LateReports(late, self._results.store, lambda: self.on_corrupt())
         self._may_hide_holes = not late.intact  # in chains of late reports, where the scrub would not look
         self._parts = self._results, self._late, self._counted
@@ -195,9 +205,12 @@ class Archive:
         """The same, but it blocks."""
         return self._counted.record(key) is not None
 
-    async def late(self, key: int) -> Reports | None:
-        """The job's late reports, `ranked`. Raises `Unreadable`. Some may be missing while `doubts_late`."""
-        found = await self._read(lambda: self._late.read(key))
+    async def late(self, key: int, shards: Collection[int] | None = None) -> Reports | None:
+        """The job's late reports, `ranked`. Raises `Unreadable`. Some may be missing while `doubts_late`.
+
+        `shards` is as in `of_shards`.
+        """
+        found = await self._read(lambda: self._late.read(key, shards))
         if found and not found.is_whole:
             raise Unreadable(f"the late reports of job {key:016x} are damaged")
         return found.reports if found else None
@@ -443,7 +456,8 @@ class Archive:
                         return items, done
             return items, len(keys)
 
-        return await self._read(export)
+        async with self._exporting_late if kind == "late" else nullcontext():
+            return await self._read(export)
 
     async def export_slice(self, key: int, start: int) -> Slice | None:
         """A slice of a job's packed counted reports. The receiver verifies the whole."""

@@ -14,6 +14,7 @@ from clippool.protocol.partitions import PARTITION_SHIFT, PARTITIONS
 
 MASK = 2**64 - 1
 LOAD_BATCH = 1 << 19  # entries sorted at once while loading
+HASHED_ROWS = 8192  # at once, since hashing copies them several times
 
 Keys = NDArray[np.uint64]
 N = TypeVar("N", int, Keys)
@@ -34,7 +35,9 @@ def mixed(number: Any) -> Any:
 def row_hashes(rows: NDArray[np.void]) -> Keys:
     """Of contiguous rows, each a whole number of 64-bit words."""
     words = rows.view(np.uint64).reshape(len(rows), rows.itemsize // 8)
-    hashes: Keys = mixed(mixed(words ^ mixed(np.arange(words.shape[1], dtype=np.uint64))).sum(axis=1))
+    hashes, salts = np.empty(len(rows), np.uint64), mixed(np.arange(words.shape[1], dtype=np.uint64))
+    for at in range(0, len(rows), HASHED_ROWS):
+        hashes[at : at + HASHED_ROWS] = mixed(mixed(words[at : at + HASHED_ROWS] ^ salts).sum(axis=1))
     return hashes
 
 

@@ -16,7 +16,7 @@ its doubts, and how far its late reports have expired.
 
 import heapq
 import logging
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -24,7 +24,7 @@ import msgspec
 import numpy as np
 
 from clippool.protocol.crowding import full_shards
-from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, ranked
+from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, grouped, of_shards, ranked
 from clippool.protocol.partitions import PARTITIONS, partition_of
 from clippool.protocol.values import Reports
 from clippool.storage.index import MASK, Index, row_hashes
@@ -51,6 +51,10 @@ class ChainLink(msgspec.Struct, array_like=True, gc=False):
     lost: list[int] = []  # after `NOWHERE`: the tags of what it lacks. Before release 0.8, the record's
 
 
+class _LinkInPlace(ChainLink):
+    rows: memoryview  # type: ignore[assignment]  # of the record, which may hold all of a job's rows
+
+
 class Chain(NamedTuple):
     """What can be read of a job's late reports."""
 
@@ -65,7 +69,7 @@ class Chain(NamedTuple):
         return not self.lost
 
 
-_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(ChainLink).decode
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(_LinkInPlace).decode
 
 
 class Doubts(NamedTuple):
@@ -203,9 +207,9 @@ class LateReports:
         broken = self._broken.copy().items()
         return {key: ms for key, ms in broken if ms >= self.expired_before_ms and self.store.index.get(key)}
 
-    def read(self, key: int) -> Chain | None:
-        """None if the job has no late reports here, or they have expired."""
-        return self._read(key, {})
+    def read(self, key: int, shards: Collection[int] | None = None) -> Chain | None:
+        """None if the job has no late reports here, or they have expired. `shards` is as in `of_shards`."""
+        return self._read(key, {}, shards)
 
     def read_many(self, keys: Sequence[int]) -> Iterator[Chain | None]:
         """Quick for neighbouring keys, whose records lie side by side in each batch.
@@ -228,18 +232,26 @@ class LateReports:
     def _link(self, key: int, place: int) -> tuple[Record, ChainLink] | None:
         return (record, _decode(record.payload)) if (record := self.store.read(key, place)) else None
 
-    def _read(self, key: int, ahead: dict[int, tuple[Record, ChainLink]]) -> Chain | None:
+    def _read(
+        self, key: int, ahead: dict[int, tuple[Record, ChainLink]], shards: Collection[int] | None = None
+    ) -> Chain | None:
         if not (head := self.store.index.get(key)):
             return None
         place, closed_ms, parts, unsorted_bytes = head, None, list[Reports](), 0
-        oldest, is_restored = None, False
+        oldest, is_restored, sorted_bytes = None, False, 0
         while place and (found := ahead.get(place) or self._link(key, place)):
             closed_ms, link = found[0].closed_ms, found[1]
-            parts.append(Reports(link.rows, link.names, link.metrics, link.stamps))
+            parts.append(of_shards(Reports(link.rows, link.names, link.metrics, link.stamps), shards))
             oldest, is_restored = found, link.is_restored
-            if (unsorted_bytes := unsorted_bytes + len(link.rows)) > MAX_UNSORTED_BYTES:
+            if (
+                unsorted_bytes := unsorted_bytes + len(parts[-1].rows)
+            ) > MAX_UNSORTED_BYTES + sorted_bytes // 4 and link.previous:
                 parts, unsorted_bytes = [ranked(parts[::-1])], 0
+                sorted_bytes = len(parts[0].rows)
             place = link.previous
+        if place and shards is not None:  # only all its rows can show what a hole has cost
+            chain = self._read(key, {})
+            return chain._replace(reports=of_shards(chain.reports, shards)) if chain else None
         if closed_ms is None:
             closed_ms = int(self.store.row_at(head)["closed_ms"].max(initial=0))
         if place and self.store.index.get(key) != head:  # it was mended or dropped meanwhile
@@ -329,17 +341,18 @@ class LateReports:
         """
         is_backup = backup_tags is not None
         records, mended, held = list[Record](), list[int](), self.read_many([key for key, _, _ in offered])
-        for (key, closed_ms, reports), found in zip(offered, held, strict=True):
-            old, tag = found or Chain(key, closed_ms, Reports(), [], False), self.digests.get(key) or 0
+        for key, closed_ms, reports in offered:
+            old, tag = next(held) or Chain(key, closed_ms, Reports(), [], False), self.digests.get(key) or 0
             both = ranked([old.reports, reports])
+            has_grown, old = both.rows != old.reports.rows, old._replace(reports=Reports())
             copied = (backup_tags or {}).get(key, ())
             mends = (UNKNOWN_TAG, *copied) if is_backup else ()
             lost = [] if tag in copied else [one for one in old.lost if one not in mends]
             lost = lost and unfound(unfound(lost, [reports]), [both])
             is_restored = old.is_restored or key in restored or (is_backup and closed_ms < self.from_ms)
-            new = Chain(key, closed_ms, both, lost, is_restored)
-            record = _rewritten(new, tag)
-            if record.tag != tag or lost != old.lost or (lost and both.rows != old.reports.rows):
+            record = _rewritten(Chain(key, closed_ms, both, lost, is_restored), tag)
+            del both  # like the old rows, it is freed before the next copy is made
+            if record.tag != tag or lost != old.lost or (lost and has_grown):
                 records.append(record)
             if lost:
                 self._offered.add(key)
