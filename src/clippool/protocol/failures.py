@@ -2,11 +2,14 @@
 
 from collections.abc import Callable
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model.job import Failure
+from clippool.protocol.tables import Table
 
-MAX_FAILED_SHARDS = 100_000
+MAX_FAILED_SHARDS = 100_000  # that still have no report
 # Whole texts may take this much, and as much again for the first use of each text. Others keep their end.
 MAX_WHOLE_BYTES = 2**20
 SHORT_BYTES = 120
@@ -20,6 +23,19 @@ class Failures:
         self.by_shard: dict[int, Failure] = {}
         self._uses: dict[str, int] = {}  # of each whole text that is not short anyway
         self._first_bytes = self._repeated_bytes = 0
+        self._has_failed: NDArray[np.bool_] | None = None  # by shard, once it has been full
+        self._swept_edit = -1
+
+    def make_room(self, coming: list[Failure], table: Table) -> list[Failure]:
+        """Shards that have a report give up their places. Returns the failures that need one."""
+        coming = [one for one in coming if not table.has(one.shard)]
+        if len(self.by_shard) + len(coming) > MAX_FAILED_SHARDS and self._swept_edit != table.edit:
+            if self._has_failed is None:
+                self._has_failed = np.zeros(table.shards, bool)
+                self._has_failed[list(self.by_shard)] = True
+            self._remove((self._has_failed & table.seen()).nonzero()[0].tolist())
+            self._swept_edit = table.edit
+        return coming
 
     def add(self, failure: Failure) -> None:
         if known := self.by_shard.get(failure.shard):
@@ -34,9 +50,16 @@ class Failures:
             failure = replace(failure, error=_CUT + end)
         self._count(failure.error, 1)
         self.by_shard[failure.shard] = failure
+        if self._has_failed is not None:
+            self._has_failed[failure.shard] = True
 
     def drop(self, is_void: Callable[[int], bool]) -> None:
-        for shard in list(filter(is_void, self.by_shard)):
+        self._remove(list(filter(is_void, self.by_shard)))
+
+    def _remove(self, shards: list[int]) -> None:
+        if self._has_failed is not None:
+            self._has_failed[shards] = False
+        for shard in shards:
             self._count(self.by_shard.pop(shard).error, -1)
 
     def _count(self, text: str, change: int) -> None:

@@ -158,6 +158,8 @@ class JobReplica:
             note = replace(note, failures=standing)
         if note.map_ended and note.generation >= self._closes_from:
             self.ending.end(now, note.expect)
+        if note.failures:
+            note = replace(note, failures=self.notes.failures.make_room(note.failures, self.table))
         self.notes.add(note)
         self.noted_at, self._fingerprint = now, _NO_FINGERPRINT
         if note.redos:
@@ -248,7 +250,8 @@ class JobReplica:
         if self.spec.close == "hold" and self.ending.ended_at is None:
             return self.opened_at + self.spec.deadline_s, "deadline"
         due = self._due_with_no_goal(now)
-        if self.looks:
+        # A job that is sure to close needs no look here, since pooling checks its goal whatever sealed it.
+        if self.looks and (due[0] > now or due[1] == "inferred"):
             return min(due, (self.looks.due_at(now, self.is_sealed), "stopped"))
         return due
 
