@@ -3,15 +3,22 @@
 import asyncio
 import math
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Goal
 from clippool.model.submission import Submission
+from clippool.protocol import tables
 from clippool.protocol.gaps import Gaps
+from clippool.protocol.looks import Looks
+from clippool.protocol.names import Names
+from clippool.protocol.values import Reports, row_dtype
 from clippool.stopping import Rule
 from tests.reducer.staging import run
+from tests.reducer.test_parcels import spy_on
 
 GROUPS = {f"g{at}": [(10 * at, 10 * at + 9)] for at in range(300)}
 
@@ -57,3 +64,60 @@ def test_replicas_ask_each_other_about_only_some_of_a_batchs_unknown_jobs(monkey
     sizes, real = [], Gaps.on_pull
     monkeypatch.setattr(Gaps, "on_pull", on_pull)
     run(scenario)
+
+
+def close_with_goal(monkeypatch, half_width, reports, **fields):
+    """Its result, and whether every look was pooled beside the loop."""
+    spec = Spec(3000, 5, value_range=(0, 1), rollouts_per_shard=1, groups=GROUPS, seed=1, **fields)
+    spec = replace(spec, stop=Goal(half_width))
+
+    async def scenario(world):
+        def look(*arguments, **named):
+            in_thread.append(world.costs._thread_s is not None)
+            return real(*arguments, **named)
+
+        monkeypatch.setattr(Rule, "look", look)
+        await world.call(lambda reducer: reducer.jobs.submit("job", Submission.of(spec)), "n1/0")
+        rows = rows_of("job", Rule(spec).order[:reports].tolist())
+        await world.call(lambda reducer: reducer.ingest.save("", rows, ()), "n1/0")
+        await asyncio.sleep(7)
+        closed.append(await world.call(lambda reducer: reducer.jobs.wait("job", 1), "n1/0"))
+
+    in_thread, closed, real = [], [], Rule.look
+    monkeypatch.setattr(Looks, "on_read", lambda *_: None)  # the close comes before any reading is done
+    run(scenario)
+    return closed[0].job.result, all(in_thread)
+
+
+@pytest.mark.parametrize(
+    ("half_width", "reports", "closed_by"),
+    [(0.001, 3000, "all_shards"), (0.2, 3000, "stopped"), (0.001, 2000, "deadline"), (0.2, 2000, "stopped")],
+)
+def test_a_job_that_closes_anyway_pools_no_look_on_the_loop(half_width, reports, closed_by, monkeypatch):
+    result, is_beside = close_with_goal(monkeypatch, half_width, reports)
+    assert result.closed_by == closed_by
+    assert is_beside
+
+
+def test_a_snapshot_names_its_workers_a_slice_at_a_time(monkeypatch):
+    monkeypatch.setattr(tables, "NAMED_WORKERS", 10, raising=False)
+    rows, known = np.zeros(95, row_dtype(1)), {key: f"w{key}" for key in range(1, 96)}
+    rows["shard"], rows["worker"], rows["values"] = range(95), list(known), (0.5, 4, 2)
+    table = tables.Tables(1).open(1, 95, 0, [(0, 1)], 0, 0)
+    table.merge(reports := Reports(rows.tobytes(), known | {0: ""}), 0)
+    asked, names = spy_on(monkeypatch, Names, "of"), Names(known)
+    so_far = [sum(map(len, asked)) for _ in table.snapshot_in_slices(names)]
+    assert np.diff([0, *so_far, 95]).max() == 10
+    assert table.snapshot(Names())[0] == reports
+
+
+@pytest.mark.parametrize("kept", [0, 10, 90])
+def test_pruning_names_copies_none_if_most_stay(kept):
+    names, workers = Names(), [f"w{number}" for number in range(100)]
+    names.learn(workers)
+    before = names.by_key
+    names.keep_only([np.array(list(map(key_of, workers[:kept])), np.uint64)])
+    assert set(names.by_key.values()) == {"", *workers[:kept]}
+    assert (names.by_key is before) == (kept == 90)
+    names.learn(workers)
+    assert len(names.by_key) == 101

@@ -55,6 +55,13 @@ class Names:
         return len(self.by_key) > self._prune_at
 
     def keep_only(self, workers: list[NDArray[np.uint64]]) -> None:
-        keys = distinct(np.concatenate([self._recent[0], *workers])).tolist()
-        self.by_key, self._hashed = {0: "", **{key: self.by_key[key] for key in keys}}, set()
+        """It goes through the names that stay or through those that go, whichever are fewer."""
+        keys = distinct(np.concatenate([np.zeros(1, np.uint64), self._recent[0], *workers]))
+        if 2 * len(keys) < len(self.by_key):
+            self.by_key = {key: self.by_key[key] for key in keys.tolist()}
+        else:
+            known = np.sort(np.fromiter(self.by_key, np.uint64, len(self.by_key)))
+            for key in known[keys.take(keys.searchsorted(known), mode="clip") != known].tolist():
+                del self.by_key[key]
+        self._hashed = set()
         self._prune_at = MIN_NAMES_TO_PRUNE + 2 * len(keys)

@@ -33,6 +33,7 @@ _NO_SNAPSHOT, _NOT_PACKED = (-1, Reports(), b""), (-1, b"", np.zeros(0, np.uint6
 MAX_DUPLICATES = 2_000  # duplicates that may wait before they are resolved
 BUSY_SWEEPS = 5
 SUMMED_SLICES = 6  # in one step of a checksum
+NAMED_WORKERS = 20_000  # in one step of a snapshot
 FREED_BYTES = 2**24  # in one step
 FIRST_CELLS, FIRST_JOBS = 2**22, 64
 FIRST_WIDE_CELLS = 2**16  # for each number of metrics over one, since address space may have a limit
@@ -569,7 +570,14 @@ class Table:
             yield
             if self.edit != edit:
                 return
-        reports = Reports(packed.getvalue(), names.of(distinct(np.concatenate(workers))), self.tables.metrics)
+        keys, named = distinct(np.concatenate(workers)), dict[int, str]()
+        for start in range(0, len(keys), NAMED_WORKERS):
+            if start:
+                yield
+                if self.edit != edit:
+                    return
+            named |= names.of(keys[start : start + NAMED_WORKERS].copy())
+        reports = Reports(packed.getvalue(), named, self.tables.metrics)
         self._snapshot = edit, reports, digest.digest()
 
 
