@@ -32,6 +32,7 @@ def test_a_goals_last_look_holds_that_either_jobs_workers_differ(factors):
         rule = Rule(spec := goal_against(a, rollouts_per_shard=20))
         ended = rule.look(rule.order, *scores_and_names(spec, b.reports())).difference
         assert all(holds(ended.interval, value) for value in (0, *compare(a, b).interval))
+        assert ended.widened.get("undecided", 0) > 0.03  # the workers move it by 0.024, either way
 
 
 def test_workers_that_only_ran_other_tasks_cost_a_comparison_no_width():
