@@ -16,7 +16,7 @@ Readers of one job share a read that begins after they ask, and exports for repa
 | The restart, before exports took turns | 2,887 MB | 15 s |
 | The restart | 1,480 MB | 11 s |
 
-**Still open.** Repair copies all of a job's late reports for one that differs, and stores them as one record, which a read of one shard then loads whole. A `from_job` also reads all from each replica.
+**Still open.** A second restart took 1,902 MB, and the script allows 1,500. Repair copies all of a job's late reports for one that differs, and stores them as one record, which a read of one shard then loads whole. A `from_job` also reads all from each replica.
 Comparing parts of a job needs a new message. That was not tried.
 
 **Test:** `tests/reducer/test_late_reads.py`. The open case is in `tests/known_issues/test_bounds.py`.
