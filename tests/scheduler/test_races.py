@@ -245,3 +245,14 @@ def test_a_new_scheduler_waits_one_lease_for_a_first_attempt_that_died_with_the_
 def test_a_copy_that_is_dealt_at_the_instant_of_its_rivals_failure_is_the_same_try():
     _, _, troubles = check_fleet(387)
     assert not troubles
+
+
+@pytest.mark.parametrize("slow_s", [120, math.inf])
+@pytest.mark.parametrize("slow_slots", [8, 32])
+def test_records_that_wait_for_a_slow_machine_do_not_idle_the_sound_one(slow_slots, slow_s):
+    def plan(worker, _job, shard):
+        return Plan(slow_s if worker else 0.3, record(shard))
+
+    fleet = Fleet([Machine(4), Machine(slow_slots)], plan)
+    job = fleet.submit(shards=120, redundancy="replicate:2")
+    assert fleet.run(until=30) and job.closed_at

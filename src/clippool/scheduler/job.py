@@ -113,7 +113,8 @@ class TaskJob:
         if is_past_share and not self._shares.may_pass(worker, member, fleet, now):
             return None
         gives_way = self._gives_way(worker, member, fleet, is_past_share)
-        if gives_way and member.running >= 2 * info.slots:  # its rivals have yet to catch up
+        member.is_held_up = gives_way and member.running >= 2 * info.slots
+        if member.is_held_up:
             return None
         if not (shard := self._wanting(worker, info, fleet, now, gives_way, may_draw=deck.size > keep_last)):
             if deck.size <= keep_last:

@@ -29,6 +29,7 @@ class Member:
     first_estimate: float | None = None
     has_varied: bool = False  # its estimates are not all the same, as they are if no rollout really runs
     is_listed: bool = False  # in `unvouched_workers`
+    is_held_up: bool = False  # it is dealt nothing, since so many of its records wait for their rivals
 
     def note_won(self, estimate: float) -> None:
         self.won += 1

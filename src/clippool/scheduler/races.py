@@ -134,11 +134,11 @@ class Races:
     ) -> bool:
         """A slow worker is told by its other shards, since this one's length may go with its score.
 
-        While shards are undealt the wait holds nothing up, and shows how long an outcome can take.
+        While the finished one has other shards to run, the wait shows how long an outcome can take.
         """
         if self._shared.lateness.is_silent(rival, now) or now >= rival.started_at + most_s:
             return False
-        if self._shards.undealt:
+        if self._shards.undealt and not finished.member.is_held_up:
             return True
         if now >= rival.started_at + max(wait_s, self._is_disputed * LONGER * self._paces.longest_s):
             return False
