@@ -62,3 +62,11 @@ def test_only_a_job_without_groups_is_advised_to_declare_them(capsys, cause):
     assert "declare" in printed(capsys, doubts=doubts)
     text = printed(capsys, doubts=doubts, by_group={"math": GroupResult(share=1, **FIGURES)})
     assert "is wide because" in text and "declare" not in text
+
+
+@pytest.mark.parametrize("has_task", [False, True])
+@pytest.mark.parametrize("cause", ["workers_cut", "workers_counted"])
+def test_a_job_with_a_task_is_not_advised_to_declare_its_assignment(capsys, cause, has_task):
+    result = Result(counted=ShardSet([[0, 99]]), missing=ShardSet(), doubts=[Doubt(cause, 0, 0.1)], **FIGURES)
+    render.print_result(result, has_task=has_task)
+    assert ("--assignment" in capsys.readouterr().out) != has_task

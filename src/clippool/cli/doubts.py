@@ -45,6 +45,9 @@ _WITH_GROUPS = {  # in place of the advice to declare them
     "far_counted": "run those shards again",
     "precision": "choose with --weighting",
 }
+_WITH_TASK = dict.fromkeys(  # where --assignment has no effect
+    ("workers_cut", "workers_counted"), "check those workers, and run their shards again elsewhere"
+)
 
 
 def is_noticeable(doubt: Doubt, stderr: float | None) -> bool:
@@ -52,7 +55,12 @@ def is_noticeable(doubt: Doubt, stderr: float | None) -> bool:
 
 
 def explain_doubts(
-    subject: str, result: Result | MetricResult, shown: Callable[[float], str], *, of_job: bool
+    subject: str,
+    result: Result | MetricResult,
+    shown: Callable[[float], str],
+    *,
+    of_job: bool,
+    has_task: bool,
 ) -> Iterator[str]:
     """One sentence on the largest doubt about the reports, and one on what is missing."""
     doubts = [doubt for doubt in result.doubts if is_noticeable(doubt, result.stderr)]
@@ -60,6 +68,8 @@ def explain_doubts(
         cause, remedy = _CAUSES[largest.cause]
         if result.by_group:
             remedy = _WITH_GROUPS.get(largest.cause, remedy)
+        if has_task:
+            remedy = _WITH_TASK.get(largest.cause, remedy)
         other = (
             "" if result.other_reading is None else f" (the other reading is {shown(result.other_reading)})"
         )

@@ -205,7 +205,12 @@ def _print_parts(heading: str, parts: Mapping[str, GroupResult | MetricResult]) 
 
 
 def print_result(
-    result: Result, title: str | None = None, *, as_json: bool = False, goal: Goal | None = None
+    result: Result,
+    title: str | None = None,
+    *,
+    as_json: bool = False,
+    goal: Goal | None = None,
+    has_task: bool = False,
 ) -> None:
     if as_json:
         print_json(result)
@@ -226,9 +231,10 @@ def print_result(
     _print_parts("METRIC", result.metrics if len(result.metrics) > 1 else {})
     others = [(f"The interval of {name}", metric) for name, metric in list(result.metrics.items())[1:]]
     parts: list[tuple[str, Result | MetricResult]] = [("The interval", result), *others]
+    of_job = result.closed_by is not None
     for subject, part in parts:
         shown = partial(figure, stderr=part.stderr)
-        for sentence in explain_doubts(subject, part, shown, of_job=result.closed_by is not None):
+        for sentence in explain_doubts(subject, part, shown, of_job=of_job, has_task=has_task):
             print(f"\n{printable(sentence)}")
 
 
@@ -256,7 +262,7 @@ def print_job(job: Job, *, as_json: bool = False) -> None:
     if as_json:
         print_json(job)
     elif job.result:
-        print_result(job.result, title, goal=job.spec.stop)
+        print_result(job.result, title, goal=job.spec.stop, has_task=bool(job.spec.task))
         if job.status == "incomplete":
             print(f"A final result needs {percent(job.spec.min_coverage)} coverage.", end=" ")
             print(f"To run only the missing shards: clippool submit NEW --from {job.id}")
