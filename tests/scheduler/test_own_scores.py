@@ -159,3 +159,35 @@ def test_shards_that_no_machine_can_run_do_not_hide_a_broken_one():
     fleet = Fleet([Machine(2) for _ in range(8)], plan)
     fleet.submit(shards=400, min_coverage=0.9)
     assert [worker for worker, *_ in fleet.run(until=600).convictions] == [0]
+
+
+def test_nor_do_they_hide_one_whose_single_rollouts_pass_too_seldom():
+    def plan(worker, job, shard):
+        draw = Random(f"{job.spec.seed} {shard}").random
+        return Plan(0.1, None if draw() < 0.1 else RECORDS[20 * (draw() < (0.5 if worker else 0.2))], [])
+
+    for seed in range(4):
+        fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
+        fleet.submit(shards=2000, rollouts_per_shard=1, max_attempts=1, min_coverage=0.8, seed=seed)
+        assert [worker for worker, *_ in fleet.run(until=600).convictions] == [0]
+
+
+def is_out_after_jobs_with(groups, is_mended=True):
+    """Whether a worker that was convicted on `swe`, which is the first 25 shards, is still out."""
+
+    def plan(worker, _job, shard):
+        is_broken = worker == 0 and shard < 25 and not is_mended
+        return Plan(1, RECORDS[0 if is_broken else Random(shard).randint(5, 15)])
+
+    fleet = Fleet([Machine(2) for _ in range(5)], plan)
+    fleet.verdicts["0"] = Verdict(worker="0", kind="convicted", reason="", task="t", bet=8, group="swe")
+    fleet.move_scheduler()
+    for _ in range(3):
+        fleet.submit(at=max(fleet.now, 0), shards=1000, groups=groups)
+        fleet.run()
+    return "0" in fleet.verdicts
+
+
+@pytest.mark.parametrize("is_mended", [False, True])
+def test_a_group_that_is_too_small_to_fill_a_block_gives_probation(is_mended):
+    assert is_out_after_jobs_with({"swe": [(0, 24)], "math": [(25, 999)]}, is_mended) != is_mended

@@ -39,6 +39,7 @@ FINDINGS = [
 ]
 BETS = len(FINDINGS)
 MAX_METRICS = 64
+UNEVEN = 2.5  # deviations from its fair part of the shards that were given up
 
 HONEST_TAIL = 8  # measured: an honest worker's doubt is above x for about this / x of the time, or less
 ALARM_LEVELS = (300, 3_000, 30_000)
@@ -71,20 +72,21 @@ def log_payoffs(values: Floats) -> Floats:
     return logs
 
 
-def _least_winnings(values: Floats, whose: NDArray[np.int64], lost: list[int], workers: int) -> Floats:
+def _least_winnings(
+    values: Floats, whose: NDArray[np.int64], lost: list[int], is_uneven: NDArray[np.bool_]
+) -> Floats:
     """Each worker's log e for each bet. `lost` has the worker of each shard that was given up.
 
-    Some machines may fail just the hard shards. So a bet wins only what it would if those had scored lowest,
-    or highest, or had not been dealt.
+    Some machines may fail just the hard shards. So against a worker whose losses are uneven, a bet wins only
+    what it would if those had scored lowest, or highest, or had not been dealt.
     """
     readings = [(values, whose)]
     for end in (-math.inf, math.inf) if lost else ():
         readings.append((np.append(values, [end] * len(lost)), np.append(whose, lost)))
-    logs = np.zeros((len(readings), workers, BETS))
+    logs = np.zeros((len(readings), len(is_uneven), BETS))
     for own, (scores, charged) in zip(logs, readings, strict=True):
         np.add.at(own, charged, log_payoffs(scores))
-    least: Floats = logs.min(0)
-    return least
+    return np.where(is_uneven[:, None], logs.min(0), logs[0])
 
 
 class Reputation:
@@ -93,6 +95,7 @@ class Reputation:
         self._free_rows: list[int] = []
         self._capacity = 0
         self._sums: dict[str, Floats] = {}  # by metric: by row, R and then C for each bet
+        self._losses = np.zeros((0, 2))  # by row: shards given up beyond its part, and the variance of that
         self._judged: set[str] = set()  # stored records may have other metrics too, and those do not count
 
     def judge_on(self, metrics: Iterable[str]) -> None:
@@ -109,6 +112,7 @@ class Reputation:
                 more = max(self._capacity, 16)
                 self._free_rows = list(range(self._capacity, self._capacity + more))
                 self._capacity += more
+                self._losses = np.vstack([self._losses, np.zeros((more, 2))])
                 for metric, sums in self._sums.items():
                     self._sums[metric] = np.vstack([sums, np.zeros((more, 2 * BETS))])
             self._rows[worker] = self._free_rows.pop()
@@ -125,8 +129,17 @@ class Reputation:
     def forget(self, worker: str) -> None:
         if (row := self._rows.pop(worker, None)) is not None:
             self._free_rows.append(row)
-            for sums in self._sums.values():
+            for sums in self._losses, *self._sums.values():
                 sums[row] = 0
+
+    def _losses_after(self, rows: NDArray[np.int64], dealt: list[int], lost: list[int]) -> Floats:
+        """Shards that no machine can run fall on all workers alike, and leave the rest a fair deal."""
+        losses: Floats = self._losses[rows]
+        if lost:
+            own = np.bincount(lost, minlength=len(rows))
+            part = np.bincount(dealt) / len(dealt)
+            losses += np.column_stack([own - len(lost) * part, len(lost) * part * (1 - part)])
+        return losses
 
     def score(self, entries: Sequence[BlockEntry], metrics: Mapping[str, int]) -> Iterator[Conviction]:
         """Yields the worst worker past the limit. If it then has a verdict, the block is scored again.
@@ -140,12 +153,15 @@ class Reputation:
             rows = np.array([self._row(worker.id) for worker in workers])
             charged = np.array([places[entry.charged] for entry in sound])
             values = np.array([entry.values for entry in sound])
+            dealt = [places[each.charged] for each in entries if each.charged in places]
             lost = [places[each.charged] for each in entries if not each.reporter and each.charged in places]
+            losses = self._losses_after(rows, dealt, lost)
+            is_uneven = losses[:, 0] ** 2 > UNEVEN**2 * losses[:, 1]
             updated = {}
             for metric, column in metrics.items():
                 is_scored = values[:, 3 * column + 2] > 0
                 if len(np.unique(whose := charged[is_scored])) >= MIN_WORKERS:
-                    logs = _least_winnings(values[is_scored, 3 * column], whose, lost, len(rows))
+                    logs = _least_winnings(values[is_scored, 3 * column], whose, lost, is_uneven)
                     stakes = np.bincount(whose, minlength=len(rows))[:, None] / len(metrics)
                     sums, e = self._sums_of(metric)[rows], np.exp(np.minimum(logs, 100))
                     grown = np.hstack([(sums[:, :BETS] + stakes) * e, np.maximum(sums[:, BETS:], 1) * e])
@@ -160,6 +176,7 @@ class Reputation:
                     continue
             for metric, sums in updated.items():
                 self._sums_of(metric)[rows] = sums
+            self._losses[rows] = losses
             return
 
     def doubts(self, workers: Sequence[str]) -> Floats:

@@ -41,6 +41,7 @@ MAX_HOLD = 0.5  # of the deadline
 BACKLOG_JOBS = 3
 MAX_CLOSED_JOBS = 10_000
 MAX_REFERENCES = 16
+MIN_REFERENCE_SHARDS = 12  # in a block that is still filling
 
 
 class TaskScheduler:
@@ -259,9 +260,7 @@ class TaskScheduler:
         probation = self.standings.probation
         if not (worker.verdict and probation.is_due(worker.id, now)):
             return None
-        for (id, group), block in reversed(self._references.items()):
-            if worker.verdict.group not in (UNSET, group):  # it may run other suites well
-                continue
+        for id, block in self._blocks_for_trials(worker.verdict.group):
             job = self.jobs[id]
             column = job.judged.get(worker.verdict.metric)
             if column is None or job.shards.undealt <= 1 or not job.invited.admits(info):
@@ -270,6 +269,17 @@ class TaskScheduler:
                 trial = probation.deal(worker.id, id, sound, column, now)
                 return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
         return None
+
+    def _blocks_for_trials(self, group: str | UnsetType) -> Iterator[tuple[str, list[BlockEntry]]]:
+        """Each with its job. They are of the group that convicted, since a worker may run others well."""
+        for (id, of_group), block in reversed(self._references.items()):
+            if group in (UNSET, of_group):
+                yield id, block
+        for id, _ in reversed(self._references):
+            if group in (job := self.jobs[id]).group_names:
+                block = job.blocks.filling(job.group_names.index(group))
+                if len(comparable(block)) >= MIN_REFERENCE_SHARDS:
+                    yield id, block
 
     def _assignment(self, job: TaskJob, shard: int, attempt: int, worker: str, beat_s: float) -> Assignment:
         spec, policy = job.spec, job.policy
