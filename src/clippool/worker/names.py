@@ -16,12 +16,20 @@ from pathlib import Path
 def claim_name(host: str, tasks: Sequence[str] = ()) -> str:
     """HOST-N, with an N that no running worker on this machine has. It is held until exit.
 
-    That is the N of the last worker with these tasks and devices, or else the lowest.
+    That is the N of the last worker with these tasks and devices, or else the lowest not of other devices.
     Workers may each have their own temporary folder, or their own network, so it is claimed in both.
     """
-    folder, stem, mark = Path(tempfile.gettempdir()), f"clippool-worker-{host}", _mark(tasks)
-    marked = (path.suffix[1:] for path in folder.glob(f"{stem}.{mark}.*"))
-    for number in itertools.chain(sorted(map(int, filter(str.isdecimal, marked))), itertools.count(1)):
+    folder, stem = Path(tempfile.gettempdir()), f"clippool-worker-{host}"
+    devices = _digest(sorted(item for item in os.environ.items() if item[0].endswith("_VISIBLE_DEVICES")))
+    mark = devices + _digest(sorted(tasks))
+
+    def marked(pattern: str) -> set[int]:
+        ends = (path.suffix[1:] for path in folder.glob(f"{stem}.{pattern}.*"))
+        return set(map(int, filter(str.isdecimal, ends)))
+
+    kept = marked("?" * len(mark)) - marked(f"{devices}*")
+    others = (number for number in itertools.count(1) if number not in kept)
+    for number in itertools.chain(sorted(marked(mark)), others):
         if (lock := _lock_file(number)) is not None:
             if _bind(f"clippool-worker-{host}-{number}"):
                 break
@@ -33,10 +41,8 @@ def claim_name(host: str, tasks: Sequence[str] = ()) -> str:
     return f"{host}-{number}"
 
 
-def _mark(tasks: Sequence[str]) -> str:
-    """What tells a machine's workers apart, such as CUDA_VISIBLE_DEVICES."""
-    devices = sorted(item for item in os.environ.items() if item[0].endswith("_VISIBLE_DEVICES"))
-    return hashlib.blake2b(ascii((sorted(tasks), devices)).encode(), digest_size=8).hexdigest()
+def _digest(value: object) -> str:
+    return hashlib.blake2b(ascii(value).encode(), digest_size=8).hexdigest()
 
 
 def _lock_file(number: int) -> int | None:
