@@ -4,11 +4,17 @@ import json
 import math
 import statistics
 from collections import Counter
+from random import Random
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from benchmarks.compare import final_job
+from clippool.client.audit import pool_reports
 from clippool.model.errors import Invalid
 from clippool.model.fleet import Verdict
+from clippool.model.spec import Spec
 from clippool.wire.work import WorkerInfo
 from tests.reducer.staging import run
 from tests.reducer.test_generations import Team
@@ -16,8 +22,10 @@ from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_hangs import fleet_of
 from tests.scheduler.test_identities import is_dealt
 from tests.scheduler.test_no_stalls import record
+from tests.scheduler.test_own_scores import is_out_after_jobs_with
 from tests.scheduler.test_races import instant_and_sound
 from tests.scheduler.waves import RECORDS, Wave
+from tests.worker.test_shard_functions import default_names
 
 
 def known(reason):
@@ -153,6 +161,39 @@ def test_a_worker_does_not_pass_probation_on_an_undeclared_suite_that_it_runs_we
     fleet.submit(shards=400, params="swe")
     fleet.submit(at=fleet.run().now, shards=2000, params="math")
     assert "0" in fleet.run().verdicts
+
+
+@known("a suite under another name, or under none, looks like another suite")
+@pytest.mark.parametrize("groups", [{"swe-2": [(0, 999)]}, None])
+def test_a_mended_worker_returns_though_no_job_has_the_group_that_convicted_it(groups):
+    assert not is_out_after_jobs_with(groups)
+
+
+@known("it looks like the stopped worker, restarted with another task")
+def test_a_newcomer_with_another_task_does_not_take_a_stopped_workers_name(tmp_path):
+    assert default_names(tmp_path, "0") != default_names(tmp_path, "0", task="t:other")
+
+
+@known("a report does not say whether its shard was dealt at random, or was left over by others")
+def test_a_cut_worker_does_not_widen_the_interval_of_a_tasks_job_that_had_no_rerun():
+    units = np.where(np.arange(72) % 12, 1, 1000)[:, None]
+    _, reports = final_job(np.random.default_rng(0).lognormal(0, 0.5, (72, 20)) * units / 10_000)
+    reports = [replace(one, worker=f"w{one.shard % 12}") for one in reports]
+    low, high = pool_reports(Spec(72, 60, rollouts_per_shard=20, task="t:f"), reports).interval
+    assert high < 2 * low
+
+
+@known("the shards that it finishes are the easy ones, which is no fair deal")
+def test_the_only_worker_that_cannot_run_the_hard_shards_is_not_convicted_for_its_scores():
+    def plan(worker, _job, shard):
+        if shard % 5:
+            return Plan(0.1, RECORDS[Random(shard).randint(13, 19)])
+        return Plan(0.1, RECORDS[Random(shard).randint(0, 4)] if worker < 7 else None)
+
+    for seed in range(10):
+        fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
+        fleet.submit(shards=4000, max_attempts=1, min_coverage=0.5, seed=seed)
+        assert not fleet.run(until=600).convictions
 
 
 @known("a job with a few short shards and many that need nearly all of its deadline looks the same")
