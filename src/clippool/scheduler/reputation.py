@@ -86,7 +86,8 @@ def _least_winnings(
     logs = np.zeros((len(readings), len(is_uneven), BETS))
     for own, (scores, charged) in zip(logs, readings, strict=True):
         np.add.at(own, charged, log_payoffs(scores))
-    return np.where(is_uneven[:, None], logs.min(0), logs[0])
+    least: Floats = np.where(is_uneven[:, None], logs.min(0), logs[0])
+    return least
 
 
 class Reputation:
