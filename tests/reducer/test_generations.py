@@ -244,3 +244,19 @@ async def test_a_second_close_that_expects_more_waits_for_those_shards_too(world
     await team.report(range(5, 8))
     await asyncio.sleep(1)
     assert await team.report(range(8, 10)) == []
+
+
+@scenario
+async def test_a_deadline_stands_still_while_restarted_nodes_wait_for_the_last(world):
+    team = await Team(world).submit(deadline_s=20)
+    for machine in world.machines.values():
+        world.shut_down(machine)
+    for _ in range(2):
+        for node in "n0", "n1":
+            restart(world, node)
+        await asyncio.sleep(30)
+    restart(world, "n2")
+    await asyncio.sleep(10)
+    assert await team.report([0]) == []
+    await asyncio.sleep(20)
+    assert (await team.read()).status == "incomplete"

@@ -48,6 +48,7 @@ class JobReplica:
         self.redos: list[RedoDecision] = []
         self._closes_from = 0  # the least generation whose `close` stands
         self.step = 0
+        self.stopped_at: float | None = None  # a restarted replica's clock for it stands until it can vote
         self.register = Register()
         self.register_changed_at = now
         self.offered: Proposal | None = None  # for a new job: what this replica proposes, and votes for last
@@ -126,6 +127,8 @@ class JobReplica:
 
     def resume(self, now: float) -> None:
         """After recovery, when the times of the arrivals so far are lost."""
+        if self.stopped_at is not None:
+            self.opened_at, self.stopped_at = now - self.age_s(now), None
         self._watch_arrivals(now)
         self._arrivals.resume(now, max(self.table.count - self._noticed, 0), now - self.opened_at)
         self._noticed = max(self._noticed, self.table.count)
@@ -169,8 +172,11 @@ class JobReplica:
         """The least generation whose failures stand. After any redo, a scheduler retries every shard."""
         return self.table.generation if self.spec.task else self.table.floor(shard)
 
+    def age_s(self, now: float) -> float:
+        return (now if self.stopped_at is None else self.stopped_at) - self.opened_at
+
     def take_age(self, age_s: float, now: float) -> None:
-        self.opened_at = min(self.opened_at, now - age_s)
+        self.opened_at -= max(age_s - self.age_s(now), 0)
 
     def failures(self, shard: int | None = None) -> list[Failure]:
         """The failures of the shards that still have no report, or that one's."""
@@ -206,7 +212,7 @@ class JobReplica:
         wanted = ~from_bitmap(but, self.spec.shards) if but else None
         reports = self.table.copy(names, wanted, part, with_beaten=with_beaten)
         note = Note() if part.start else self.note()
-        return Copy(self.key, self.entry, self.redos[:], reports, note, now - self.opened_at, register)
+        return Copy(self.key, self.entry, self.redos[:], reports, note, self.age_s(now), register)
 
     def fingerprint(self, of_contents: bool) -> int:
         """Of its note, and of which shards have a report, or also of what those reports are."""

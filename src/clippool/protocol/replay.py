@@ -103,6 +103,8 @@ def replay(
             state.decide(Decide(key, 0, closed), now)
         elif key in state.jobs:
             state.set_aside(state.jobs[key])
+    for job in state.jobs.values():
+        job.stopped_at = now if job.entry else None
     return history, misfits - bare.keys()
 
 

@@ -333,7 +333,7 @@ class Replica:
             table = job.table
             entry = job.entry if look.detail == "entry" else None
             redos = [] if look.detail.startswith("more") else job.redos[:]  # the first slice had them
-            state = JobState(job.step, entry, redos, table.count, now - job.opened_at)
+            state = JobState(job.step, entry, redos, table.count, job.age_s(now))
             state.is_sealed = job.is_sealed
             if named := set(look.workers):
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)

@@ -148,7 +148,7 @@ class Archiver:
     async def log_ages(self) -> None:
         async for keys in sweep(self._state.jobs):
             now, jobs = self._now(), filter(None, map(self._state.jobs.get, keys))
-            if ages_s := {job.key: now - job.opened_at for job in jobs if job.entry}:
+            if ages_s := {job.key: job.age_s(now) for job in jobs if job.entry}:
                 self._driver.replica.out.records.append(Ages(ages_s))
                 self._driver.flush_soon()
 
