@@ -10,6 +10,6 @@
 one clock may have been ahead. They are not waited for, or logged as lost. Earlier releases ignore the new fields.
 
 **Limit.** If the setting was raised under an earlier release, nothing tells those reports from lost ones, until later ones expire. `recover --without` ends that wait,
-as it does for reports that were really lost, and `/healthz` now names it.
+as it does for reports that were really lost, and `/healthz` now names it. An independent test of this fix, run by a model, showed it (`server6-replace-hangs-after-old-expiry`), and it has an xfail in `tests/known_issues/test_storage.py`.
 
 **Test:** `tests/reducer/test_expired_reports.py`.
