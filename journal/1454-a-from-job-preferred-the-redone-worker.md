@@ -8,4 +8,4 @@
 
 **Fix.** From format 6 the stored result keeps them beside its body, and a `from_job` ranks by the same rule. A job that closed earlier has no such list, and needs `without_workers`.
 
-**Test:** the last of `tests/reducer/test_redone_workers.py`.
+**Test:** `test_a_from_job_takes_the_late_rerun_before_the_redone_workers_older_late_report` in `tests/reducer/test_redone_workers.py`.

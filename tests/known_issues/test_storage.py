@@ -7,7 +7,7 @@ import pytest
 
 from clippool.model.errors import Expired
 from clippool.node import backup
-from clippool.storage.store import Store
+from clippool.storage.store import SegmentStore
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer import test_expired_reports
 from tests.reducer.staging import report, restart, run, submit
@@ -117,5 +117,5 @@ def test_a_rival_is_said_to_conflict_though_every_disk_reads_slowly():
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="an earlier release left no note of what expired")
 def test_a_dead_replica_is_not_awaited_for_reports_that_an_earlier_release_expired(caplog, monkeypatch):
-    monkeypatch.setattr(Store, "raise_counted_from", lambda *_: None)
+    monkeypatch.setattr(SegmentStore, "raise_counted_from", lambda *_: None)
     test_expired_reports.test_a_dead_replica_is_not_awaited_for_them(caplog)

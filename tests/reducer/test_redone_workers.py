@@ -220,3 +220,17 @@ def test_a_job_that_is_rewritten_in_the_log_keeps_its_beaten_reports():
         assert set(state.jobs[key_of("job")].table.workers().tolist()) == {key_of("won"), key_of("beaten")}
 
     run(scenario)
+
+
+def test_beaten_reports_do_not_multiply_at_restarts():
+    async def scenario(world):
+        team = await Team(world).submit()
+        await team.report(range(5), worker="won")
+        await team.report(range(5), attempt=1, worker="lost")
+        for node in "n0", "n1", "n2":
+            restart(world, node)
+            await asyncio.sleep(1)
+            await until(lambda: not world.waiting())
+        assert [len(job.table.workers()) for job in team.replicas()] == [10] * 3
+
+    run(scenario)

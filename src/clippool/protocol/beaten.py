@@ -34,14 +34,17 @@ class Beaten:
     def _rows(self, cells: Cells) -> Cells:
         return cells.view(self._dtype)["row"]
 
-    def add(self, cells: Cells, held: Cells, outdated: Outdated) -> None:
-        """`cells` is in shard order."""
+    def add(self, cells: Cells, held: Cells, outdated: Outdated, *, may_have: bool = False) -> None:
+        """`cells` is in shard order. It `may_have` those of a copy already."""
         shards, start = self._rows(cells)["shard"], 0
         while start < len(cells):
             number = shards.item(start) // self._slice_shards
             end = bisect_left(shards, (number + 1) * self._slice_shards, start)
             packed = self._by_slice.setdefault(number, bytearray())
             packed += cells[start:end].tobytes()
+            if may_have:
+                both = self._cells(packed)
+                packed[:] = both.take(np.sort(np.unique(both, return_index=True)[1])).tobytes()
             if len(packed) > TRIM_AT * self._room * self._dtype.itemsize:
                 self._trim(packed, held, outdated)
             start = end

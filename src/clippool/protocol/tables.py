@@ -382,7 +382,7 @@ class Table:
     def _resolve(self, duplicates: Cells) -> None:
         tables = self.tables
         beaten, _ = resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
-        self._beaten.add(beaten, self._own(tables._cells), self.outdated)
+        self._beaten.add(beaten, self._own(tables._cells), self.outdated, may_have=True)
 
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
