@@ -35,7 +35,7 @@ async def test_the_old_jobs_rivals_go_on_and_no_other_jobs(nodes, tmp_path):
     assert (moved, done.stdout, list(tmp_path.iterdir())) == ([(0, True)], b"Saved 2 reports.\n", [])
 
 
-@pytest.mark.parametrize("has_refused", [False, True])
+@pytest.mark.parametrize("has_refused", [False, True, "by key"])
 def test_with_no_job_named_the_rivals_of_the_replaced_job_go_on(cluster, client, name, tmp_path, has_refused):
     old, new, other = (f"{name}-{part}" for part in ("old", "new", "other"))
     with client.reporter("broken") as reporter:
@@ -48,6 +48,8 @@ def test_with_no_job_named_the_rivals_of_the_replaced_job_go_on(cluster, client,
     if has_refused:
         with suppress(Undelivered), client.reporter("good", spool=tmp_path) as reporter:
             reporter.report(old, 1, 0.5, 10, 20)
+    if has_refused == "by key":  # as from a worker that packs its own rows
+        next(tmp_path.glob("*.refused")).rename(tmp_path / f"job-{job_key(old):016x}.refused")
 
     async def leave_unsent():
         cut_off = AsyncClient("http://127.0.0.1:9", TOKEN)

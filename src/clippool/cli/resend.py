@@ -90,9 +90,14 @@ def _is_open(client: "clippool.Client", job: str) -> bool:
 def _replaced_by(client: "clippool.Client", folder: Path, to: str) -> str | None:
     """As the refused reports show, or else its `from_job`."""
     from clippool.client import refused
+    from clippool.client.names import job_key
 
-    if jobs := {refused.job_in(path) for path in refused.files_in(folder, None)}:
-        return jobs.pop() if len(jobs) == 1 else None  # the reporter will ask which
+    paths = refused.files_in(folder, None)
+    if len(keys := {int(refused.key_in(path), 16) for path in paths}) > 1:
+        return None  # the reporter will ask which
+    for job in map(refused.job_in, paths):
+        if job_key(job) in keys:  # a worker that packs its own rows knows only the key
+            return job
     try:
         return client.job(to).status().spec.from_job
     except clippool.NotFound:
