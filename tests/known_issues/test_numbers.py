@@ -161,3 +161,14 @@ def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
         return [holds(one.interval, 0.1 * np.exp(0.5)) for one in found.by_group.values()]
 
     assert np.mean([covered(np.random.default_rng(seed)) for seed in range(100)]) >= 0.93
+
+
+@known("workers that differ alike in two jobs of one layout look like tasks that differ")
+def test_two_jobs_of_one_layout_in_which_other_workers_are_shifted():
+    def covers(rng):
+        rates, worker = rng.beta(12, 8, 1000), IDS[:1000] % 300
+        a = Run.of_passes(rng, np.where(worker >= 270, 1 - 0.4 * (1 - rates), rates), 20, worker)
+        b = Run.of_passes(rng, np.where(worker < 30, 0.6 * rates, rates), 20, worker)
+        return holds(compare(a, b).interval, 0)
+
+    assert sum(covers(np.random.default_rng(seed)) for seed in range(20)) >= 17

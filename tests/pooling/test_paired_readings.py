@@ -86,3 +86,18 @@ def test_a_comparison_of_skewed_costs_has_room_on_the_long_side():
         assert compare(b, a, **fields).interval == pytest.approx(-np.flip(found.interval))
         assert not found.widened
     assert held >= 0.93 * 400
+
+
+def test_an_easy_suite_beside_a_small_hard_one_costs_the_job_no_width():
+    is_hard = np.arange(530) >= 500
+    for rng in rngs(5):
+        run = Run.of_passes(rng, np.where(is_hard, 0.3, 0.9), np.where(is_hard, 32, 1), np.arange(530) % 8)
+        assert np.ptp(run.pool(group=is_hard, own_scores=True).interval) < 0.07
+
+
+def test_a_suite_that_neither_model_solves_hides_no_clear_drop():
+    is_hard = np.arange(530) >= 500
+    for rng in rngs(5):
+        n, worker = np.where(is_hard, 64, 4), np.arange(530) % 8
+        a, b = (Run.of_passes(rng, rate * ~is_hard, n, worker) for rate in (0.7, 0.62))
+        assert compare(a, b, group=is_hard, own_scores=True).interval[1] < 0

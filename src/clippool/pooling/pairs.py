@@ -302,9 +302,9 @@ class Pairs:
         by_task = widest <= ROUNDING * step and not self._is_look and self._version >= 6
         odd = self._sum(parts if by_task else parts / self._sizes)
         if self._version >= 7 and not self._is_look:
-            # A large task may move as far as a small one did. Single rollouts say nothing of that.
-            moved = float((self._disagreement / self._sizes)[kept & (self._sizes > 1)].max(initial=0)) / step
-            odd = np.maximum(odd, self._sum(parts) * (moved if moved > ROUNDING else 1.0))
+            # A large task may move as far as any did at least. Single rollouts say nothing of that.
+            moves = (self._disagreement / self._sizes)[kept & (self._sizes > 1)] / step
+            odd = np.maximum(odd, self._sum(parts) * moves[moves > ROUNDING].min(initial=1.0))
         hidden = np.square(TIE_ROLLOUTS * step * odd / np.maximum(pairs, 1))
         is_tied = (2 * self._max(in_group) > pairs) & ~is_single
         job_hidden = (square * hidden * (is_tied | (2 * in_job.max(initial=0) > total(pairs)))).max()

@@ -48,7 +48,8 @@ def skewed_ends(fit: Fit, chance: Reading) -> tuple[Floats, Floats]:
         way, borrowed = _borrowed(fit, chance, shards[:-1])
         own = above if way > 0 else below
         own[:-1] = np.maximum(own[:-1], borrowed)
-        if settings.version >= 7:  # a small group that has most of the job's error passes its own room on
+        if settings.version >= 7 and settings.equal_groups:
+            # A small group that has most of the job's error passes its own room on.
             portion = chance.planned * chance.planned / shards[:-1]
             say = chance.planned * np.square(portion / total(portion)) * fade(shards[:-1], SMALL_GROUP, 2.0)
             reports = fit.judge.reports
