@@ -235,3 +235,18 @@ def test_a_new_wanted_loop_lasts_until_the_retry_of_a_failed_shard_has_ended(cli
     with client.reporter() as reporter:
         reporter.fail(name, 0, "boom")
     assert not json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?start=1").body)["done"]
+
+
+@known("the test of uneven losses never forgets earlier jobs' even ones")
+def test_the_only_able_worker_is_not_convicted_after_a_job_that_gave_up_many_shards():
+    def plan(worker, job, shard):
+        draw, is_first = Random(f"{job.spec.shards} {shard}").random, job.spec.shards != 3000
+        if draw() < (0.5 if is_first else 0.35):
+            return Plan(0.1, None if worker or is_first else RECORDS[0])
+        return Plan(0.1, RECORDS[sum(draw() < 0.6 for _ in range(20))])
+
+    fleet = Fleet([Machine(2) for _ in range(8)], plan)
+    for shards in 30_000, 3000:
+        fleet.submit(at=max(fleet.now, 0), shards=shards, max_attempts=1, min_coverage=0.3)
+        fleet.run()
+    assert not fleet.convictions

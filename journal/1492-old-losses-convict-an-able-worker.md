@@ -1,0 +1,11 @@
+# Open: earlier jobs' lost shards get the only able worker convicted
+
+**Found by** an independent test of the fixes to the scheduler, run by a model: `numbers6-old-losses-convict-able-worker`.
+
+**How it showed.** After a job had given up 7,500 shards, the bug of [1291](1291-the-only-able-worker-was-convicted.md) came back in 3 of 3 runs.
+
+**Cause.** [The test of uneven losses](1298-bad-shards-shielded-a-broken-worker.md) sums its variance over all of a task's jobs.
+
+**Fix.** None was attempted. It could forget as the bets do.
+
+**Test:** a strict xfail in `tests/known_issues/test_workers.py`.
