@@ -40,6 +40,8 @@ One run each, with a trace. Other tests kept the machine's other 24 cores full, 
 | All | 1,000 | 120 s | 122 s | 3,688 | 47% | 30 s |
 | All | 1,000 | 120 s | 33 s | 1,635 | 59% | 30 s |
 
+A later run of the release, on an idle machine, was valid too. It left 382 unanswered, finished 85%, and was normal after 25 s.
+
 **So it is mended only in part, and no run met the targets.** Bursts of repeats still come at a kill or a return. "30 s" means that it was not normal when the run ended.
 In most runs, of 0.7.0 too, the reducers' speed fell to about half while the node caught up. The host's waits rose then in the one run where we timed them, and we have not separated the two.
 In the runs of 58 and 122 s of waiting, it fell to a third. Before the kill, the SDK's fix cut the calls that were lost to hang-ups from 88 to 19, in one pair of runs.
