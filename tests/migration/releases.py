@@ -14,7 +14,14 @@ from pathlib import Path
 
 import pytest
 
-COMMITS = {"0.3.0": "2ec590d", "0.4.0": "e607ba3", "0.5.1": "48b8a5d", "0.6.0": "fb47066", "0.7.0": "460ee3d"}
+COMMITS = {
+    "0.3.0": "2ec590d",
+    "0.4.0": "e607ba3",
+    "0.5.1": "48b8a5d",
+    "0.6.0": "fb47066",
+    "0.7.0": "460ee3d",
+    "0.8.0": "556f480",
+}
 ROOT = Path(__file__).parents[2]
 
 

@@ -18,7 +18,7 @@ from tests.migration.test_rolling import SDK_LOAD, Load, check, cluster_of, rest
 from tests.node.harness import cli, eventually
 from tests.plain_http import Api
 
-FORMATS = {"0.5.1": 3, "0.6.0": 4, "0.7.0": 5}
+FORMATS = {"0.5.1": 3, "0.6.0": 4, "0.7.0": 5, "0.8.0": 6}
 
 
 @pytest.fixture(params=FORMATS)

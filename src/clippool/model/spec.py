@@ -24,7 +24,7 @@ Name = Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_CHARS)]
 ShardName = Annotated[str, Meta(min_length=1, max_length=limits.MAX_SHARD_NAME_CHARS)]
 
 DEFAULT_MIN_COVERAGE = 0.98
-FORMAT = 6  # the latest format of specs, messages and records that this release knows
+FORMAT = 7  # the latest format of specs, messages and records that this release knows
 
 JOB_ID = re.compile(r"[A-Za-z0-9._-]{1,128}")
 _REDUNDANCY = re.compile(r"(none|hedge)|replicate:([2-9])|parity:([0-9]{1,2})\+([1-8])")
