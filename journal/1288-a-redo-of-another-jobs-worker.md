@@ -8,9 +8,8 @@
 
 **Fix** (`protocol/tables.py`). It looks at the job's own reports, at those that a redo voided, and at the workers whose reports met a rival.
 
-**Still open.** A checkpoint or a peer hands over no beaten rivals, so a replica that had some of the job from one goes by all its names, as before. Refusing there would keep a team from redoing a worker
-whose reports all lost.
+A replica that had some of the job from a checkpoint or a peer still went by all its names, until [1522](1522-a-copied-job-knew-every-worker.md).
 
 **Cost.** Another worker's equal copy of a report is now merged as any rival is, and no longer dropped in `_place.c`. Without that, its worker could not be redone.
 
-**Test:** `tests/reducer/test_redone_workers.py`. The open case is in `tests/known_issues/test_workers.py`.
+**Test:** `tests/reducer/test_redone_workers.py`.

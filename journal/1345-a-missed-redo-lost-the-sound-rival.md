@@ -15,7 +15,7 @@ fails if an outdated report counts over a saved one that is not.
 **Cost.** Settling 40 rivals of a job of 2,000 shards took 85 µs for 70. Placing reports with no rival took 50 µs for 49. Beaten reports take at most 1.5 times their table's memory, or 1,536 cells.
 
 **Dropped:** counting only votes of one generation. The sound report can be saved before the redo, and be displaced afterwards on a replica that is behind, with no vote in
-question. **Left open:** the room is limited, or workers that all run every shard could exhaust every replica's memory. A replica that is behind cannot know which rivals
-it will need, and refusing more would stop jobs that have no redo. So past the limit only each shard's best two are sure to stay (`tests/known_issues/test_rivals.py`).
+question.
+The limit on their room could still drop a needed one, until [1520](1520-a-full-replica-dropped-a-sound-rival.md).
 
 **Tests.** `tests/protocol/test_beaten.py`, whose six orders all failed before, and the last two in `tests/reducer/test_redone_workers.py`.

@@ -33,8 +33,9 @@ byte votes[WORKERS];
 byte steps;             /* how many redos are decided */
 byte redone[REDOS + 1]; /* the workers that are outdated at each step */
 byte promised, offered; /* at the latest step: who has promised, and their winners */
+byte vouched, bar;      /* at replica 0's step: who has told it its winner, and the worst of those */
 byte restarts;
-bool is_over;
+bool is_over, is_unsure;
 hidden byte i, best_saved_counts;
 
 inline take(n, reports) {
@@ -54,6 +55,7 @@ inline confirm(n, w) {
 inline learn(n, at) {
     if
     :: at > step[n] ->
+        if :: n == 0 -> vouched = 0; bar = 0 :: else fi;
         step[n] = at; sealed = sealed & ~BIT(n);
 #ifndef BUG_NOT_RANKED_AGAIN
         winner[n] = BEST(held[n], step[n])
@@ -78,9 +80,26 @@ inline recover(n, spared) {
         :: else
         fi
     }
-    promised = 0; offered = 0; /* a new epoch */
+    promised = 0; offered = 0; is_unsure = false; /* a new epoch */
+    if :: !IS_QUORUM(vouched) || n == 0 -> vouched = 0; bar = 0 :: else fi;
     for (i : 0 .. WORKERS - 1) { votes[i] = (IS_QUORUM(votes[i]) -> votes[i] : 0) }
     skip
+}
+
+/* Replica 0 drops the beaten reports that are no better than the bar. */
+inline thin() {
+    for (i : 0 .. WORKERS - 1) {
+        held[0] = (BIT(i) != winner[0] && BEST(bar | BIT(i), step[0]) == bar -> held[0] & ~BIT(i) : held[0])
+    }
+    skip
+}
+
+/* Unless all who promised had the winner, it goes with the redo to a quorum: all but `spared`. */
+inline carry(spared) {
+    for (i : 0 .. SLOTS - 1) {
+        if :: is_unsure && i != spared && step[i] == steps -> take(i, offered); sealed = sealed | BIT(i) :: else fi
+    }
+    is_unsure = false
 }
 
 inline close() {
@@ -97,9 +116,23 @@ inline close() {
 #define ON_COPY(m) d_step { m < SLOTS && !is_over -> learn(_pid, step[m % SLOTS]); take(_pid, winner[m % SLOTS]) }
 #define ON_WIPE(m) d_step { m < SLOTS && !is_over && restarts < RESTARTS -> recover(_pid, m) }
 /* A redo of the winner's worker makes all of the shard's reports void. */
-#define ON_REDO(workers) d_step { workers < BIT(WORKERS) && !is_over && steps < REDOS && IS_QUORUM(promised) -> \
+#define ON_REDO(workers) d_step { workers < BIT(WORKERS) && !is_over && steps < REDOS && IS_QUORUM(promised) && \
+    !is_unsure -> \
     is_over = (BEST(offered, steps) & workers) != 0; \
     redone[steps + 1] = redone[steps] | workers; steps++; promised = 0; offered = 0 }
+
+#define ON_CARRY(m) d_step { !is_over && is_unsure && IS_QUORUM(promised) && \
+    step[(m + 1) % 3] == steps && step[(m + 2) % 3] == steps -> carry(m) }
+#ifdef BUG_SEALED_THINS
+#define MAY_THIN true
+#else
+#define MAY_THIN !(sealed & 1)
+#endif
+#ifdef BUG_SEALED_VOUCHES
+#define MAY_VOUCH true
+#else
+#define MAY_VOUCH !(sealed & BIT(_pid))
+#endif
 
 active [SLOTS] proctype replica() {
 end:
@@ -108,7 +141,16 @@ end:
     :: ON_COPY(0) :: ON_COPY(1) :: ON_COPY(2) :: ON_COPY(3) :: ON_COPY(4)
     :: ON_WIPE(0) :: ON_WIPE(1) :: ON_WIPE(2) :: ON_WIPE(3) :: ON_WIPE(4)
     :: d_step { !is_over && step[_pid] < steps -> learn(_pid, step[_pid] + 1) }
+#ifdef THINS /* for three slots */
+    :: d_step { !is_over && step[_pid] == step[0] && winner[_pid] && MAY_VOUCH && !IS_QUORUM(vouched) ->
+        vouched = vouched | BIT(_pid);
+        bar = (bar && BEST(bar | winner[_pid], step[0]) != bar -> bar : winner[_pid]) }
+    :: d_step { !is_over && _pid == 0 && MAY_THIN && IS_QUORUM(vouched) -> thin() }
+#endif
     :: d_step { !is_over && step[_pid] == steps ->
+#if defined(THINS) && !defined(BUG_WINNER_NOT_CARRIED)
+        is_unsure = is_unsure || (promised && offered != winner[_pid]);
+#endif
         sealed = sealed | BIT(_pid); promised = promised | BIT(_pid); offered = BEST(offered | winner[_pid], steps) }
     od
 }
@@ -116,6 +158,7 @@ end:
 active proctype proposer() {
 end:
     do
+    :: ON_CARRY(0) :: ON_CARRY(1) :: ON_CARRY(2)
     :: ON_REDO(1) :: ON_REDO(2) :: ON_REDO(3) :: ON_REDO(4) :: ON_REDO(5) :: ON_REDO(6) :: ON_REDO(7)
     :: d_step { !is_over && IS_QUORUM(promised) -> close() }
     od

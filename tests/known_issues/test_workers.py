@@ -12,12 +12,9 @@ from msgspec.structs import replace
 
 from benchmarks.compare import final_job
 from clippool.client.audit import pool_reports
-from clippool.model.errors import Invalid
 from clippool.model.fleet import Verdict
 from clippool.model.spec import Spec
 from clippool.wire.work import WorkerInfo
-from tests.reducer.staging import run
-from tests.reducer.test_generations import Team
 from tests.scheduler.fleet import Fleet, Machine, Plan
 from tests.scheduler.test_hangs import fleet_of
 from tests.scheduler.test_identities import is_dealt
@@ -36,19 +33,6 @@ def known(reason):
 def test_a_teams_conviction_keeps_no_namesake_from_jobs_with_no_owner():
     verdict = Verdict(worker="w", kind="convicted", reason="", task="t", team="red")
     assert is_dealt(WorkerInfo("w", "t", "host"), verdict)
-
-
-@known("a copy of a job's reports does not say whose reports they beat")
-def test_a_redo_of_another_jobs_worker_is_refused_though_the_jobs_reports_were_copied():
-    async def scenario(world):
-        jobs = [await Team(world, f"job{number}").submit(close="hold") for number in range(12)]
-        for job in jobs:
-            await job.report([0], worker="own" if job is jobs[0] else "elsewhere")
-        for replica, process in zip(jobs[0].replicas(), world.processes.values(), strict=True):
-            replica.table.merge(replica.table.copy(process.reducer.state.names), world.now)
-        assert isinstance(await jobs[0].call("redo", [], ["elsewhere"]), Invalid)
-
-    run(scenario)
 
 
 @known("a sound worker of that machine sends the same")

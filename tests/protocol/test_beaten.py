@@ -8,8 +8,9 @@ import pytest
 from clippool.model.note import Note, RedoRequest
 from clippool.model.shardset import ShardSet
 from clippool.protocol import beaten, values
+from clippool.protocol.beaten import MIN_ROOM
 from clippool.protocol.donating import Receiver, donate
-from clippool.protocol.messages import Decide, Donation, decode_record, encode
+from clippool.protocol.messages import Accept, Decide, Donation, decode_record, encode
 from clippool.protocol.names import Names
 from clippool.protocol.replay import replay
 from clippool.protocol.rivals import Outdated
@@ -101,3 +102,57 @@ def test_a_flood_on_one_shard_is_bounded_and_leaves_each_other_shard_its_runner_
     table = after_redo(pairs + [(0, 3, 1, 0.5, 1, worker) for worker in range(3, 2001)], [1])
     assert (table.column("attempt") % CONFLICTING).tolist() == [2] * SHARDS
     assert len(table.copy(WORKERS, with_beaten=True).array) == SHARDS + beaten.MIN_ROOM
+
+
+def test_a_saved_report_behind_two_redone_workers_counts_in_a_job_with_more_rivals_than_shards():
+    cluster = Cluster.with_job(shards=MIN_ROOM, close="hold")
+    redo_without_a(cluster, ["bad", "worse"])
+    for shard in range(1, MIN_ROOM):
+        for worker in "first", "second":
+            cluster.report([A], shard, worker=worker, estimate=SOUND)
+    for worker in "bad", "worse":
+        cluster.report([A], 0, worker=worker, estimate=0)
+    sound(cluster)
+    estimate_without_b(cluster)
+    (closed,) = cluster.replicas[A].state.unarchived.values()
+    assert closed.reports.array["values"][0, 0, 0] == SOUND
+
+
+def test_a_winner_that_beat_the_same_scores_goes_with_the_redo_of_their_worker():
+    cluster = Cluster.with_job()
+    cluster.report([A, B], 0, worker="bad", attempt=1)
+    cluster.report([B], 0, worker="good")
+    redo_without_a(cluster)
+    assert cluster.job(C).table.has(0)
+
+
+def test_reports_that_the_proposer_had_missed_do_not_all_go_with_a_redo(monkeypatch):
+    monkeypatch.setattr(values, "SLICE_BYTES", 300)
+    cluster = Cluster.with_job(shards=100)
+    for shard in range(50):
+        cluster.report([B, C], shard)
+    among(cluster, [A, B], Note(redos=[RedoRequest("request", [], ["bad"])]))
+    assert (cluster.job(A).table.generation, cluster.job(A).table.count) == (1, 50)
+    assert not any(one.reports for one in cluster.sent if isinstance(one, Accept))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_thinning_keeps_each_report_that_some_replica_has_nothing_as_good_as(seed, monkeypatch):
+    monkeypatch.setattr(beaten, "MIN_ROOM", 1)
+    monkeypatch.setattr(beaten, "THINNED_BYTES", 640)
+    monkeypatch.setattr(values, "SLICE_BYTES", 300)
+    rng = random.Random(seed)
+    reports = [(rng.randrange(SHARDS), rng.randrange(3), at, 0.5, 1, at) for at in range(1, 400)]
+    theirs, redone = [rng.sample(reports, 3 * SHARDS) for _ in range(2)], range(1, 400, 3)
+    table = after_redo([], redone)
+    table.beaten.asks_quorum = True
+    for one in reports:
+        table.merge(table_of([[one]]).copy(WORKERS), 0)
+    for start in table.beaten.excess_bytes():
+        list(table.thin(start, table.bars(start, [after_redo(one, redone).copy(WORKERS) for one in theirs])))
+
+    def is_outranked(one, others):
+        return any((it[5] in redone, it) <= (one[5] in redone, one) for it in others if it[0] == one[0])
+
+    needed = {one[5] for one in reports if not all(is_outranked(one, others) for others in theirs)}
+    assert needed <= set(table.workers().tolist()) and len(table.workers()) < len(reports)

@@ -234,3 +234,15 @@ def test_beaten_reports_do_not_multiply_at_restarts():
         assert [len(job.table.workers()) for job in team.replicas()] == [10] * 3
 
     run(scenario)
+
+
+def test_a_redo_of_another_jobs_worker_is_refused_though_the_jobs_reports_were_copied():
+    async def scenario(world):
+        jobs = [await Team(world, f"job{number}").submit(close="hold") for number in range(12)]
+        for job in jobs:
+            await job.report([0], worker="own" if job is jobs[0] else "elsewhere")
+        for replica, process in zip(jobs[0].replicas(), world.processes.values(), strict=True):
+            replica.table.merge(replica.table.copy(process.reducer.state.names), world.now)
+        assert isinstance(await jobs[0].call("redo", [], ["elsewhere"]), Invalid)
+
+    run(scenario)

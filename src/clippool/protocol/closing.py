@@ -252,6 +252,16 @@ class Ending:
         """Whether it has ended, and its drain has yet to begin."""
         return self.ended_at is not None and self._covered_at == math.inf
 
+    def awaits_expected(self, counted: int, seen: Callable[[], NDArray[np.bool_]], now: float) -> bool:
+        return now < self._expected_at + EXPECT_S and not self._has_all(counted, seen)
+
+    def _has_all(self, counted: int, seen: Callable[[], NDArray[np.bool_]]) -> bool:
+        if self._lacking_ids is None:
+            return counted >= self._expected_count
+        if len(ids := self._lacking_ids):
+            self._lacking_ids = ids.compress(~seen().take(ids))
+        return not len(self._lacking_ids)
+
     def lose_coverage(self) -> None:
         """A report with fewer scores replaced another, so drain again from the one that makes up for it."""
         self._covered_at = math.inf
@@ -272,12 +282,7 @@ class Ending:
         drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at))
         if self.expect is None:
             return drained_at, "map_ended"
-        if self._lacking_ids is None:
-            has_all = counted >= self._expected_count
-        else:
-            if len(ids := self._lacking_ids):
-                self._lacking_ids = ids.compress(~seen().take(ids))
-            has_all = not len(self._lacking_ids)
+        has_all = self._has_all(counted, seen)
         # A team that expects less than its minimum has not said what is still to come.
         is_enough = self._expected_count >= self._spec.min_shards or arrivals.came_after_drain(self.ended_at)
         if has_all and is_enough:

@@ -2,6 +2,7 @@
 
 import math
 import zlib
+from collections.abc import Sequence
 from typing import Literal
 
 import numpy as np
@@ -11,6 +12,7 @@ from clippool.model.coverage import metric_coverages
 from clippool.model.job import Cause, Failure
 from clippool.model.note import Note
 from clippool.model.spec import Spec
+from clippool.protocol.beaten import THINNING_FORMAT
 from clippool.protocol.closing import Arrivals, Ending, infers_end
 from clippool.protocol.comparing import from_bitmap, to_bitmap
 from clippool.protocol.looks import Looks
@@ -54,11 +56,20 @@ class JobReplica:
         self.offered: Proposal | None = None  # for a new job: what this replica proposes, and votes for last
         self.first_vote_in = 0  # the map version of this replica's first vote on the job, if that is known
         self.notes, self.noted_at = Notes(), -math.inf
+        self.is_backed_up = False  # with beaten reports that it cannot drop yet
         self.segment: float = math.inf  # the oldest log segment that it needs
 
     @property
     def is_sealed(self) -> bool:
         return not self.register.is_empty
+
+    @property
+    def takes_reports(self) -> bool:
+        return self.register.is_empty and not self.is_backed_up
+
+    def may_thin(self, step: int) -> bool:
+        """By what a quorum held at that step. Once it is sealed, a redo may rest on a report that it has."""
+        return self.step == step and not self.is_sealed
 
     @property
     def carried_bytes(self) -> int:
@@ -67,6 +78,7 @@ class JobReplica:
     def open(self, entry: Entry, table: Table, disturbance: Disturbance, now: float) -> None:
         self._disturbance, self._disturbed_at = disturbance, now
         self.entry, self.spec, self.table = entry, entry.spec, table
+        table.beaten.asks_quorum = entry.stored.format >= THINNING_FORMAT
         self.min_shards = self.spec.min_shards
         self.opened_at = now  # never before the job's acceptance, so its deadline is never early
         self._fingerprint = _NO_FINGERPRINT
@@ -79,15 +91,19 @@ class JobReplica:
         self.start_map(now)
 
     def redo(self, redo: RedoDecision, now: float) -> None:
+        self.take_redos([redo, *redo.then], now)
+
+    def take_redos(self, redos: Sequence[RedoDecision], now: float) -> None:
+        """One for each of its next steps. However many they are, its beaten reports are ranked once."""
         before = self.table.generation
-        for one in redo, *redo.then:
+        for one in redos:
             self.redos.append(one)
             self._next_step()
             if one.request:
                 self.table.redo(shards_of(one), now)
                 self._closes_from = self._closes_from if one.keeps_close else self.table.generation
         if self.table.generation > before:
-            self.table.outdate(Outdated.by([redo, *redo.then], before + 1))
+            self.table.outdate(Outdated.by(redos, before + 1))
             self.notes.drop_redos(self.redos)
             self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
             self.setbacks.clear()
@@ -212,7 +228,10 @@ class JobReplica:
         wanted = ~from_bitmap(but, self.spec.shards) if but else None
         reports = self.table.copy(names, wanted, part, with_beaten=with_beaten)
         note = Note() if part.start else self.note()
-        return Copy(self.key, self.entry, self.redos[:], reports, note, self.age_s(now), register)
+        copy = Copy(self.key, self.entry, self.redos[:], reports, note, self.age_s(now), register)
+        if whole:
+            copy.beaten_workers = np.fromiter(self.table.beaten.workers, np.uint64).tobytes()
+        return copy
 
     def fingerprint(self, of_contents: bool) -> int:
         """Of its note, and of which shards have a report, or also of what those reports are."""

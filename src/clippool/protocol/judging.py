@@ -119,7 +119,7 @@ class Judge:
             return Verdict(Vote.AHEAD, f"generation must be 0 or one that redo returned, not {generation}")
         if generation < (floor := job.table.floor(shard)):
             return _void(named.id, floor)
-        return _RETRY if job.is_sealed else Verdict(Vote.SAVED, "", job)
+        return Verdict(Vote.SAVED, "", job) if job.takes_reports else _RETRY
 
     def _job(self, key: int) -> Job | Verdict:
         """The job, or else the verdict on any row of it."""

@@ -321,6 +321,8 @@ class Copy(Message, tag=20):
     register: Register | None = None
     fence_ns: int = 0
     epoch: int = 0  # as in `Decide`
+    # With the register: `Beaten.workers`, as uint64. An earlier release ignores it.
+    beaten_workers: bytes = b""
 
 
 class Fingerprints(Message, tag=21):
@@ -449,13 +451,22 @@ class Withdraw(Message, tag=61):
     key: int
 
 
+class Thinned(Message, tag=121):
+    """Beaten reports were dropped by these `Beaten.bars`, so a replay need not gather them all."""
+
+    key: int
+    step: int
+    start: int
+    bars: bytes
+
+
 class Checkpoint(Message, tag=34):
     history: DiskHistory
 
 
 Record = (
     Append | Late | LateRows | AddNote | Prepare | Accept | Decide | Copy | Ages | Forget | Checkpoint
-    | Parcelled | Piece | Withdraw
+    | Parcelled | Piece | Withdraw | Thinned
 )  # fmt: skip
 Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy

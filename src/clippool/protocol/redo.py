@@ -99,9 +99,12 @@ def _span(shards: ShardSet) -> tuple[int, int]:
 
 
 def _unsure_winners(table: Table, worker: NDArray[np.uint64], promised: list[Holders]) -> NDArray[np.bool_]:
-    """By shard: whether its report beat a rival, and is not on every replica that promised."""
+    """By shard: whether its report beat a rival, and is not on every replica that promised.
+
+    A rival with the same scores leaves no mark, and `beaten` reports may have been dropped on its account.
+    """
     seen, is_unsure, had_rival = table.seen(), np.zeros(table.shards, bool), np.zeros(table.shards, bool)
-    had_rival[seen] = table.column("attempt") >= CONFLICTING
+    had_rival[seen] = table.beaten.asks_quorum or table.column("attempt") >= CONFLICTING
     for theirs in promised:
         is_unsure |= np.where(theirs.has, theirs.worker != worker, had_rival)
     return is_unsure & seen

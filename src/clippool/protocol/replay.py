@@ -24,6 +24,7 @@ from clippool.protocol.messages import (
     Piece,
     Prepare,
     Record,
+    Thinned,
     Withdraw,
     decode_message,
 )
@@ -89,6 +90,9 @@ def replay(
                 misfits.discard(record.key)
                 if (job := state.jobs.get(record.key)) and not job.entry:
                     state.drop(job)
+            case Thinned():
+                if (job := state.jobs.get(record.key)) and job.may_thin(record.step):
+                    list(job.table.thin(record.start, record.bars))
             case Checkpoint():
                 history = record.history
             case _:

@@ -155,7 +155,7 @@ class Replica:
         """`touch` for many jobs. Their gates change at once, and the sealed ones are reviewed first."""
         jobs, epochs = self.state.jobs, self.epochs
         unsealed = {
-            key: epochs[job.partition] for key, job in jobs.items() if job.entry and not job.is_sealed
+            key: epochs[job.partition] for key, job in jobs.items() if job.entry and job.takes_reports
         }
         for tables in self.state.tables.values():
             tables.open_from(unsealed)
@@ -166,7 +166,7 @@ class Replica:
     def touch(self, job: JobReplica) -> None:
         """Call after any change to a job other than new reports."""
         if job.entry:
-            job.table.open_from(NEVER if job.is_sealed else self.epochs[job.partition])
+            job.table.open_from(self.epochs[job.partition] if job.takes_reports else NEVER)
         self.out.changed[job.key] = job
 
     def forget(self, partitions: set[int]) -> None:
@@ -338,7 +338,7 @@ class Replica:
             if named := set(look.workers):
                 was_voided = any(not named.isdisjoint(redo.workers) for redo in job.redos)
                 keys = list(map(worker_key, named))
-                state.knows_workers = was_voided or table.has_heard_from(keys, self.state.names)
+                state.knows_workers = was_voided or table.has_heard_from(keys)
             if look.detail in ("progress", "reports"):
                 state.seen, state.note = to_bitmap(table.seen()), job.note(look.shard)
                 state.setback = job.setbacks.describe()

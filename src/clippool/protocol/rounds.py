@@ -261,7 +261,10 @@ class Round:
             self._lift_seal(now)
             return
         # The redo came to light in a promise, but needs each replica's `Holders`: start a new round.
-        if self._reason != "redo":
+        # So it does if the promises brought many reports, or they would all go with the proposal.
+        table, holders = self.job.table, self._prepared_holders
+        gained = table.count - np.count_nonzero(holders.has) if holders else 0
+        if self._reason != "redo" or gained * table.tables.dtype.itemsize > values.SLICE_BYTES:
             self.end()
             return
         promised, replica = list(self._holders.values()), self._replica
@@ -371,6 +374,12 @@ def _cause(job: JobReplica, reason: Reason | None, end_in_s: float, now: float) 
     due_at, why = job.due(now)
     if due_at <= now and why != "redo" and (why != "inferred" or end_in_s <= MAX_END_GAP_S):
         return why
-    if job.is_covered() and (reason == "map_ended" or (reason == "inferred" and end_in_s <= MAX_END_GAP_S)):
+    has_ended = reason == "map_ended" or (reason == "inferred" and end_in_s <= MAX_END_GAP_S)
+    # A promise may have brought an `expect` that this replica had missed.
+    if (
+        has_ended
+        and job.is_covered()
+        and not job.ending.awaits_expected(job.table.count, job.table.seen, now)
+    ):
         return reason
     return "deadline" if now >= job.opened_at + job.spec.deadline_s else None

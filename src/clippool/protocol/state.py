@@ -347,10 +347,10 @@ class State:
             is_new = not job.entry
             if is_new:
                 self._open(job, copy.entry, now)
-            while len(job.redos) < len(copy.redos):
-                job.redo(copy.redos[len(job.redos)], now)
+            job.take_redos(copy.redos[len(job.redos) :], now)
             self.names.by_key.update(copy.reports.names)
             job.table.merge(copy.reports, now)
+            job.table.beaten.workers.update(memoryview(copy.beaten_workers).cast("Q"))
             job.take_age(copy.age_s, now)
             if is_new:
                 job.resume(now)

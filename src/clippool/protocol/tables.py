@@ -20,7 +20,7 @@ from clippool.model.rows import Rows
 from clippool.model.shardset import ShardSet
 from clippool.protocol import values
 from clippool.protocol._place import gather, malformed, place
-from clippool.protocol.beaten import Beaten
+from clippool.protocol.beaten import Beaten, Step
 from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.redone import paint
@@ -84,6 +84,7 @@ class Tables:
         self._duplicates: list[bytes] = []  # cells whose shard already had a report
         self._duplicate_bases: list[int] = []  # of each one's table
         self._with_duplicates: set[int] = set()  # the handles of those tables
+        self.to_thin: set[int] = set()  # the keys of tables that may have too many beaten reports
         self._never_short: set[int] = set()  # the keys of large tables that were offered no short report
         self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
         self._free = [(0, cells)]
@@ -135,6 +136,7 @@ class Tables:
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
         del self.by_handle[handle]
         self._never_short.discard(table.key)
+        self.to_thin.discard(table.key)
         self._spare_handles.append(handle)
         self._seen.clear(start, start + table.shards)
         if table.generation:
@@ -250,17 +252,13 @@ class Tables:
         bases = np.array(self._duplicate_bases)
         tables = [self.by_handle[handle] for handle in self._with_duplicates]
         self._duplicates, self._duplicate_bases, self._with_duplicates = [], [], set()
-        cells, rows = self._cells.array, duplicates.view(self.cell_dtype)["row"]
-        held = cells.take(bases + rows["shard"]).view(self.cell_dtype)["row"]
-        rivals = {table.base: table.rivals for table in tables}
-        for workers in rows["worker"], held["worker"]:
-            for base, worker in zip(bases.tolist(), workers.tolist(), strict=True):
-                rivals[base].add(worker)
+        cells = self._cells.array
         beaten, places = resolve(cells, self.cell_dtype, duplicates, bases, [one.outdated for one in tables])
         spans = places.searchsorted([(one.base, one.base + one.shards) for one in tables]).tolist()
         for table, (start, end) in zip(tables, spans, strict=True):
             if start < end:
-                table._beaten.add(beaten[start:end], table._own(self._cells), table.outdated)
+                table.beaten.add(beaten[start:end], table._own(self._cells), table.outdated)
+                self.to_thin.add(table.key)
 
     def woken(self) -> list[int]:
         """The keys of the jobs that have changed and reached their `wake_at_count`, which is then cleared."""
@@ -291,17 +289,15 @@ class Table:
     """One job's cells. It hands out copies, since the cells may move."""
 
     __slots__ = (
-        "_beaten",
         "_packed",
         "_snapshot",
         "_summed",
         "base",
+        "beaten",
         "generation",
         "handle",
-        "is_copied",
         "key",
         "outdated",
-        "rivals",
         "shards",
         "tables",
     )
@@ -310,9 +306,7 @@ class Table:
         self.tables, self.key, self.handle, self.base, self.shards = tables, key, handle, base, shards
         self.generation = 0
         self.outdated = Outdated({}, base, base + shards)
-        self._beaten = Beaten(tables.cell_dtype, min(shards, self._slice_shards))
-        self.rivals: set[int] = set()  # the workers whose reports have met another for their shard
-        self.is_copied = False  # in part, from a checkpoint or a peer, which do not hand over every rival
+        self.beaten = Beaten(tables.cell_dtype, min(shards, self._slice_shards))
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
 
@@ -375,14 +369,27 @@ class Table:
         """Call after a decision's redos. A beaten report takes its shard back from an outdated one."""
         self._settle()
         self.outdated.generations.update(more.generations)
-        self._beaten.drop_void(self._own(self.tables._floors))
-        for cells in self._beaten.take_challengers(self._own(self.tables._cells), self.outdated):
+        self.beaten.drop_void(self._own(self.tables._floors))
+        for cells in self.beaten.take_challengers(self._own(self.tables._cells), self.outdated, more):
             self._resolve(cells)
 
     def _resolve(self, duplicates: Cells) -> None:
         tables = self.tables
         beaten, _ = resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
-        self._beaten.add(beaten, self._own(tables._cells), self.outdated, may_have=True)
+        self.beaten.add(beaten, self._own(tables._cells), self.outdated, may_have=True)
+        tables.to_thin.add(self.key)
+
+    def bars(self, start: int, winners: Sequence[Reports]) -> bytes:
+        """As in `Beaten`."""
+        none = self._own(self.tables._cells)[:0]
+        return self.beaten.bars(
+            start, [_cells_of(one) if one.rows else none for one in winners], self.outdated
+        )
+
+    def thin(self, start: int, bars: bytes) -> Iterator[Step]:
+        """As in `Beaten`. Go on only while its job `may_thin`."""
+        self._settle()
+        yield from self.beaten.thin(start, bars, lambda: self._own(self.tables._cells), self.outdated)
 
     def floor(self, shard: int) -> int:
         return int(self.tables._floors.array.item(self.base + shard))
@@ -399,21 +406,18 @@ class Table:
     def workers(self) -> NDArray[np.uint64]:
         """Of its reports, beaten ones too."""
         workers = self.column("worker")
-        if self._beaten:
-            return np.append(workers, self._beaten.within(range(self.shards))["row"]["worker"])
+        if self.beaten:
+            return np.append(workers, self.beaten.within(range(self.shards))["row"]["worker"])
         return workers
 
-    def has_heard_from(self, workers: list[int], names: Names) -> bool:
-        if self.is_copied:
-            return any(worker in names.by_key for worker in workers)
+    def has_heard_from(self, workers: list[int]) -> bool:
         holds_one = np.isin(self.column("worker"), np.array(workers, np.uint64)).any()
-        return bool(holds_one) or not self.rivals.isdisjoint(workers)
+        return bool(holds_one) or not self.beaten.workers.isdisjoint(workers)
 
     def merge(self, reports: Reports, now: float) -> None:
         """Rows with no stamps were taken over from an earlier job, and come before all others."""
         if not reports.rows:
             return
-        self.is_copied |= bool(reports.stamps)
         self._settle()  # a tie goes to the first to arrive, which a replay of the log has to reproduce
         tables, cells = self.tables, _cells_of(reports)
         rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)
@@ -447,7 +451,7 @@ class Table:
     def redo(self, shards: ShardSet, now: float) -> None:
         tables = self.tables
         self._settle()
-        self._beaten.trim(self._own(tables._cells), self.outdated)
+        self.beaten.before_redo(shards, self._own(tables._cells), self.outdated)
         self.generation += 1
         paint(self._own(tables._floors), shards, self.generation)
         paint(seen := self._own(tables._seen), shards, False)
@@ -495,8 +499,8 @@ class Table:
         """Its reports with their stamps, for another replica to merge. The part's beaten ones come last."""
         rows = self._rows(wanted, part)
         stamps = self._own(self.tables._cells).view(self.tables.cell_dtype)["stamp"][rows["shard"]]
-        if with_beaten and self._beaten:
-            beaten = self._beaten.within(range(self.shards)[part])
+        if with_beaten and self.beaten:
+            beaten = self.beaten.within(range(self.shards)[part])
             rows = np.frombuffer(rows.tobytes() + beaten["row"].tobytes(), rows.dtype)
             stamps = np.append(stamps, beaten["stamp"])
         return reports_of(rows, names, stamps.tobytes())

@@ -37,6 +37,7 @@ from clippool.reducer.rejoin import Rejoin
 from clippool.reducer.rivals import Rivals
 from clippool.reducer.status import Status
 from clippool.reducer.tasks import Tasks, sweep
+from clippool.reducer.thinning import Thinning
 
 TICKS_PER_SLOW_TICK = round(SLOW_TICK_S / TICK_S)
 UPKEEP_S = 10 * SLOW_TICK_S
@@ -84,6 +85,7 @@ class Reducer:
         self.listing = JobLister(self.jobs, maps, peers)
         self._answers = Answers(driver, self.admission, late, peers, ports)
         Rivals(driver, self._answers.counted, tasks, ports.clock.now)
+        self._thinning = Thinning(driver, self._quorum, tasks)
         self._catch_up = catch_up = CatchUp(driver, archiver, late, peers, ports, tasks, tuning)
         catch_up.on_late_doubt = lambda: self._beat(0, to_everyone=True)
         catch_up.repair.is_left_behind = driver.replica.state.is_left_behind
@@ -219,6 +221,7 @@ class Reducer:
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
         self.ingest.tick()
+        self._thinning.tick()
         for tables in self.state.tables.values():
             tables.free_some()
         lost = {name for name in self.peers.siblings if self.peers.is_lost(name)}
