@@ -374,12 +374,8 @@ def _cause(job: JobReplica, reason: Reason | None, end_in_s: float, now: float) 
     due_at, why = job.due(now)
     if due_at <= now and why != "redo" and (why != "inferred" or end_in_s <= MAX_END_GAP_S):
         return why
-    has_ended = reason == "map_ended" or (reason == "inferred" and end_in_s <= MAX_END_GAP_S)
     # A promise may have brought an `expect` that this replica had missed.
-    if (
-        has_ended
-        and job.is_covered()
-        and not job.ending.awaits_expected(job.table.count, job.table.seen, now)
-    ):
+    may_close = job.is_covered() and not job.ending.awaits_expected(job.table.count, job.table.seen, now)
+    if may_close and (reason == "map_ended" or (reason == "inferred" and end_in_s <= MAX_END_GAP_S)):
         return reason
     return "deadline" if now >= job.opened_at + job.spec.deadline_s else None
