@@ -17,6 +17,6 @@ These are jobs on 8 workers, in virtual time. The first row's have 2,000 shards,
 | The same with `max_attempts=1` | 4 | 0 | 0 |
 | Wrongly, where all but one can, with `max_attempts=1`, of 10 | 3 | 1 | 1 |
 
-**Still open.** The last row. And a new scheduler counts the losses afresh, so it uses 0.7.0's rule at first.
+**Still open.** A new scheduler counts the losses afresh, so it uses 0.7.0's rule at first.
 
-**Test:** `tests/scheduler/test_own_scores.py`. The last row is in `tests/known_issues/test_workers.py`.
+**Test:** `tests/scheduler/test_own_scores.py`. The last row [was fixed later](1560-blocks-without-failures-went-first.md).

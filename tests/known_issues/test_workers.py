@@ -167,19 +167,6 @@ def test_a_cut_worker_does_not_widen_the_interval_of_a_tasks_job_that_had_no_rer
     assert high < 2 * low
 
 
-@known("the shards that it finishes are the easy ones, which is no fair deal")
-def test_the_only_worker_that_cannot_run_the_hard_shards_is_not_convicted_for_its_scores():
-    def plan(worker, _job, shard):
-        if shard % 5:
-            return Plan(0.1, RECORDS[Random(shard).randint(13, 19)])
-        return Plan(0.1, RECORDS[Random(shard).randint(0, 4)] if worker < 7 else None)
-
-    for seed in range(10):
-        fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
-        fleet.submit(shards=4000, max_attempts=1, min_coverage=0.5, seed=seed)
-        assert not fleet.run(until=600).convictions
-
-
 @known("a job with a few short shards and many that need nearly all of its deadline looks the same")
 @pytest.mark.parametrize("policy", ["none", "hedge"])
 def test_a_job_of_long_shards_finishes_though_most_of_them_hang(policy):
@@ -221,16 +208,17 @@ def test_a_new_wanted_loop_lasts_until_the_retry_of_a_failed_shard_has_ended(cli
     assert not json.loads(client.call("GET", f"/v1/jobs/{name}/wanted?start=1").body)["done"]
 
 
-@known("the test of uneven losses never forgets earlier jobs' even ones")
-def test_the_only_able_worker_is_not_convicted_after_a_job_that_gave_up_many_shards():
+@known("among many shards that fail everywhere, uneven losses show more slowly than the scores do")
+def test_the_only_able_worker_is_not_convicted_though_a_quarter_of_the_shards_fail_everywhere():
     def plan(worker, job, shard):
-        draw, is_first = Random(f"{job.spec.shards} {shard}").random, job.spec.shards != 3000
-        if draw() < (0.5 if is_first else 0.35):
-            return Plan(0.1, None if worker or is_first else RECORDS[0])
-        return Plan(0.1, RECORDS[sum(draw() < 0.6 for _ in range(20))])
+        draw = Random(f"{job.spec.seed} {job.id} {shard}")
+        if draw.random() < 0.25:
+            return Plan(0.1, None)
+        if draw.random() > 0.15:
+            return Plan(0.1, RECORDS[draw.randint(13, 19)])
+        return Plan(0.1, None if worker else RECORDS[draw.randint(0, 4)])
 
-    fleet = Fleet([Machine(2) for _ in range(8)], plan)
-    for shards in 30_000, 3000:
-        fleet.submit(at=max(fleet.now, 0), shards=shards, max_attempts=1, min_coverage=0.3)
-        fleet.run()
-    assert not fleet.convictions
+    for seed in range(20):
+        fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
+        fleet.submit(shards=4000, max_attempts=1, min_coverage=0.3, seed=seed)
+        assert not fleet.run().convictions, seed

@@ -138,3 +138,12 @@ def test_retry_later_waits_as_asked_and_costs_no_attempt():
     fleet.run()
     assert len(job.reports) == 10
     assert [round(time - times[0], -1) for time in times] == [0, 30, 60, 90, 120, 150]
+
+
+@pytest.mark.parametrize("copies", [2, 3, 4])
+def test_copies_that_fail_one_after_another_in_a_fault_of_three_seconds_do_not_use_up_a_shard(copies):
+    fleet = Fleet(
+        [Machine() for _ in range(4)], lambda worker, *_: Plan(worker / 5, None) if fleet.now < 3 else Plan(1)
+    )
+    job = fleet.submit(shards=1, redundancy=f"replicate:{copies}")
+    assert fleet.run(until=10) and job.closed_at

@@ -191,3 +191,59 @@ def is_out_after_jobs_with(groups, is_mended=True):
 @pytest.mark.parametrize("is_mended", [False, True])
 def test_a_group_that_is_too_small_to_fill_a_block_gives_probation(is_mended):
     assert is_out_after_jobs_with({"swe": [(0, 24)], "math": [(25, 999)]}, is_mended) != is_mended
+
+
+def test_the_only_worker_that_cannot_run_the_hard_shards_is_not_convicted_for_its_scores():
+    def plan(worker, _job, shard):
+        if shard % 5:
+            return Plan(0.1, RECORDS[Random(shard).randint(13, 19)])
+        return Plan(0.1, RECORDS[Random(shard).randint(0, 4)] if worker < 7 else None)
+
+    for seed in range(10):
+        fleet = Fleet([Machine(2) for _ in range(8)], plan, seed)
+        fleet.submit(shards=4000, max_attempts=1, min_coverage=0.5, seed=seed)
+        assert not fleet.run(until=600).convictions
+
+
+def test_the_only_able_worker_is_not_convicted_after_a_job_that_gave_up_many_shards():
+    def plan(worker, job, shard):
+        draw, is_first = Random(f"{job.spec.shards} {shard}").random, job.spec.shards != 3000
+        if draw() < (0.5 if is_first else 0.35):
+            return Plan(0.1, None if worker or is_first else RECORDS[0])
+        return Plan(0.1, RECORDS[sum(draw() < 0.6 for _ in range(20))])
+
+    fleet = Fleet([Machine(2) for _ in range(8)], plan)
+    for shards in 30_000, 3000:
+        fleet.submit(at=max(fleet.now, 0), shards=shards, max_attempts=1, min_coverage=0.3)
+        fleet.run()
+    assert not fleet.convictions
+
+
+def test_blocks_in_which_a_worker_drew_no_hard_shard_are_not_scored_ahead_of_those_that_await_a_retry():
+    def plan(worker, _job, shard):
+        if shard % 5:
+            return Plan(0.003, RECORDS[Random(shard).randint(13, 19)])
+        return Plan(0.003, RECORDS[Random(shard).randint(0, 4)] if worker < 7 else None)
+
+    fleet = Fleet([Machine(4) for _ in range(8)], plan)
+    job = fleet.submit(shards=8000)
+    assert not fleet.run(until=600).convictions and job.closed_at
+
+
+def test_bad_shards_in_every_block_do_not_put_off_a_conviction_until_the_jobs_end():
+    def plan(worker, _job, shard):
+        return Plan(0.1, RECORDS[Random(shard).randint(5, 15) * bool(worker)] if shard % 6 else None)
+
+    fleet = Fleet([Machine(2) for _ in range(8)], plan)
+    fleet.submit(shards=10_000, min_coverage=0.5, max_attempts=1)
+    assert [worker for worker, *_ in fleet.run(until=3).convictions] == [0]
+
+
+def test_nor_does_one_shard_that_is_retried_for_long():
+    def plan(worker, _job, shard):
+        is_bad = shard == fleet.given[0][1]
+        return Plan(0.1, None if is_bad else RECORDS[Random(shard).randint(5, 15) * bool(worker)])
+
+    fleet = Fleet([Machine(2) for _ in range(8)], plan)
+    fleet.submit(shards=10_000, max_attempts=100)
+    assert [worker for worker, *_ in fleet.run(until=11).convictions] == [0]

@@ -4,17 +4,23 @@ The test needs a fair deal, so a block is a run of shards in the order of dealin
 In the order of finishing, a slow worker would be compared with the long shards, which fail more often. For
 the same reason a report is charged to whoever was dealt its shard first, and not to the backup that won it.
 Under `replicate` any shard may be won by a copy, so the first attempt runs on and gives its own score.
+
+A block with a failed shard completes late. The blocks that pass it are those in which a worker that fails the
+hard shards drew none, which is no fair deal either. So they wait for it, though not for long.
 """
 
+import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
+from itertools import count
 
 from clippool.scheduler.fleet import Worker
 
 MIN_SHARDS, USUAL_SHARDS, MAX_SHARDS = 32, 128, 2048
 WORKERS = 8
 MIN_WORKERS = 3  # of two that differ, either may be the broken one
+RETRIES_S = 10.0  # how long a failed shard holds back later blocks
 
 
 @dataclass(slots=True, eq=False)
@@ -27,11 +33,13 @@ class BlockEntry:
 
 @dataclass(slots=True, eq=False)
 class Block:
-    group: int = 0
+    group: int
+    number: int  # in the order of their first shards
     entries: list[BlockEntry] = field(default_factory=list)
     workers: set[Worker] = field(default_factory=set)
     awaited: int = 0
     is_full: bool = False
+    failed_at: float = math.inf  # when one of its shards first did
 
 
 def comparable(entries: Sequence[BlockEntry]) -> list[BlockEntry]:
@@ -55,10 +63,12 @@ def comparable(entries: Sequence[BlockEntry]) -> list[BlockEntry]:
 
 
 class Blocks:
-    """One job's blocks. Whoever scores them takes them from `complete`."""
+    """One job's blocks."""
 
     def __init__(self, group_of: Sequence[int] | None) -> None:
-        self.complete: list[Block] = []
+        self._complete: list[Block] = []
+        self._retrying: set[Block] = set()
+        self._numbers = count()
         self._group_of = group_of
         self._filling: dict[int, Block] = {}
         self._awaited: dict[int, tuple[Block, BlockEntry]] = {}
@@ -66,7 +76,7 @@ class Blocks:
     def note_dealt(self, shard: int, worker: Worker, fleet_workers: int) -> None:
         self.note_outcome(shard)
         group = self._group_of[shard] if self._group_of else 0
-        block = self._filling.get(group) or self._filling.setdefault(group, Block(group))
+        block = self._filling.get(group) or self._filling.setdefault(group, Block(group, next(self._numbers)))
         block.entries.append(entry := BlockEntry(shard, worker))
         block.workers.add(worker)
         block.awaited += 1
@@ -84,7 +94,7 @@ class Blocks:
         for block in self._filling.values():
             block.is_full = True
             if not block.awaited:
-                self.complete.append(block)
+                self._complete.append(block)
         self._filling.clear()
 
     def note_outcome(self, shard: int, reporter: Worker | None = None, values: Sequence[float] = ()) -> None:
@@ -95,7 +105,24 @@ class Blocks:
             block = awaited[0]
             block.awaited -= 1
             if block.is_full and not block.awaited:
-                self.complete.append(block)
+                self._complete.append(block)
+
+    def note_failure(self, shard: int, now: float) -> None:
+        if awaited := self._awaited.get(shard):
+            self._retrying.add(block := awaited[0])
+            block.failed_at = min(block.failed_at, now)
+
+    def to_score(self, now: float) -> Iterator[Block]:
+        """Each complete block, once."""
+        if not self._complete:
+            return
+        self._retrying = {
+            each for each in self._retrying if each.awaited and now < each.failed_at + RETRIES_S
+        }
+        first = min((each.number for each in self._retrying if each.is_full), default=math.inf)
+        ready = [each for each in self._complete if each.number < first]
+        self._complete = [each for each in self._complete if each.number > first]
+        yield from sorted(ready, key=lambda each: each.number)
 
     def note_stand_in(self, shard: int, reporter: Worker, values: Sequence[float]) -> None:
         """The report to score, unless the shard's outcome brings another."""

@@ -381,9 +381,13 @@ class TaskJob:
         self.outbox.note_failure(Failure(index, error, attempt.worker.name, attempt.number), self.generation)
 
     def fail(self, attempt: Attempt, error: str, now: float) -> None:
-        self._retries.note_failure(self.shards.attempts[attempt], attempt, self.eligibility, now)
+        shard = self.shards.attempts[attempt]
+        self._retries.note_failure(shard, attempt, self.eligibility, now)
+        self.blocks.note_failure(shard.index, now)
         self._note(attempt, error)
         self.release(attempt, now)
+        if shard.index in self.shards.spent:
+            self.blocks.note_outcome(shard.index)
 
     def defer(self, attempt: Attempt, error: str, retry_s: float, now: float) -> None:
         self.shards.attempts[attempt].retry_at = now + retry_s

@@ -39,7 +39,8 @@ FINDINGS = [
 ]
 BETS = len(FINDINGS)
 MAX_METRICS = 64
-UNEVEN = 2.5  # deviations from its fair part of the shards that were given up
+LOSS_ODDS = np.array([0.05, 0.5, 0.75, 1.5, 3, 20])  # bets on the odds that a worker's shard is given up
+UNEVEN, MAX_UNEVEN = 20, 1e4  # what one of them has won. The cap lets old wins fade
 
 HONEST_TAIL = 8  # measured: an honest worker's doubt is above x for about this / x of the time, or less
 ALARM_LEVELS = (300, 3_000, 30_000)
@@ -96,7 +97,7 @@ class Reputation:
         self._free_rows: list[int] = []
         self._capacity = 0
         self._sums: dict[str, Floats] = {}  # by metric: by row, R and then C for each bet
-        self._losses = np.zeros((0, 2))  # by row: shards given up beyond its part, and the variance of that
+        self._losses = np.zeros((0, len(LOSS_ODDS)))  # by row: C for each bet on its losses
         self._judged: set[str] = set()  # stored records may have other metrics too, and those do not count
 
     def judge_on(self, metrics: Iterable[str]) -> None:
@@ -113,7 +114,7 @@ class Reputation:
                 more = max(self._capacity, 16)
                 self._free_rows = list(range(self._capacity, self._capacity + more))
                 self._capacity += more
-                self._losses = np.vstack([self._losses, np.zeros((more, 2))])
+                self._losses = np.vstack([self._losses, np.zeros((more, len(LOSS_ODDS)))])
                 for metric, sums in self._sums.items():
                     self._sums[metric] = np.vstack([sums, np.zeros((more, 2 * BETS))])
             self._rows[worker] = self._free_rows.pop()
@@ -134,12 +135,16 @@ class Reputation:
                 sums[row] = 0
 
     def _losses_after(self, rows: NDArray[np.int64], dealt: list[int], lost: list[int]) -> Floats:
-        """Shards that no machine can run fall on all workers alike, and leave the rest a fair deal."""
+        """Shards that no machine can run fall on all workers alike, and leave the rest a fair deal.
+
+        Even losses earn no credit, so uneven ones show as soon after a long record as in a first job.
+        """
         losses: Floats = self._losses[rows]
         if lost:
-            own = np.bincount(lost, minlength=len(rows))
-            part = np.bincount(dealt) / len(dealt)
-            losses += np.column_stack([own - len(lost) * part, len(lost) * part * (1 - part)])
+            own = np.bincount(lost, minlength=len(rows))[:, None]
+            part = np.bincount(dealt)[:, None] / len(dealt)
+            logs = own * np.log(LOSS_ODDS) - len(lost) * np.log1p(part * (LOSS_ODDS - 1))
+            losses = np.minimum(np.maximum(losses, 1) * np.exp(np.clip(logs, -100, 100)), MAX_UNEVEN)
         return losses
 
     def score(self, entries: Sequence[BlockEntry], metrics: Mapping[str, int]) -> Iterator[Conviction]:
@@ -157,7 +162,7 @@ class Reputation:
             dealt = [places[each.charged] for each in entries if each.charged in places]
             lost = [places[each.charged] for each in entries if not each.reporter and each.charged in places]
             losses = self._losses_after(rows, dealt, lost)
-            is_uneven = losses[:, 0] ** 2 > UNEVEN**2 * losses[:, 1]
+            is_uneven = losses.max(1) > UNEVEN
             updated = {}
             for metric, column in metrics.items():
                 is_scored = values[:, 3 * column + 2] > 0

@@ -358,8 +358,7 @@ class TaskScheduler:
             self._changed(job, now)
 
     def _score(self, job: TaskJob, now: float) -> None:
-        while job.blocks.complete:
-            block = job.blocks.complete.pop(0)
+        for block in job.blocks.to_score(now):
             group = job.group_names[block.group]
             self.standings.score(block.entries, group, job.judged, job.invited, now)
             if self.jobs.get(job.id) is not job:
