@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from functools import cache
+from inspect import getclosurevars, isfunction
 from pathlib import Path
 from typing import Any
 
@@ -53,6 +54,8 @@ SHARD_RETRIES = 2
 MEDIA_BYTES = 2**16  # of each file, with its size, tell it from the others
 
 _SIGNED_QUERY = re.compile(r"\?.*(sig|signature|token|expires)=.*", re.IGNORECASE)
+_PLACEHOLDER = re.compile(r"\{(\w+)")
+_MAX_WRAPPERS = 4
 _LIMITS = "_limit", "max_messages"
 _SAMPLE_FIELDS = {"id", "epoch", "scores", "metadata"}
 _DIFFERENCES = {
@@ -61,6 +64,8 @@ _DIFFERENCES = {
     "settings": "other settings for the model, or other arguments for the task, a solver or a scorer",
     "solver": "other arguments for a solver",
     "reducer": "another way to reduce a sample's epochs",
+    "inputs": "other pictures under these ids, or other metadata in their prompts",
+    "options": "other retries for the task, or other values for a reducer's conversion",
 }
 
 
@@ -86,12 +91,14 @@ class _Plan:
         self.samples = {str(sample.id): sample for sample in task.dataset if str(sample.id) in planned}
         self.model = log.eval.model
         name = (reducers_of(self.header) or ["mean"])[0]
-        reducer_options = _reducer_options(
-            task, options, (log.eval.config.epochs_reducer or [name]).index(name)
-        )
-        self.settings = _fingerprint(
-            _settings(self.header, _without_message_ids(log.plan.model_dump(mode="json")), reducer_options)
-        )
+        reducer = _reducer_of(task, options, (log.eval.config.epochs_reducer or [name]).index(name))
+        reducer_options = {k: v for k, v in registry_params(reducer).items() if k != "k"} if reducer else {}
+        plan = _without_message_ids(log.plan.model_dump(mode="json"))
+        self.settings = _fingerprint(_settings(self.header, plan, reducer_options))
+        # A task's retries may be further tries at the answer.
+        retries = {key: value for key, value in log.eval.task_args.items() if key.endswith("retries")}
+        self.options = _fingerprint([retries, _captured(reducer) if reducer_options else {}])
+        self._in_prompts = set(_PLACEHOLDER.findall(json.dumps(plan["steps"])))
         solver = options.get("solver") or task.solver
         self.solver = _fingerprint(_arguments(chain(solver) if isinstance(solver, list) else solver))
         self.epochs = log.eval.config.epochs or 1
@@ -118,15 +125,26 @@ class _Plan:
 
     def fingerprints(self, known: Any = None) -> dict[str, str]:
         """Each is "SHARDS:HASH", of as many shards as `known` is. A job that carries on may have more."""
-        count = str(known).partition(":")[0]
-        shards = int(count) if count.isdecimal() else len(self.members)
+        shards = self._shards_of(known)
         if shards not in self._fingerprints:
-            samples = {id: self.samples[id] for ids in self.members[:shards] for id in ids}
+            samples = self._samples_of(shards)
             self._fingerprints[shards] = {
                 "samples": f"{shards}:{_fingerprint_of_samples(samples)}",
                 "answers": f"{shards}:{_fingerprint_of_answers(samples)}",
             }
         return self._fingerprints[shards]
+
+    def _inputs(self, known: Any = None) -> str:
+        """A fingerprint that only a run in progress has, since a user can waive it there."""
+        shards = self._shards_of(known)
+        return f"{shards}:{_fingerprint_of_inputs(self._samples_of(shards), self._in_prompts)}"
+
+    def _shards_of(self, known: Any) -> int:
+        count = str(known).partition(":")[0]
+        return int(count) if count.isdecimal() else len(self.members)
+
+    def _samples_of(self, shards: int) -> dict[str, Sample]:
+        return {id: self.samples[id] for ids in self.members[:shards] for id in ids}
 
     def rollouts(self, shard: int) -> int:
         return len(self.members[shard]) * self.epochs
@@ -148,10 +166,17 @@ class _Plan:
 
     def params(self, known: Any) -> dict[str, Any]:
         """What makes a run this run. Raises if `known`, those of a job that it carries on, show another."""
-        run = {"settings": self.settings, "solver": self.solver, "reducer": self.reducer}
+        run = {
+            "settings": self.settings,
+            "solver": self.solver,
+            "reducer": self.reducer,
+            "options": self.options,
+        }
         if type(known) is not dict or known.get("model") != self.model:
-            return {"model": self.model, **self.fingerprints(), **run}
+            return {"model": self.model, **self.fingerprints(), **run, "inputs": self._inputs()}
         fingerprints = self.fingerprints(known.get("samples") or known.get("answers")) | run
+        if "inputs" in known:
+            fingerprints["inputs"] = self._inputs(known["inputs"])
         if others := {key: known[key] for key, own in fingerprints.items() if known.get(key, own) != own}:
             raise Conflict(
                 f"the job differs in params: it was run with {_DIFFERENCES[next(iter(others))]}. Use a new "
@@ -190,12 +215,25 @@ def _fingerprint_of_answers(samples: dict[str, Sample]) -> str:
         targets = [sample.target] if isinstance(sample.target, str) else sample.target
         by_letter = {answer_character(at): choice for at, choice in enumerate(sample.choices or ())}
         right = sorted(by_letter.get(letter.upper(), letter) for letter in targets)
-        messages = sample.input if len(texts) < len(samples) and not isinstance(sample.input, str) else []
-        parts = [part for one in messages if not isinstance(one.content, str) for part in one.content]
-        media = [str(getattr(part, part.type, "")) for part in parts if part.type != "text"]
-        return [right, list(map(_content_of, media))]
+        return [right, _media_of(sample) if len(texts) < len(samples) else []]
 
     return _fingerprint({id: _fingerprint(answer(sample)) for id, sample in samples.items()})
+
+
+def _fingerprint_of_inputs(samples: dict[str, Sample], in_prompts: set[str]) -> str:
+    """Of what else each id shows the model: its media, and the metadata that a template names."""
+
+    def shown(sample: Sample) -> list[Any]:
+        metadata = sample.metadata or {}
+        return [_media_of(sample), {key: _arguments(metadata[key]) for key in in_prompts & metadata.keys()}]
+
+    return _fingerprint({id: _fingerprint(shown(sample)) for id, sample in samples.items()})
+
+
+def _media_of(sample: Sample) -> list[Any]:
+    messages = [] if isinstance(sample.input, str) else sample.input
+    parts = [part for one in messages if not isinstance(one.content, str) for part in one.content]
+    return [_content_of(str(getattr(part, part.type, ""))) for part in parts if part.type != "text"]
 
 
 def _content_of(media: str) -> Any:
@@ -238,15 +276,20 @@ def _without_message_ids(value: Any) -> Any:
     return list(map(_without_message_ids, value)) if isinstance(value, list) else value
 
 
-def _reducer_options(task: inspect_ai.Task, options: dict[str, Any], index: int) -> dict[str, Any]:
-    """Those of one of its reducers of epochs, such as its own `value_to_float`. No log shows them."""
+def _reducer_of(task: inspect_ai.Task, options: dict[str, Any], index: int) -> Any:
+    """One of its reducers of epochs. No log shows their options, such as their own `value_to_float`."""
     epochs = options.get("epochs")
     reducers = epochs.reducer if isinstance(epochs, inspect_ai.Epochs) else task.epochs_reducer
-    return (
-        {key: value for key, value in registry_params(reducers[index]).items() if key != "k"}
-        if reducers
-        else {}
-    )
+    return reducers[index] if reducers else None
+
+
+def _captured(function: Any, depth: int = _MAX_WRAPPERS) -> dict[str, Any]:
+    """The plain values that a function was made with. Inspect records only its name."""
+    values = getclosurevars(function).nonlocals if isfunction(function) and depth else {}
+    return {
+        name: value if isinstance(value, str | int | float) else _captured(value, depth - 1)
+        for name, value in values.items()
+    }
 
 
 def _declared_metrics(header: Log) -> list[str]:

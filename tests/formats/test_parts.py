@@ -299,3 +299,13 @@ def test_quotes_that_would_swallow_rows_of_a_tsv_are_refused():
     assert run("pool", stdin='task_id\tanswer\tscore\na\t"two\nlines"\t1\nb\tplain\t0\n')[0] == 0
     assert run("pool", stdin='task_id\tscore\tanswer\na\t1\t"42\n"\nb\t0\tplain\n')[0] == 0
     assert run("pool", stdin='id\tanswer\tscore\na\t"\tif x:\n\t\treturn\n\tpass"\t1\nb\tplain\t0\n')[0] == 0
+
+
+def test_a_closed_job_takes_no_other_scores_for_a_later_metric(client, name, report):
+    job = client.submit(name, shards=2, deadline_s=600, metrics={"pass": {}, "cost": {}})
+    first = "shard,pass,cost\n0,0,3\n1,1,4\n"
+    assert report(stdin=first)[0] == 0
+    job.wait(60)
+    assert report(stdin=first)[:2] == (0, "saved 2 reports\n")
+    code, _, error = report(stdin=first.replace("4", "9"))
+    assert code and "line 3" in error and "closed with other scores" in error

@@ -120,9 +120,17 @@ async def _counted_otherwise(part: Part, first_shard: int) -> list[Unsaved]:
     others, alike = dict[int, Unsaved](), set[int]()  # a file of reports may have a shard's rivals too
     for shard, values in zip(reports.rows["shard"].tolist(), reports.rows["values"].tolist(), strict=True):
         if report := counted.get(shard + first_shard):
-            own = report.metrics.get(reports.metrics[0]) if report.metrics and part.metrics else report
-            estimate, precision, n = values[0]
-            if n != (own.n if own else 0) or (own and n and not math.isclose(estimate, own.estimate)):
+            named = report.metrics if part.metrics else None
+            pairs = (
+                [(values[reports.metrics.index(name)], named.get(name)) for name in part.metrics]
+                if named
+                else [(values[0], report)]
+            )
+            if any(
+                n != (own.n if own else 0) or (own and n and not math.isclose(estimate, own.estimate))
+                for (estimate, _, n), own in pairs
+            ):
+                estimate, precision, n = values[0]
                 detail = f"job {id} closed with other scores for this shard"
                 others[shard] = Unsaved(id, report.shard, 0, estimate, precision, n, "closed", detail)
             else:

@@ -195,13 +195,22 @@ def _samples(
         # Inspect reduces what there is, but the best of one epoch is not the best of four.
         # An epoch that a finished run has no entry for was skipped on purpose, by early stopping.
         due = latest if status == "success" else [(id, epoch) for id in samples for epoch in epochs]
-        if short := {id for id, epoch in due if id in reduced and not samples[id].runs[epoch]} - spoiled:
+        short = {
+            (id, metric)
+            for id, epoch in due
+            for metric in reduced.get(id, {}).keys() - samples[id].runs[epoch].keys()
+            if id not in spoiled and reduction.lacks(id, metric, samples[id].runs[epoch])
+        }
+        if count := len({id for id, _ in short}):
             notes.append(
-                f"{len(short):,} of the samples lack an epoch's score, so they have no {shown(reducer)}; "
+                f"{count:,} of the samples lack an epoch's score, so they have no {shown(reducer)}; "
                 "--reducer mean pools the epochs that there are"
             )
         for id, sample in samples.items():
-            sample.runs = {reducer: {} if id in spoiled or id in short else reduced.get(id, {})}
+            scores = {} if id in spoiled else reduced.get(id, {})
+            sample.runs = {
+                reducer: {metric: scores[metric] for metric in scores if (id, metric) not in short}
+            }
     return iter(samples.values())
 
 

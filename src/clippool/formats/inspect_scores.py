@@ -19,14 +19,21 @@ _WITH_K = re.compile(r"(at_least|pass_at)_(\d+)")
 
 
 def scores_of(by_scorer: dict[str, Any]) -> Scores:
-    scores: Scores = {}
+    return {name: _number(value) for name, value in _values_of(by_scorer).items()}
+
+
+def _values_of(by_scorer: dict[str, Any]) -> Scores:
+    """As the scorers gave them. A reducer may tell apart two that are one number here, such as I and N."""
+    values: Scores = {}
     for scorer, score in by_scorer.items():
         if type(value := score["value"]) is dict:
-            scores |= {f"{scorer}/{key}": _number(part) for key, part in value.items()}
+            values |= {f"{scorer}/{key}": part for key, part in value.items()}
         else:
-            scores[scorer] = _number(value)
+            values[scorer] = value
     # NaN is unscored.
-    return {name: value for name, value in scores.items() if value is not None and value == value}
+    return {
+        name: one for name, one in values.items() if (number := _number(one)) is not None and number == number
+    }
 
 
 def _number(value: Any) -> Any:
@@ -45,9 +52,11 @@ def run_of(entry: dict[str, Any]) -> tuple[str, Any]:
 
 def _reduce(reducer: str, scores: list[Any]) -> float | None:
     """As Inspect's reducer of this name does by default; None for one that is not known here."""
-    values = [score if type(score) in (int, float) else 0.0 for score in scores]
-    plain: dict[str, Any] = {"mean": statistics.fmean, "median": statistics.median, "mode": statistics.mode}
-    if reduce := (plain | {"max": max}).get(reducer):
+    values = [score if type(score) in (int, float) else 0.0 for score in map(_number, scores)]
+    if reducer == "mode":
+        return float(values[scores.index(max(scores, key=scores.count))])
+    plain: dict[str, Any] = {"mean": statistics.fmean, "median": statistics.median, "max": max}
+    if reduce := plain.get(reducer):
         return float(reduce(values))
     if not (named := _WITH_K.fullmatch(reducer)):
         return None
@@ -79,7 +88,7 @@ class Reduction:
         self._edited: set[Key] = set()
         for (id, _), entry in sorted({run_of(one): one for one in log.get("samples") or []}.items()):
             for scorer, score in (entry.get("scores") or {}).items():
-                for metric, value in scores_of({scorer: score}).items():
+                for metric, value in _values_of({scorer: score}).items():
                     self._epochs[id, metric].append(value)
                     if score.get("history"):
                         self._edited.add((id, metric))
@@ -97,6 +106,10 @@ class Reduction:
 
     def _pattern(self, key: Key) -> tuple[str, str]:
         return key[1], repr(self._epochs[key])
+
+    def lacks(self, id: str, metric: str, epoch: Scores) -> bool:
+        """Whether a reduced score needed this epoch, which has no such metric. A reducer may add its own."""
+        return not epoch or (id, metric) in self._epochs
 
     @property
     def is_default(self) -> bool:

@@ -69,6 +69,8 @@ def _read_plain(cells: list[Any], mark: str | None) -> Column | None:
     kinds = set(map(type, cells))
     if bool in kinds or (mark == "," and (kinds != {str} or "." in "".join(cells))):
         return None
+    if str in kinds and "_" in _text_of(cells):  # Python reads the name 1_0 as 10
+        return None
     if mark == ",":
         cells = [cell.replace(",", ".") for cell in cells]
     blank = np.zeros(len(cells), bool)
@@ -100,7 +102,7 @@ def _read_cell(cell: Any, mark: str | None, truths: bool) -> float | None:
     if not text.isascii():
         text = text.translate(_TYPESET)
     foreign = "." in text if mark == "," else "," in text
-    if not foreign:
+    if not foreign and "_" not in text:
         try:
             return float(text.replace(",", "."))
         except ValueError:

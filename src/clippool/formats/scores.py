@@ -16,6 +16,7 @@ from clippool.model.rows import Rows, are_valid
 from clippool.model.scores import NO_SCORE
 
 _MAX_NAMED_ROWS = 3
+_TASK_IDS = ("sample", "item")  # the other ids may be a row's own
 
 
 def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> tuple[Ints, Ints, list[bool]]:
@@ -80,31 +81,54 @@ def _runs(check: Checker, among: Ints, rows: Rows, worker: Ints) -> Ints | None:
     """What may be a whole run of a shard: a list, an attempt, or one worker's part of a numbered batch.
 
     None if no shard has two. A task's rollouts are often dealt to several workers, so those are one run.
+    So are the first lists of a shard's several tasks.
     """
-    table = check.table
-    if table.origins:
+    table, keys = check.table, [rows["job"], rows["shard"]]
+    tasks = [check.labels(column)[0] for column in _ids_within_shards(check) if column in _TASK_IDS]
+    if table.origins and not _splits(among, keys, tasks):
         return np.array(table.origins)
-    if not {"attempt", "worker"} & table.columns.keys():
+    if not (table.origins or {"attempt", "worker"} & table.columns.keys()):
         return None
     runs: Ints = rows["attempt"].astype(np.int64)
     if "shard" in table.columns:
         runs = runs * (worker.max() + 1) + worker
-    keys = [rows["job"], rows["shard"]]
-    return runs if len(group(among, [*keys, runs])[1]) > len(group(among, keys)[1]) else None
+    if table.origins:
+        order, starts = group(among, [*keys, runs, *tasks])
+        lists = np.cumsum(np.diff(np.array(table.origins)[order], prepend=-1) != 0)
+        runs = runs * len(rows)
+        runs[order] += lists - np.repeat(lists[starts], np.diff(starts, append=len(order)))
+    return runs if table.origins or _splits(among, keys, [runs]) else None
+
+
+def _splits(among: Ints, keys: list[NDArray[Any]], more: list[Ints]) -> bool:
+    """Whether rows that are alike in `keys` differ in `more`."""
+    return bool(more) and len(group(among, [*keys, *more])[1]) > len(group(among, keys)[1])
+
+
+def _ids_within_shards(check: Checker) -> list[str]:
+    table = check.table
+    columns = ("sample", *EXTRA_IDS) if "shard" in table.columns else EXTRA_IDS
+    return [column for column in columns if column in table.columns and not table.is_log]
+
+
+def _task_ids(check: Checker) -> dict[str, Ints]:
+    """The columns that tell a shard's tasks apart."""
+    if not (ids := {column: check.labels(column)[0] for column in _ids_within_shards(check)}):
+        return {}
+    shard = check.labels("shard" if "shard" in check.table.columns else "sample")[0]
+    rollout = check.labels("rollout")[0]
+    return {
+        column: task
+        for column, task in ids.items()
+        if not _marks_reruns(shard, task, rollout, is_task_id=column in _TASK_IDS)
+    }
 
 
 def _rollout_ids(check: Checker) -> list[Ints]:
     """A shard may hold several tasks, which each count their own. A row with a blank id is one of a kind."""
-    table, (rollout, texts) = check.table, check.labels("rollout")
+    rollout, texts = check.labels("rollout")
     unnamed = np.array([not text for text in texts])[rollout]
-    keys = [np.where(unnamed, -1 - np.arange(len(rollout)), rollout)]
-    owner = "shard" if "shard" in table.columns else "sample"
-    for column in ("sample", *EXTRA_IDS):
-        if column in table.columns and column != owner and not table.is_log:
-            shard, task = check.labels(owner)[0], check.labels(column)[0]
-            if not _marks_reruns(shard, task, rollout, is_task_id=column in ("sample", "item")):
-                keys.append(task)
-    return keys
+    return [np.where(unnamed, -1 - np.arange(len(rollout)), rollout), *_task_ids(check).values()]
 
 
 def _marks_reruns(shard: Ints, task: Ints, rollout: Ints, is_task_id: bool) -> bool:
@@ -123,15 +147,26 @@ def _marks_reruns(shard: Ints, task: Ints, rollout: Ints, is_task_id: bool) -> b
 
 
 def _last_of_each(check: Checker, among: Ints, keys: list[NDArray[Any]], runs: Ints | None) -> Ints:
-    """The last row of each rollout. With no such column, each shard's last run, or else its last row."""
+    """The last row of each rollout. With no such column, each task's last run, or else its last row."""
     table = check.table
-    order, starts = group(among[::-1], [*keys, *_rollout_ids(check)] if "rollout" in table.columns else keys)
+    ids = _rollout_ids(check) if "rollout" in table.columns else _ids_of_reruns(check, among, keys, runs)
+    order, starts = group(among[::-1], [*keys, *ids])
     latest = np.repeat(order[starts], np.diff(starts, append=len(order)))
     last = np.sort(order[starts] if runs is None else order[runs[order] == runs[latest]])
     if replaced := len(among) - len(last):
         table.has_reruns = True
         table.notes.append(f"left out {replaced:,} of the rows, which later rows replace")
     return last
+
+
+def _ids_of_reruns(check: Checker, among: Ints, keys: list[NDArray[Any]], runs: Ints | None) -> list[Ints]:
+    """A later run replaces a whole shard, unless ids show that it is of some of the shard's tasks."""
+    passes = np.arange(len(check.table)) if runs is None else runs
+    return [
+        task
+        for column, task in _task_ids(check).items()
+        if (runs is None and column in _TASK_IDS) or _splits(among, [*keys, task], [passes])
+    ]
 
 
 def _one_per_rollout(
@@ -157,13 +192,26 @@ def check_rivals(check: Checker, order: Ints, rival: Ints, differs: Mask, rules:
     table = check.table
     if table.has_scores:
         is_report = bool(table.origins) and "shard" in table.columns  # as `report_scores` takes them
-        if differs.any() and not is_report:
-            raise unlike.runs_or_rollouts(table, int(order[differs][0]), int(rival[differs][0]))
+        unclear = differs & (not is_report)
+        for column, task in _task_ids(check).items() if table.origins else ():
+            is_of_several = _splits(np.arange(len(table)), [check.labels("shard")[0]], [task])
+            unclear |= (differs & is_of_several) | ((task[order] != task[rival]) & (column in _TASK_IDS))
+        if unclear.any():
+            raise unlike.runs_or_rollouts(table, int(order[unclear][0]), int(rival[unclear][0]))
         return
+    for column in set(_TASK_IDS).intersection(_ids_within_shards(check)):
+        task = check.labels(column)[0]
+        has_reruns = len(group(order, [check.labels("shard")[0], task])[1]) < len(order)
+        if (others := task[order] != task[rival]).any() and (rules.repeats != "last" or has_reruns):
+            raise Invalid(
+                f"{table.place(int(order[others][0]))} reports another task of the shard of "
+                f"{table.place(int(rival[others][0]))}, and a shard has one report. Name the column of tasks "
+                "with --shard-by, or pass --repeats last if the later report is a rerun under a new id"
+            )
     unlike_ones = differs & (rules.repeats == "rollouts")
-    for column in {"rollout", "item"} & table.columns.keys() if rules.repeats != "last" else ():
-        code = check.labels(column)[0]
-        unlike_ones |= code[order] != code[rival]
+    if rules.repeats != "last":
+        rollout = check.labels("rollout")[0]
+        unlike_ones |= rollout[order] != rollout[rival]
     if unlike_ones.any():
         row, first = int(order[unlike_ones][0]), int(rival[unlike_ones][0])
         raise Invalid(

@@ -12,6 +12,10 @@ _OPERATIONAL = re.compile(
     r"(max_)?batch(_size)?|device(_map)?|parallelize|gpus?|.*_parallel_size|gpu_memory_utilization|port"
     r"|trust_remote_code|(.*_)?(api_key|token|timeout|retries|connections)|num_concurrent|cache(_dir|_prompt)?"
 )
+# A token is a secret, unless it is one of a vocabulary.
+_OF_VOCABULARY = re.compile(
+    r"(.*_)?([be]os|eot|pad|unk|sep|mask|stop|start|end|prefix|think|answer|max)_token"
+)
 
 
 def telling(settings: dict[str, Any]) -> dict[str, str]:
@@ -19,7 +23,8 @@ def telling(settings: dict[str, Any]) -> dict[str, str]:
     return {
         key: value if type(value) is str else json.dumps(value, sort_keys=True, default=str)
         for key, value in sorted(settings.items())
-        if value not in (None, "", {}, []) and not _OPERATIONAL.fullmatch(key)
+        if value not in (None, "", {}, [])
+        and (_OF_VOCABULARY.fullmatch(key) or not _OPERATIONAL.fullmatch(key))
     }
 
 

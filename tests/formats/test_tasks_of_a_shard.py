@@ -1,0 +1,72 @@
+"""A shard's several tasks are no repeats of each other, and two names are two shards."""
+
+import json
+
+import pytest
+
+from clippool.model.errors import Invalid
+from tests.commands import as_csv
+from tests.formats.test_rivals import means
+
+TASKS = [(at // 4, f"q{at}", int(at % 4 == 0)) for at in range(12)]
+
+
+@pytest.mark.parametrize(
+    "ids", ["shard,task_id", "shard,question_id", "passage,task_id", "passage,sample_id"]
+)
+@pytest.mark.parametrize("attempt", [False, True])
+def test_a_rerun_replaces_only_its_own_task(read, ids, attempt):
+    rows = [(*row, 0) for row in TASKS] + [(shard, task, 1, 1) for shard, task, _ in TASKS[1::4]]
+    text = as_csv(f"{ids},score,{'attempt' if attempt else 'round'}", rows)
+    reports = read(text, repeats="last", shard_by="passage" if "passage" in ids else None)
+    assert means(reports) == {(0.5, 4)}
+
+
+def test_tasks_that_never_ran_again_all_count(read):
+    assert means(read(as_csv("shard,task_id,score", TASKS), repeats="last")) == {(0.25, 4)}
+
+
+@pytest.mark.parametrize("header", ["shard,id,score,round", "shard,sample_id,score,attempt"])
+def test_a_rerun_under_a_new_id_of_its_own_replaces_the_shard(read, header):
+    rows = [(shard, f"r{shard}{run}", run, run) for shard in range(3) for run in (0, 1)]
+    assert means(read(as_csv(header, rows), repeats="last")) == {(1, 1)}
+
+
+@pytest.mark.parametrize("task", ["task_id", "question_id"])
+def test_the_lists_of_a_shards_tasks_all_count(read, task):
+    records = [{"shard": shard, task: name, "scores": [score, score]} for shard, name, score in TASKS]
+    assert means(read(json.dumps(records))) == means(read(json.dumps(records * 2))) == {(0.25, 8)}
+    records += [one | {"scores": [1, 1]} for one in records[1::4]]
+    with pytest.raises(Invalid, match="--repeats last"):
+        read(json.dumps(records))
+    assert means(read(json.dumps(records), repeats="last")) == {(0.5, 8)}
+
+
+@pytest.mark.parametrize("column", ["problem", "worker"])
+def test_lists_that_may_be_of_several_tasks_must_be_explained(read, column):
+    records = [{"shard": shard, column: name, "scores": [score] * 2} for shard, name, score in TASKS]
+    text = json.dumps([one | {"task_id": one[column]} if column == "worker" else one for one in records])
+    with pytest.raises(Invalid, match="--repeats rollouts"):
+        read(text)
+    assert means(read(text, repeats="rollouts")) == {(0.25, 8)}
+
+
+def test_rival_lists_of_a_shards_one_task_count_once(read):
+    records = [{"shard": 0, "task_id": "a", "attempt": at, "scores": [at, at]} for at in (1, 0)]
+    assert means(read(json.dumps(records))) == {(0, 2)}
+
+
+def test_the_reports_of_a_shards_tasks_are_not_taken_for_repeats(read):
+    rows = [(*row, "", 5) for row in TASKS]
+    for repeats, times in (None, 1), ("last", 2):
+        text = as_csv("shard,task_id,estimate,precision,n", rows * times)
+        with pytest.raises(Invalid, match=r"another task .* --shard-by"):
+            read(text, repeats=repeats)
+        assert len(read(text, repeats=repeats, shard_by="task_id").rows) == 12
+
+
+@pytest.mark.parametrize("blank", ["", "n/a"])
+def test_names_with_an_underscore_are_no_numbers(read, blank):
+    names = ["1_10", "11_0", "1_11", "11_1"]
+    reports = read(as_csv("shard,score", [*((name, 1) for name in names), ("2_0", blank)]))
+    assert reports.names == sorted([*names, "2_0"])
