@@ -9,6 +9,6 @@
 **Fix** (`protocol/job.py`). A job that is due by all its shards, a `close` or its deadline takes no look there. Pooling checks the goal whatever sealed the job, so the result is the same.
 In one run of the script, no small job failed, and the slowest took 0.4 s.
 
-**Still open.** Where the look decides whether the job closes, changed looks are pooled on the loop: once the goal seems met, and at an inferred end. Moving those needs a new phase of a round. That was not tried.
+[1580](1580-a-met-goal-was-pooled-on-the-loop.md) mends the looks that decide whether a job closes.
 
-**Test:** `tests/reducer/test_no_long_stalls.py`. The open case is in `tests/known_issues/test_bounds.py`.
+**Test:** `tests/reducer/test_no_long_stalls.py`.

@@ -7,19 +7,13 @@ import numpy as np
 import pytest
 
 from clippool.model.errors import Overloaded
-from clippool.model.spec import Spec
-from clippool.model.stop import Goal
 from clippool.protocol import failures, values
 from clippool.protocol.job import JobReplica
 from clippool.protocol.late import LateRows
-from clippool.protocol.looks import Looks
 from clippool.protocol.packing import unpack_slice
 from clippool.protocol.partitions import partition_of
-from clippool.protocol.setbacks import Setbacks
-from clippool.protocol.tables import Table, Tables
-from clippool.protocol.values import Reports, row_dtype
+from clippool.protocol.tables import Table
 from clippool.reducer import tasks
-from clippool.stopping import Rule
 from clippool.storage.encoding import pack_reports, unpack_reports
 from clippool.storage.repair import Repair
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
@@ -28,6 +22,7 @@ from tests.reducer.test_generations import Team
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_late_reads import KEY, late_reports
 from tests.reducer.test_many_failures import fail
+from tests.reducer.test_no_long_stalls import from_a_worker_each
 from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
@@ -123,29 +118,6 @@ def test_a_replica_that_lacks_one_late_report_does_not_copy_all(monkeypatch):
     monkeypatch.setattr(MemoryArchive, "absorb", absorb)
     asyncio.run(scenario())
     assert max(copied) < 5000
-
-
-def from_a_worker_each(shards):
-    rows = np.zeros(len(shards), row_dtype(1))
-    rows["shard"], rows["worker"], rows["values"] = shards, shards + 1, (0, np.inf, 1)
-    rows["values"][:, 0, 0] = shards % 2
-    return Reports(rows.tobytes(), {key: f"w{key}" for key in rows["worker"].tolist()})
-
-
-@known("once a goal seems met, the looks that have changed since are pooled on the event loop")
-def test_a_costly_look_that_changes_while_it_is_read_is_read_again_beside_the_loop(monkeypatch):
-    groups = {f"g{at}": [(10 * at, 10 * at + 9)] for at in range(300)}
-    spec = Spec(3000, 600, value_range=(0, 1), rollouts_per_shard=1, groups=groups, seed=1, stop=Goal(0.2))
-    table = Tables(1).open(1, spec.shards, 0, [(0, 1)], 0, 0)
-    looks = Looks(spec, table, Setbacks("job"))
-    table.merge(from_a_worker_each(looks.rule.order[1:2000]), 0)
-    looks.due_at(0, is_sealed=False)
-    table.merge(from_a_worker_each(looks.rule.order[:1]), 0)
-    looks.on_read(looks.wanted, looks.wanted.may_be_met())
-    pooled, real = [], Rule.look
-    monkeypatch.setattr(Rule, "look", lambda *args, **named: pooled.append(1) or real(*args, **named))
-    looks.due_at(1, is_sealed=False)
-    assert not pooled
 
 
 @known("the names of all a job's workers are packed with its first slice of reports")

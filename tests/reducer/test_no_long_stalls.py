@@ -11,14 +11,16 @@ from clippool.model.report import packed
 from clippool.model.spec import Spec, key_of
 from clippool.model.stop import Goal
 from clippool.model.submission import Submission
-from clippool.protocol import tables
+from clippool.protocol import costs, tables, values
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.looks import Looks
 from clippool.protocol.names import Names
+from clippool.protocol.setbacks import Setbacks
+from clippool.protocol.tables import Table, Tables
 from clippool.protocol.values import Reports, row_dtype
 from clippool.stopping import Rule
-from tests.reducer.staging import run
-from tests.reducer.test_parcels import spy_on
+from tests.reducer.staging import run, until
+from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
 
 GROUPS = {f"g{at}": [(10 * at, 10 * at + 9)] for at in range(300)}
 
@@ -97,6 +99,79 @@ def test_a_job_that_closes_anyway_pools_no_look_on_the_loop(half_width, reports,
     result, is_beside = close_with_goal(monkeypatch, half_width, reports)
     assert result.closed_by == closed_by
     assert is_beside
+
+
+def from_a_worker_each(shards):
+    rows = np.zeros(len(shards), row_dtype(1))
+    rows["shard"], rows["worker"], rows["values"] = shards, shards + 1, (0, np.inf, 1)
+    rows["values"][:, 0, 0] = shards % 2
+    return Reports(rows.tobytes(), {key: f"w{key}" for key in rows["worker"].tolist()})
+
+
+def test_a_costly_look_that_changes_while_it_is_read_is_read_again_beside_the_loop(monkeypatch):
+    groups = {f"g{at}": [(10 * at, 10 * at + 9)] for at in range(300)}
+    spec = Spec(3000, 600, value_range=(0, 1), rollouts_per_shard=1, groups=groups, seed=1, stop=Goal(0.2))
+    table = Tables(1).open(1, spec.shards, 0, [(0, 1)], 0, 0)
+    looks = Looks(spec, table, Setbacks("job"))
+    table.merge(from_a_worker_each(looks.rule.order[1:2000]), 0)
+    looks.due_at(0, is_sealed=False)
+    table.merge(from_a_worker_each(looks.rule.order[:1]), 0)
+    looks.on_read(looks.wanted, looks.wanted.may_be_met())
+    pooled, real = [], Rule.look
+    monkeypatch.setattr(Rule, "look", lambda *args, **named: pooled.append(1) or real(*args, **named))
+    looks.due_at(1, is_sealed=False)
+    assert not pooled
+
+
+GOAL = Spec(3000, 600, value_range=(0, 1), rollouts_per_shard=1, groups=GROUPS, seed=1, stop=Goal(0.2))
+
+
+async def save(world, rows):
+    assert not (await world.call(lambda reducer: reducer.ingest.save("", rows, ()), "n1/0")).refused
+
+
+def test_a_job_that_an_outdated_reading_sealed_is_opened_again_and_goes_on(monkeypatch):
+    spec = replace(GOAL, groups=None, stop=Goal(0.02), close="manual")
+    order = Rule(spec).order.tolist()
+
+    async def scenario(world):
+        await world.call(lambda reducer: reducer.jobs.submit("job", Submission.of(spec)), "n1/0")
+        alike = [packed().pack(key_of("job"), at, 1, 0, 0, 0, 0.5, math.inf, 1) for at in order[:2500]]
+        await save(world, b"".join(alike))
+        await until(lambda: len(held) == 3)
+        await save(world, rows_of("job", order[:2500]))  # an earlier attempt's, which scatter
+        monkeypatch.setattr(Looks, "on_read", on_read)
+        for looks, reading, is_met in held:
+            assert is_met is True
+            on_read(looks, reading, is_met)
+        await asyncio.sleep(30)
+        for job in (one.reducer.state.jobs[key_of("job")] for one in world.processes.values()):
+            assert (len(job.redos), job.is_sealed, job.setbacks.describe()) == (1, False, "")
+        await save(world, rows_of("job", order[2500:]))
+        closed = await world.call(lambda reducer: reducer.jobs.wait("job", 5), "n1/0")
+        assert closed.job.result.closed_by == "all_shards"
+
+    held, on_read = [], Looks.on_read
+    monkeypatch.setattr(costs, "MAX_LIGHT_S", 0)
+    monkeypatch.setattr(Looks, "on_read", lambda *arguments: held.append(arguments))
+    run(scenario)
+
+
+def test_a_costly_look_copies_its_table_a_slice_at_a_time(monkeypatch):
+    async def scenario(world):
+        await world.call(lambda reducer: reducer.jobs.submit("job", Submission.of(GOAL)), "n1/0")
+        await save(world, rows_of("job", Rule(GOAL).order[:2000].tolist()))
+        closed = await world.call(lambda reducer: reducer.jobs.wait("job", 2), "n1/0")
+        assert closed.job.result.closed_by == "stopped"
+        assert parts and all(isinstance(one, slice) and one.stop - one.start == 100 for one in parts)
+        assert most() <= 4
+
+    monkeypatch.setattr(values, "SLICE_BYTES", 100 * row_dtype(1).itemsize)
+    most, parts = (
+        most_calls_at_one_instant(monkeypatch, Table, "column"),
+        spy_on(monkeypatch, Table, "column"),
+    )
+    run(scenario)
 
 
 def test_a_snapshot_names_its_workers_a_slice_at_a_time(monkeypatch):

@@ -102,6 +102,8 @@ class JobReplica:
             if one.request:
                 self.table.redo(shards_of(one), now)
                 self._closes_from = self._closes_from if one.keeps_close else self.table.generation
+        if self.looks:
+            self.looks.on_unsealed()
         if self.table.generation > before:
             self.table.outdate(Outdated.by(redos, before + 1))
             self.notes.drop_redos(self.redos)

@@ -1,11 +1,14 @@
 """Whether a replica's reports meet its job's goal.
 
-Costly looks are pooled beside the event loop. Once the goal seems met, or the job is sealed, the answer must
-be for the table as it is now, so the looks that have changed since then are pooled on the loop.
+Costly looks are pooled beside the event loop, so the answer may be for an earlier state of the table. That is
+enough to seal the job: pooling checks the goal again, and the seal is lifted if the sealed reports miss it.
 """
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
+
+import numpy as np
 
 from clippool.model.spec import Spec
 from clippool.protocol import costs
@@ -18,18 +21,31 @@ SOON_S = 0.05  # between readings, once a look has more reports
 LATER_S = 2.0  # otherwise, as when a report replaces another
 
 
+class GoalUnmet(Exception):
+    """A job was sealed as stopped, and its sealed reports do not meet the goal."""
+
+
 class Reading(NamedTuple):
-    """Of the table at one edit."""
+    """Of the table at one edit, or later ones."""
 
     edit: int
     rule: Rule
-    scores: Scores
+    uncopied: Iterator[Scores]  # only the event loop may advance it
+    copied: list[Scores]
 
-    def may_be_met(self) -> bool:
+    def copy_slice(self) -> bool:
+        """False if none was left."""
+        if part := next(self.uncopied, None):
+            self.copied.append(part)
+        return bool(part)
+
+    def may_be_met(self) -> bool | Exception:
         try:
-            return bool(self.rule.met_at(self.scores))
-        except Exception:  # the reading on the loop will raise it again, and record it
-            return True
+            scores = Scores(*map(np.concatenate, zip(*self.copied, *self.uncopied, strict=True)))
+            self.copied.clear()
+            return bool(self.rule.met_at(scores))
+        except Exception as error:
+            return error
 
 
 class Looks:
@@ -38,46 +54,66 @@ class Looks:
         self._early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
         self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
         self._is_reading = False
+        self._error: Exception | None = None  # of a reading, until it is recorded
         self.wanted: Reading | None = None  # for the caller to take, and give to `on_read` with its outcome
 
+    @property
+    def is_current(self) -> bool:
+        return self._edit == self._table.edit
+
     def due_at(self, now: float, is_sealed: bool) -> float:
-        """In the past only if the table meets the goal as it is now. Else it is when to ask again."""
-        table = self._table
-        if table.edit != self._edit:
-            places = table.seen()[self._early].nonzero()[0]
+        """In the past if the last reading met the goal. Else it is when to ask again."""
+        self._record_error(now)
+        if not self.is_current:
+            places = self._table.seen()[self._early].nonzero()[0]
             if not (readable := self.rule.readable(places)):
                 return math.inf
             count = int((places < readable[-1]).sum())
+            is_costly = costs.pooling_s(self.rule.spec, count) > costs.LOOKS * costs.MAX_LIGHT_S
+            if is_costly and self._is_met:
+                return -math.inf
             read_at = self._at + max(LATER_S if count == self._count else SOON_S, self._rest_s(count))
             read_at = max(read_at, self._setbacks.until("look"))
             if read_at > now and (not is_sealed or self._setbacks.until("look") > now) and not self._is_met:
                 return read_at
-            is_costly = costs.pooling_s(self.rule.spec, count) > costs.LOOKS * costs.MAX_LIGHT_S
-            if is_costly and not is_sealed and not self._is_met:
-                if not self._is_reading:
-                    self._is_reading, self._at, self._count = True, now, count
-                    self.wanted = Reading(table.edit, self.rule.twin(), self._scores(readable[-1]))
+            if is_costly and (self._is_reading or is_sealed):
                 return now + LATER_S
-            self._edit, self._at, self._count = table.edit, now, count
-            try:
-                self._is_met = bool(self.rule.met_at(self._scores(readable[-1])))
-                self._setbacks.discard("look")
-            except Exception as error:
-                self._edit, self._is_met = -1, False
-                self._setbacks.add("look", error, now)
+            self._at, self._count = now, count
+            reading = Reading(self._table.edit, self.rule.twin(), self._slices(readable[-1]), [])
+            if is_costly:
+                self._is_reading, self.wanted = True, reading
+            else:
+                self._note(reading, reading.may_be_met())
+                self._record_error(now)
         return -math.inf if self._is_met else now + LATER_S
 
-    def on_read(self, reading: Reading, may_be_met: bool) -> None:
+    def on_read(self, reading: Reading, may_be_met: bool | Exception) -> None:
         self._is_reading = False
         if self._edit < reading.edit:
-            self.rule, self._is_met = reading.rule, may_be_met
-            if not may_be_met:
-                self._edit = reading.edit
-                self._setbacks.discard("look")
+            self._note(reading, may_be_met)
 
-    def _scores(self, shards: int) -> Scores:
-        scores = Scores.of_rows(self.rule.spec, {name: self._table.column(name) for name in Scores._fields})
-        return scores.where(self.rule.place[scores.shard] < shards)
+    def on_unsealed(self) -> None:
+        """An outdated reading seals the job once at most."""
+        if self._is_met and not self.is_current:
+            self._is_met, self._at = False, -math.inf
+
+    def _note(self, reading: Reading, may_be_met: bool | Exception) -> None:
+        if isinstance(may_be_met, Exception):
+            self._edit, self._is_met, self._error = -1, False, may_be_met
+        else:
+            self.rule, self._edit, self._is_met = reading.rule, reading.edit, may_be_met
+            self._setbacks.discard("look")
+
+    def _record_error(self, now: float) -> None:
+        if self._error:
+            self._setbacks.add("look", self._error, now)
+            self._error = None
+
+    def _slices(self, shards: int) -> Iterator[Scores]:
+        table, rule = self._table, self.rule
+        for part in table.slices():
+            scores = Scores.of_rows(rule.spec, {name: table.column(name, part) for name in Scores._fields})
+            yield scores.where(rule.place[scores.shard] < shards)
 
     def _rest_s(self, reports: int) -> float:
         """The whole result costs about ten looks, so reading takes about a tenth of the loop at most."""

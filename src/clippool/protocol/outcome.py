@@ -15,6 +15,7 @@ from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec
 from clippool.pooling import arguments_of, pool_counted
 from clippool.protocol.job import headline_column
+from clippool.protocol.looks import GoalUnmet
 from clippool.protocol.names import distinct
 from clippool.protocol.redone import shards_of
 from clippool.protocol.values import CONFLICTING, Closed, Entry, RedoDecision, Reports
@@ -34,7 +35,7 @@ class Sealed(NamedTuple):
     is_covered: bool
 
 
-Pooled = Closed | Exception  # a result, or what `conclude` raised
+Pooled = Closed | Exception  # a result, or why there is none
 
 
 def iso_time(at_ms: int) -> str:
@@ -112,9 +113,11 @@ def _rollouts_run(sealed: Sealed) -> int | None:
     return max(counted, int(reported.clip(0, spec.rollouts_per_shard or 10**9).sum()))
 
 
-def conclude(sealed: Sealed, closed_ms: int) -> Closed:
+def conclude(sealed: Sealed, closed_ms: int) -> Closed | GoalUnmet:
     entry, note, reports = sealed.entry, sealed.note, sealed.reports
     pooled = None if sealed.cause == "cancelled" else _final_result(entry.spec, reports, sealed.is_covered)
+    if sealed.cause == "stopped" and not (pooled and pooled.closed_by == "stopped"):
+        return GoalUnmet(f"job {entry.id} was sealed as stopped without meeting its goal")
     if pooled and pooled.estimate is None:  # every score for the first metric was cut
         pooled = None
     status: Status = "final" if pooled else "cancelled" if sealed.cause == "cancelled" else "incomplete"

@@ -240,7 +240,7 @@ class Proposer:
             self._turns[job.key].is_summed = True
             self._out.changed.setdefault(job.key, job)
 
-    def on_read(self, job: JobReplica, reading: Reading, may_be_met: bool) -> None:
+    def on_read(self, job: JobReplica, reading: Reading, may_be_met: bool | Exception) -> None:
         if job.looks:
             job.looks.on_read(reading, may_be_met)
             self._out.changed.setdefault(job.key, job)

@@ -12,7 +12,7 @@ from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
 from clippool.protocol.fences import RESULT_FENCE_FORMAT
 from clippool.protocol.job import JobReplica, Reason, step_for
-from clippool.protocol.looks import Reading
+from clippool.protocol.looks import GoalUnmet, Reading
 from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.redo import Holders, decide_redos
@@ -332,7 +332,9 @@ class Round:
     def propose_if_pooled(self, now: float) -> None:
         if self.phase is not Phase.POOLING or not self._sealed or not (closed := self._result()):
             return
-        if isinstance(closed, Exception):
+        if isinstance(closed, GoalUnmet) and self.job.looks and not self.job.looks.is_current:
+            self._lift_seal(now)
+        elif isinstance(closed, Exception):
             self._set_back(step_for(self._sealed.cause), closed, now)
         else:
             if self._replica.map.known_format >= RESULT_FENCE_FORMAT:

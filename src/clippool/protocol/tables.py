@@ -397,11 +397,11 @@ class Table:
     def floors(self, shards: NDArray[np.uint32]) -> NDArray[np.uint32] | int:
         return self._own(self.tables._floors).take(shards, mode="clip") if self.generation else 0
 
-    def column(self, name: str) -> NDArray[Any]:
+    def column(self, name: str, part: slice = WHOLE) -> NDArray[Any]:
         """One field of its reports, in shard order."""
         self._settle()
         column = self._own(self.tables._cells).view(self.tables.cell_dtype)["row"][name]
-        return column.compress(self._own(self.tables._seen), axis=0)
+        return column[part].compress(self._own(self.tables._seen)[part], axis=0)
 
     def workers(self) -> NDArray[np.uint64]:
         """Of its reports, beaten ones too."""

@@ -47,7 +47,7 @@ from clippool.protocol.rounds import Round
 from clippool.protocol.timing import TICK_S
 from clippool.protocol.values import Closed, Decision
 from clippool.reducer.courier import Courier
-from clippool.reducer.fillings import Fillings
+from clippool.reducer.fillings import REST_S, Fillings
 from clippool.reducer.peers import Peers, Reply
 from clippool.reducer.pooler import Pooler
 from clippool.reducer.ports import Ports
@@ -214,7 +214,10 @@ class Driver:
 
     async def _read(self, job: JobReplica, reading: Reading) -> None:
         async with self._reading_turn:
-            if self.replica.state.jobs.get(job.key) is job:
+            jobs = self.replica.state.jobs
+            while jobs.get(job.key) is job and reading.copy_slice():
+                await asyncio.sleep(REST_S)
+            if jobs.get(job.key) is job:
                 self.proposer.on_read(job, reading, await self._offload(reading.may_be_met))
                 self.flush_soon()
 
