@@ -5,7 +5,7 @@ import gzip
 
 import pytest
 
-from clippool.server import buffers
+from clippool.server import buffers, http
 from clippool.server.auth import Auth
 from clippool.server.http import Http
 from clippool.server.routing import Response, Route, Router
@@ -53,6 +53,37 @@ def test_half_sent_heads_are_dropped_past_the_budget(monkeypatch, before):
         for _, writer in links:
             writer.close()
         await until(lambda: not arriving.held_bytes)
+
+    serve(scenario)
+
+
+def test_a_body_that_there_is_no_room_for_is_refused_and_only_a_stalled_one_is_dropped(monkeypatch):
+    monkeypatch.setattr(buffers, "MAX_BYTES", 25_000)
+    monkeypatch.setattr(http, "REFUSED_STALL_S", 600, raising=False)
+    head, half = b"POST /echo HTTP/1.1\r\nHost: h\r\nContent-Length: 20000\r\n\r\n", bytes(10_000)
+
+    async def begin_three(arriving, address):
+        links, dropped = [await asyncio.open_connection(*address) for _ in range(3)], arriving.dropped
+        for count, (_, writer) in enumerate(links, 1):
+            writer.write(head + half)
+            await until(lambda: arriving.held_bytes >= count * len(half) or arriving.dropped > dropped)  # noqa: B023
+        return links
+
+    async def scenario(arriving, address):
+        statuses = []
+        for reader, writer in await begin_three(arriving, address):
+            monkeypatch.setattr(buffers, "MAX_BYTES", 10**6)
+            writer.write(half)
+            statuses.append((await reader.readline())[9:12])
+            writer.close()
+        assert sorted(statuses) == [b"200", b"200", b"429"]
+        await until(lambda: not arriving.held_bytes)
+        monkeypatch.setattr(buffers, "MAX_BYTES", 25_000)
+        monkeypatch.setattr(http, "REFUSED_STALL_S", 0.01)
+        links = await begin_three(arriving, address)
+        await until(lambda: any(reader.at_eof() or reader.exception() for reader, _ in links))
+        for _, writer in links:
+            writer.close()
 
     serve(scenario)
 

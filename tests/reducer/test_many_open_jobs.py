@@ -1,15 +1,19 @@
 """Periodic work on the open jobs comes in short steps, and their number has a limit."""
 
 import asyncio
+import math
 from collections import Counter
 
 from clippool.model.errors import Overloaded
+from clippool.model.report import packed
+from clippool.model.spec import Spec, key_of
+from clippool.model.submission import Submission
 from clippool.protocol import admission, proposer
 from clippool.protocol.gaps import Gaps
 from clippool.protocol.messages import Ages, decode_record
 from clippool.protocol.proposer import Proposer
 from clippool.protocol.replica import Replica
-from clippool.reducer import tasks
+from clippool.reducer import pooler, tasks
 from clippool.reducer.process import UPKEEP_S
 from tests.reducer.staging import report, restart, run, submit, until
 from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
@@ -59,4 +63,28 @@ def test_past_a_reducers_limit_a_new_job_is_refused_and_told_why(monkeypatch):
         assert isinstance(answers[-1], Overloaded) and "limit of 10 open jobs" in str(answers[-1])
 
     monkeypatch.setattr(admission, "MAX_JOBS_PER_REDUCER", 10, raising=False)
+    run(scenario)
+
+
+def test_a_job_does_not_wait_behind_another_teams_many_due_jobs(monkeypatch):
+    def conclude(sealed, closed_ms):
+        pooled.setdefault(asyncio.get_running_loop(), []).append(sealed.entry.owner)
+        return real(sealed, closed_ms)
+
+    async def open_as(world, job_id):
+        asked = Submission.of(Spec(1, 600))
+        await world.call(lambda reducer: reducer.jobs.submit(job_id, asked, owners[job_id]), "n1/0")
+
+    async def scenario(world):
+        for job_id in owners:
+            await open_as(world, job_id)
+        rows = b"".join(packed().pack(key_of(one), 0, 0, 0, 0, 0, 0.5, math.inf, 1) for one in owners)
+        await world.call(lambda reducer: reducer.ingest.save("w", rows, ()), "n1/0")
+        await until(lambda: not world.processes["n1/0"].reducer.state.jobs)
+        assert sum(order[:30].count("quiet") for order in pooled.values()) == 10
+
+    owners = {f"job{at}": "busy" if at % 30 else "quiet" for at in range(300)}
+    pooled, real = {}, pooler.conclude
+    monkeypatch.setattr(pooler, "conclude", conclude)
+    monkeypatch.setattr(proposer, "MAX_SEALED_WORK_S", 0.003)
     run(scenario)

@@ -7,11 +7,11 @@ longer after each round that failed. Any replica finishes a register that anothe
 
 import heapq
 import math
-from collections import OrderedDict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 from clippool.protocol import costs
+from clippool.protocol.due_queue import DueQueue
 from clippool.protocol.health import PeerHealth
 from clippool.protocol.job import JobReplica
 from clippool.protocol.looks import Reading
@@ -93,8 +93,7 @@ class Proposer:
         self._sealing = _Sealing()
         self._withdrawn: dict[int, Ballot] = {}  # by key: a ballot must never be used for two values
         self._in_doubt: set[int] = set()  # withdrawn, though a silent replica may have voted for them
-        # Jobs that wait for room to be sealed, and since when.
-        self._queue: OrderedDict[int, float] = OrderedDict()
+        self._queue = DueQueue()
 
     @property
     def next_wake_at(self) -> float:
@@ -108,7 +107,7 @@ class Proposer:
 
     def delay_s(self, now: float) -> float:
         """How long the oldest job in the queue has waited to be sealed."""
-        return now - next(iter(self._queue.values())) if self._queue else 0
+        return self._queue.longest_wait_s(now)
 
     def overdue(self, since: float) -> list[int]:
         """The jobs that may be waiting for reports that only some of their replicas have.
@@ -257,7 +256,7 @@ class Proposer:
                 key, job = changed.popitem()
                 if jobs.get(key) is job:
                     self._review(job, now, may_seal=not self._queue and self._sealing.has_room)
-            elif first := jobs.get(self._queue.popitem(last=False)[0]):
+            elif first := jobs.get(self._queue.pop()):
                 self._review(first, now, may_seal=True)
 
     def _review(self, job: JobReplica, now: float, *, may_seal: bool) -> None:
@@ -283,7 +282,7 @@ class Proposer:
                 turn.is_summed = False
                 self._start(job, turn, now)
             else:
-                self._queue.setdefault(key, now)
+                self._queue.add(key, job.entry.owner if job.entry else None, now)
             return
         if at < turn.wake_at:
             turn.wake_at = at

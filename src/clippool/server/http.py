@@ -16,11 +16,13 @@ from clippool.model.errors import Malformed, TooLarge
 from clippool.server.auth import credential_in
 from clippool.server.bodies import SLICE_BYTES, Body, slices
 from clippool.server.buffers import Buffers
+from clippool.server.calls import no_room
 from clippool.server.presence import AwaitingHttp
 from clippool.server.routing import Router, problem
 from clippool.wire.stream import NONCE_HEADER
 
 BODY_TIMEOUT_S = 30
+REFUSED_STALL_S = 2  # a body that there was no room for may pause so long before its connection is dropped
 KEEP_ALIVE_S = 75
 PARSED_BYTES, FIELD_BYTES = 2048, 256  # what a pipelined request, and each header, takes beside its text
 
@@ -144,8 +146,17 @@ class Http:
             return body
         if request.headers.get("Expect", "").lower() == "100-continue" and request.transport:
             request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
-        parts, size, connection = [], 0, _connection_of(request)
-        abort = partial(connection.abort)  # a key of its own, since a compressed body grows as it is read
+        parts, size, connection = list[bytes](), 0, _connection_of(request)
+        loop, drop = asyncio.get_running_loop(), cast(asyncio.TimerHandle | None, None)
+
+        def give_up() -> None:
+            """The rest is read and thrown away, since most clients see no answer until they have sent it."""
+            nonlocal drop
+            parts.clear()
+            if drop:
+                drop.cancel()
+            drop = loop.call_later(REFUSED_STALL_S, connection.abort)
+
         try:
             async with asyncio.timeout(BODY_TIMEOUT_S):
                 async for part in request.content.iter_any():
@@ -153,14 +164,24 @@ class Http:
                     size += len(part)
                     _check_size(size)
                     connection.take(len(part))
-                    self._router.arriving.hold(abort, size)
+                    del part  # it may be the last to come, and must then be freed with the rest
+                    if drop:
+                        give_up()
+                    else:  # apart from the connection's bytes, since a compressed body grows as it is read
+                        self._router.arriving.hold(give_up, size)
+            if drop:
+                raise no_room(
+                    request.method, "the requests that are arriving at this reducer fill its memory"
+                )
             return b"".join(parts)
         except TimeoutError:
             raise Malformed(f"the body did not arrive within {BODY_TIMEOUT_S} s") from None
         except (ConnectionError, HttpProcessingError, web.RequestPayloadError) as error:
             raise Malformed(f"the body could not be read: {error}") from None
         finally:
-            self._router.arriving.release(abort)
+            if drop:
+                drop.cancel()
+            self._router.arriving.release(give_up)
             parts.clear()  # an error's traceback would keep them until the next collection
 
 
