@@ -9,7 +9,7 @@
 **Fix** (`protocol/names.py`, `protocol/tables.py`). Pruning deletes the names that go, if those are fewer. A snapshot names 20,000 workers a step.
 In two runs on a loaded machine, no small job failed while the reports came, and the slowest took 0.3 s.
 
-**Still open.** At the close, one run had a 503 and a small job of 3.5 s, and the other no error and 0.7 s. A third had no error and 1.9 s. Stack samples show all names packed, sent and unpacked in one call,
-in `storage/encoding.py` and `protocol/parcels.py`. Spreading them over the slices changes what is stored and sent. That was not tried.
+**Left open then.** At the close, one run had a 503 and a small job of 3.5 s, and the other no error and 0.7 s. A third had no error and 1.9 s. Stack samples show all names packed, sent and unpacked in one call,
+in `storage/encoding.py` and `protocol/parcels.py`. [1583](1583-all-names-went-with-the-first-slice.md) mends that.
 
-**Test:** `tests/reducer/test_no_long_stalls.py`. The open case is in `tests/known_issues/test_bounds.py`.
+**Test:** `tests/reducer/test_no_long_stalls.py`.

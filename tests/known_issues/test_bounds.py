@@ -2,19 +2,16 @@
 
 import asyncio
 
-import msgspec
-import numpy as np
 import pytest
 
 from clippool.model.errors import Overloaded
 from clippool.protocol import failures, values
 from clippool.protocol.job import JobReplica
 from clippool.protocol.late import LateRows
-from clippool.protocol.packing import unpack_slice
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.tables import Table
 from clippool.reducer import tasks
-from clippool.storage.encoding import pack_reports, unpack_reports
+from clippool.storage.encoding import unpack_reports
 from clippool.storage.repair import Repair
 from tests.protocol.test_admission import USUAL_CAPACITY, Reducer
 from tests.reducer.staging import restart, run, submit, until
@@ -22,7 +19,6 @@ from tests.reducer.test_generations import Team
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_late_reads import KEY, late_reports
 from tests.reducer.test_many_failures import fail
-from tests.reducer.test_no_long_stalls import from_a_worker_each
 from tests.reducer.test_parcels import most_calls_at_one_instant, spy_on
 from tests.seeded import fakes
 from tests.seeded.archive import MemoryArchive
@@ -118,10 +114,3 @@ def test_a_replica_that_lacks_one_late_report_does_not_copy_all(monkeypatch):
     monkeypatch.setattr(MemoryArchive, "absorb", absorb)
     asyncio.run(scenario())
     assert max(copied) < 5000
-
-
-@known("the names of all a job's workers are packed with its first slice of reports")
-def test_a_slice_of_reports_has_only_the_names_of_its_own_workers():
-    packed = pack_reports(from_a_worker_each(np.arange(50_000)))
-    for part in map(unpack_slice, msgspec.msgpack.decode(packed)[1]):
-        assert len(part.names) <= len(part.array)

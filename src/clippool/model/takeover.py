@@ -13,7 +13,7 @@ from clippool.model.submission import SHARED_WITH_FROM_JOB, Submission, differen
 
 
 def spec_taking_over(submission: Submission, old: Spec, old_workers: Collection[str]) -> Spec:
-    """The new job's spec. `old_workers` are those of the reports on offer."""
+    """The new job's spec. `old_workers` has those of its `without_workers` whose reports are on offer."""
     old_id = submission.spec.from_job
     if old.shards > submission.spec.shards:
         raise Invalid(

@@ -210,6 +210,7 @@ class Label(msgspec.Struct, frozen=True, array_like=True, gc=False):
     digest: bytes
     is_packed: bool
     size: int  # in slices if they are packed, and else in bytes
+    metrics: int = 0  # of its rows, if its pieces bring their workers' names. Else the message has them all
 
 
 class Parcelled(Message, tag=115):
@@ -232,6 +233,7 @@ class Piece(Message, tag=117):
     label: Label
     start: int  # in the units of the label's size
     data: bytes
+    names: dict[int, str] = {}
 
 
 # Reading

@@ -1,6 +1,6 @@
 """Workers' names by key. Rows carry only keys, and a set of reports travels with the names that it needs."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from clippool.model.spec import key_of
 
+SLICED_NAMES_FORMAT = 7  # an earlier release takes all of a job's names from the first of its messages
 MIN_NAMES_TO_PRUNE = 100_000
 MAX_SPARE_SHARE = 0.25
 
@@ -22,6 +23,26 @@ def worker_key(name: str) -> int:
     return key_of(name) if name else 0
 
 
+def names_of(
+    workers: NDArray[np.uint64], known: Mapping[int, str], but: Container[int] = ()
+) -> dict[int, str]:
+    return {key: known[key] for key in distinct(workers).tolist() if key in known and key not in but}
+
+
+class Introductions:
+    """Gives each name with the first slice of reports that needs it. A million at once would hold the GIL."""
+
+    def __init__(self, known: Mapping[int, str]) -> None:
+        self._known, self.given = known, dict[int, str]()
+
+    def for_next(self, workers: NDArray[np.uint64]) -> dict[int, str]:
+        self.given |= (names := names_of(workers, self._known, self.given))
+        return names
+
+    def rest(self) -> dict[int, str]:
+        return {key: name for key, name in self._known.items() if key not in self.given}
+
+
 class Names:
     def __init__(self, known: Mapping[int, str] | None = None) -> None:
         self.by_key = {0: "", **(known or {})}
@@ -31,6 +52,8 @@ class Names:
 
     def learn(self, names: Iterable[str]) -> None:
         if not self._hashed.issuperset(names):
+            if len(self._hashed) > MIN_NAMES_TO_PRUNE:  # a larger set takes long to grow
+                self._hashed.clear()
             self._hashed.update(names)
             self.by_key.update(zip(map(key_of, names), names, strict=True))
 

@@ -32,7 +32,7 @@ from clippool.protocol.values import RedoDecision, Reports
 
 PARCEL_FORMAT = 5
 
-Content = bytes | list[bytes]  # a proposal's rows, or its packed slices
+Content = Reports | list[bytes]  # a proposal's reports, or its packed slices
 
 
 def _changed(message: Any, change: Callable[[Proposal], Proposal]) -> Any:
@@ -74,7 +74,7 @@ def is_bulky(message: object) -> bool:
     return bool(size and size(message) > values.SLICE_BYTES)
 
 
-def parcelled(message: Message) -> tuple[Parcelled, dict[Label, Content]]:
+def parcelled(message: Message, *, with_names: bool) -> tuple[Parcelled, dict[Label, Content]]:
     """The message without its large proposals' reports, and those."""
     labels: list[Label | None] = []
     contents: dict[Label, Content] = {}
@@ -83,10 +83,14 @@ def parcelled(message: Message) -> tuple[Parcelled, dict[Label, Content]]:
         if proposal.carried_bytes <= values.SLICE_BYTES or isinstance(proposal.value, RedoDecision):
             labels.append(None)
             return proposal
-        content: Content = proposal.packed or proposal.reports.rows
-        labels.append(label := Label(proposal.value.digest, bool(proposal.packed), len(content)))
-        contents[label] = content
-        return Proposal(proposal.value, replace(proposal.reports, rows=b""))
+        reports, packed = proposal.reports, proposal.packed
+        metrics = reports.metrics if with_names and not packed else 0
+        label = Label(proposal.value.digest, bool(packed), len(packed or reports.rows), metrics)
+        labels.append(label)
+        contents[label] = packed or reports
+        return Proposal(
+            proposal.value, replace(reports, rows=b"", names={} if label.metrics else reports.names)
+        )
 
     return Parcelled(encode(_changed(message, emptied)), labels), contents
 
@@ -100,6 +104,7 @@ class Parcel:
         self.logged = 0  # how much of its size
         self.segment: float = math.inf  # of the log, from which on its pieces lie
         self._gathered: io.BytesIO | list[bytes] = []
+        self._names: dict[int, str] = {}
 
     @property
     def is_logged(self) -> bool:
@@ -108,8 +113,10 @@ class Parcel:
     def piece(self, start: int) -> Piece | None:
         if (content := self.content) is None:
             return None
-        data = content[start] if isinstance(content, list) else content[start : start + values.SLICE_BYTES]
-        return Piece(self.label, start, data)
+        if isinstance(content, list):
+            return Piece(self.label, start, content[start])
+        names = content.names_in_slice(start) if self.label.metrics else {}
+        return Piece(self.label, start, content.rows[start : start + values.SLICE_BYTES], names)
 
     def add(self, piece: Piece) -> None:
         """Take a piece that is being logged. The first begins afresh, and one out of turn is ignored."""
@@ -123,8 +130,13 @@ class Parcel:
             self._gathered = [] if label.is_packed else io.BytesIO(bytes(label.size))
         gathered = self._gathered
         (gathered.append if isinstance(gathered, list) else gathered.write)(piece.data)
+        self._names |= piece.names
         if self.is_logged:
-            self.content = gathered if isinstance(gathered, list) else gathered.getvalue()
+            self.content = (
+                gathered
+                if isinstance(gathered, list)
+                else Reports(gathered.getvalue(), self._names, label.metrics or 1)
+            )
             self._gathered = []
 
     def offer(self, content: Content) -> None:
@@ -147,9 +159,10 @@ class Parcels(dict[Label, Parcel]):
         def filled(proposal: Proposal) -> Proposal:
             if not (label := next(labels)):
                 return proposal
-            if isinstance(content := self[label].content, list):
+            if not isinstance(content := self[label].content, Reports):
                 return replace(proposal, packed=content)
-            return replace(proposal, reports=replace(proposal.reports, rows=content))
+            names = content.names if label.metrics else proposal.reports.names
+            return replace(proposal, reports=replace(proposal.reports, rows=content.rows, names=names))
 
         return _changed(decode_message(message.message), filled)
 

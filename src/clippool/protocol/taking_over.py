@@ -2,6 +2,7 @@
 
 import hashlib
 import io
+from collections import ChainMap
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -12,7 +13,7 @@ from clippool.model.rows import Rows
 from clippool.model.spec import Spec
 from clippool.model.takeover import are_taken_over
 from clippool.protocol import values
-from clippool.protocol.names import distinct
+from clippool.protocol.names import Introductions
 from clippool.protocol.packing import pack_slice
 from clippool.protocol.rivals import Outdated, differ
 from clippool.protocol.state import column_ranges
@@ -50,9 +51,7 @@ def taken_over(
         best_first = np.append(allowed[~is_last], allowed[is_last])
     places = best_first.take(np.unique(shards.take(best_first), return_index=True)[1])
     disputed = _disputed(late.array, allowed[allowed >= late_from] - late_from)
-    keys = distinct(np.concatenate([array["worker"] for array in arrays]).take(places)).tolist()
-    known = {0: ""} | counted.names | late.names
-    names, metrics = {key: known[key] for key in keys}, dtype["values"].shape[0]
+    names, metrics = Introductions(ChainMap(counted.names, late.names, {0: ""})), dtype["values"].shape[0]
     step, digest, packed = max(values.SLICE_BYTES // dtype.itemsize, 1), hashlib.sha256(), []
     is_packed = known_format >= PACKED_FORMAT and len(places) > step
     plain = io.BytesIO(bytes(0 if is_packed else len(places) * dtype.itemsize))  # `getvalue` will not copy it
@@ -63,12 +62,15 @@ def taken_over(
         rows["generation"] = 0
         rows["attempt"][is_late & np.isin(rows["shard"], disputed)] |= values.CONFLICTING
         digest.update(part := rows.tobytes())
+        named = names.for_next(rows["worker"])
         if is_packed:
-            packed.append(pack_slice(Reports(part, {} if start else names, metrics)))
+            packed.append(pack_slice(Reports(part, named, metrics)))
         else:
             plain.write(part)
-    reports = Reports() if is_packed else Reports(plain.getvalue(), names, metrics)
-    return TakenOver(reports, packed, digest.digest(), len(places), frozenset(names.values()))
+    reports = Reports() if is_packed else Reports(plain.getvalue(), names.given, metrics)
+    return TakenOver(
+        reports, packed, digest.digest(), len(places), frozenset(name for name in names.given.values())
+    )
 
 
 def _are_allowed(spec: Spec, rows: Rows) -> NDArray[np.bool_]:

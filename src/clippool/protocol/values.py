@@ -15,6 +15,7 @@ from clippool.model.job import Job, JobSummary
 from clippool.model.rows import Rows, report_dtype
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import FORMAT, Spec, StoredSpec
+from clippool.protocol.names import names_of
 
 CONFLICTING = 1 << 31  # set in `attempt` once reports of the shard have differed
 SLICE_BYTES = 2**20  # of reports. More are copied, logged and sent in slices, so that no other job waits long
@@ -41,6 +42,11 @@ class Reports(msgspec.Struct, frozen=True, gc=False):
 
     def digest(self) -> bytes:
         return hashlib.sha256(self.rows).digest()
+
+    def names_in_slice(self, start: int) -> dict[int, str]:
+        """Of the rows that end within `SLICE_BYTES` after that byte."""
+        size = row_dtype(self.metrics).itemsize
+        return names_of(self.array["worker"][start // size : (start + SLICE_BYTES) // size], self.names)
 
     def slices(self) -> "Iterator[Reports]":
         """Its rows, about `SLICE_BYTES` at a time, with no names or stamps."""

@@ -21,6 +21,7 @@ from clippool.protocol.messages import (
     Submit,
     Watch,
 )
+from clippool.protocol.names import SLICED_NAMES_FORMAT
 from clippool.protocol.outcome import running, summary_of
 from clippool.protocol.partitions import partition_of
 from clippool.protocol.search import matches_closed, matches_open
@@ -162,13 +163,17 @@ class Answers:
                 if not (reports := await self.counted(key)):
                     # Until it has recovered, a disk that an operator brings back may still have them.
                     return Fetched(None) if self._replica.votes_on(key, self._replica.map.version) else None
-                end = len(reports.rows) if sender == self._peers.name else fetch.start + values.SLICE_BYTES
-                part = Reports(
-                    reports.rows[fetch.start : end], {} if fetch.start else reports.names, reports.metrics
-                )
-                return Fetched(part, len(reports.rows))
+                part = reports if sender == self._peers.name else self._slice_from(fetch.start, reports)
+                return Fetched(replace(part, stamps=b""), len(reports.rows))
             return await self._late.answer(sender, fetch)
         return None
+
+    def _slice_from(self, start: int, reports: Reports) -> Reports:
+        if len(reports.rows) <= values.SLICE_BYTES or self._replica.map.known_format < SLICED_NAMES_FORMAT:
+            names = {} if start else reports.names
+        else:
+            names = reports.names_in_slice(start)
+        return Reports(reports.rows[start : start + values.SLICE_BYTES], names, reports.metrics)
 
     async def _on_find(self, _sender: str, find: Find) -> Found | None:
         search, epochs = find.search, self._replica.epochs

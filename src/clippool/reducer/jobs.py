@@ -39,7 +39,7 @@ from clippool.protocol.messages import (
     Submit,
     encode,
 )
-from clippool.protocol.names import distinct
+from clippool.protocol.names import worker_key
 from clippool.protocol.notes import last_asked_ms
 from clippool.protocol.outcome import redone, task_code_of
 from clippool.protocol.redo import ORDERING_FORMAT
@@ -251,13 +251,21 @@ class Jobs:
             why = "is still running; cancel it first" if old[0].step else "does not exist"
             raise Invalid(f"from_job: job {old_id} {why}")
         counted, late = await self.counted(old), await self.late(old)
-        names = counted.names | late.names
-        workers = distinct(np.concatenate([counted.array["worker"], late.array["worker"]])).tolist()
-        spec = spec_taking_over(asked, old.spec, [names[key] for key in workers])
-        check_rollouts(spec, old.spec, [counted.array, late.array])
-        known_format, outdated = self._maps.current.known_format, Outdated(old.outdated)
-        taken = await self._offload(partial(taken_over, spec, counted, late, known_format, outdated))
-        return spec, taken, task_code_of(old, taken.workers)
+        known_format = self._maps.current.known_format
+
+        def take() -> tuple[Spec, TakenOver, dict[str, list[str]]]:
+            named = np.array(list(map(worker_key, asked.spec.without_workers or ())), np.uint64)
+            on_offer = [
+                one.names[key]
+                for one in (counted, late)
+                for key in named[np.isin(named, one.array["worker"])].tolist()
+            ]
+            spec = spec_taking_over(asked, old.spec, on_offer)
+            check_rollouts(spec, old.spec, [counted.array, late.array])
+            taken = taken_over(spec, counted, late, known_format, Outdated(old.outdated))
+            return spec, taken, task_code_of(old, taken.workers)
+
+        return await self._offload(take)
 
     async def _offer(self, key: int, proposal: Proposal, presence: Presence) -> Entry | Closed:
         """Stamp the proposal while its caller waits, and again whenever a refusal of its id is later."""
@@ -502,12 +510,14 @@ class Jobs:
             return first.reports
         rows = io.BytesIO(bytes(first.total_bytes))  # `getvalue` will not copy it
         rows.write(first.reports.rows)
+        names = dict(first.reports.names)
         while rows.tell() < first.total_bytes:
             more = await self._fetch(holder, closed, Fetch(key, late=False, start=rows.tell()))
             if not more or not more.reports:
                 return None
             rows.write(more.reports.rows)
-        return replace(first.reports, rows=rows.getvalue())
+            names |= more.reports.names
+        return replace(first.reports, rows=rows.getvalue(), names=names)
 
     async def late(self, closed: Closed, shard: int | None = None) -> Reports:
         """The job's late reports, `ranked`, from a quorum. Each was saved on one before it was answered."""

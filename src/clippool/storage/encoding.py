@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from clippool.protocol.names import Introductions
 from clippool.protocol.packing import pack_slice, unpack_slice
 from clippool.protocol.values import SLICE_BYTES, Closed, Reports, row_dtype
 from clippool.storage.old_rows import have_digest
@@ -55,11 +56,13 @@ def unpack_closed(packed: bytes) -> Closed:
 def pack_reports(reports: Reports, *, with_stamps: bool = False) -> bytes:
     """A large set is a list of slices, since one long copy would hold the GIL."""
     size = row_dtype(reports.metrics).itemsize
-    step, slices = SLICE_BYTES // size, []
+    step, slices, names = SLICE_BYTES // size, [], Introductions(reports.names)
     for at in range(0, len(reports.rows) // size or 1, step):
         stamps = reports.stamps[8 * at : 8 * (at + step)] if with_stamps else b""
         rows = reports.rows[size * at : size * (at + step)]
-        part = Reports(rows, {} if at else reports.names, reports.metrics, stamps)
+        is_last = size * (at + step) >= len(reports.rows)
+        named = names.rest() if is_last else names.for_next(reports.array["worker"][at : at + step])
+        part = Reports(rows, named, reports.metrics, stamps)
         slices.append(pack_slice(part, lambda data: _compress(data, REPORTS_LEVEL)))
     return slices[0] if len(slices) == 1 else _encode((len(reports.rows), slices))
 

@@ -1,0 +1,98 @@
+"""The names of a job's workers are stored and sent with the slices of its reports, and never all at once."""
+
+import asyncio
+import math
+
+import msgspec
+import numpy as np
+import pytest
+
+from clippool.model.report import packed
+from clippool.model.spec import key_of
+from clippool.protocol import values
+from clippool.protocol.packing import unpack_slice
+from clippool.reducer import answers, courier
+from clippool.storage import encoding
+from clippool.storage.encoding import pack_reports, unpack_reports
+from tests.reducer.staging import restart, run, submit, until
+from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS
+from tests.reducer.test_no_long_stalls import from_a_worker_each
+from tests.reducer.test_parcels import acceptors_of, hold_votes, spy_on, take_over
+from tests.seeded import fakes
+
+NAMES = [f"{key_of(str(at)):x}{key_of(str(-at)):x}" for at in range(900)]
+
+
+def most_names_in_one(messages):
+    return max(sum(name.encode() in one for name in NAMES) for one in messages if len(one) > 1000)
+
+
+def test_a_slice_of_reports_has_only_the_names_of_its_own_workers():
+    packed = pack_reports(from_a_worker_each(np.arange(50_000)))
+    for part in map(unpack_slice, msgspec.msgpack.decode(packed)[1]):
+        assert len(part.names) <= len(part.array)
+
+
+def test_packed_slices_keep_every_name():
+    assert unpack_reports(pack_reports(reports := from_a_worker_each(np.arange(50_000)))) == reports
+
+
+@pytest.fixture(params=[True, False], ids=["sliced", "before the upgrade ends"])
+def is_sliced(request, monkeypatch):
+    for module in values, encoding:
+        monkeypatch.setattr(module, "SLICE_BYTES", 50 * ROW_BYTES + 3)
+    for module in () if request.param else (answers, courier):
+        monkeypatch.setattr(module, "SLICED_NAMES_FORMAT", math.inf, raising=False)
+    return request.param
+
+
+async def fill(world):
+    await submit(world, "job", shards=SHARDS)
+
+    def save(at):
+        row = packed().pack(key_of("job"), at, 0, 0, 0, 0, 0.5, math.inf, 1)
+        return world.call(lambda reducer: reducer.ingest.save(NAMES[at], row, ()), "n1/0")
+
+    await asyncio.gather(*map(save, range(len(NAMES))))
+
+
+async def names_in(world, job_id, via):
+    closed = await world.call(lambda reducer: reducer.jobs.cancel(job_id), via)
+    counted = await world.call(lambda reducer: reducer.jobs.counted(closed), via)
+    return [counted.names[key] for key in counted.array["worker"].tolist()]
+
+
+def test_a_read_and_a_from_job_get_every_name(is_sliced, monkeypatch):
+    async def scenario(world):
+        await fill(world)
+        via = min(world.processes.keys() - set(world.map.placement_of(key_of("job")).reducers))
+        frames = spy_on(monkeypatch, fakes.Network, "send")
+        assert await names_in(world, "job", via) == NAMES
+        await take_over(world, via)
+        assert await names_in(world, "new", via) == NAMES
+        assert (most_names_in_one(frames) < 300) == is_sliced
+
+    run(scenario, nodes=4)
+
+
+def test_an_accepted_results_names_reach_a_rebuilt_replica_and_its_log(is_sliced, monkeypatch):
+    async def scenario(world):
+        await fill(world)
+        *others, last = world.map.placement_of(key_of("job")).reducers
+        is_held = hold_votes(monkeypatch)
+        for process in world.processes.values():
+            process.reducer.driver.listen()
+        world.spawn(world.call(lambda reducer: reducer.jobs.cancel("job"), others[0]))
+        await until(lambda: len(acceptors_of(world, "job")) == 3)
+        records = spy_on(monkeypatch, fakes.Log, "append")
+        for is_empty in True, False:
+            restart(world, last.split("/")[0], empty=is_empty)
+            await until(lambda: not world.waiting())
+            accepted = world.processes[last].reducer.state.jobs[key_of("job")].register.accepted
+            assert set(accepted.reports.names.values()) >= set(NAMES)
+        assert (most_names_in_one(records) < 300) == is_sliced
+        is_held.clear()
+        await until(lambda: not acceptors_of(world, "job"))
+        assert await names_in(world, "job", last) == NAMES
+
+    run(scenario)
