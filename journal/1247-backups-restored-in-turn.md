@@ -13,9 +13,6 @@ The same test noted, from reading, that an old node would drop those digests in 
 
 **Rejected unbuilt.** Asking every job for the proof. It is not complete, so a restore could spoil a job that its own cluster has whole.
 
-**Still open,** each with a strict xfail in `tests/known_issues/test_storage.py`. Neither was attempted.
-
-- If the older backup had no late report, and a new one comes between the restores, the loss stays hidden. The second restore still names the job. A mark on every restored job would close that.
-- If the replicas had lost differing copies, rebuilt disks still inherit a sum.
+Two cases were left open, and are fixed in [1500](1500-an-older-backup-passed-for-all.md) and [1501](1501-rebuilt-disks-inherited-a-sum.md).
 
 **Tests:** `tests/reducer/test_restoring_in_turn.py`.

@@ -1,21 +1,18 @@
 """Open bugs of disks and recovery."""
 
 import asyncio
-from contextlib import suppress
 
 import pytest
 
-from clippool.model.errors import Expired
 from clippool.node import backup
 from clippool.storage.store import SegmentStore
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer import test_expired_reports
 from tests.reducer.staging import report, restart, run, submit
-from tests.reducer.test_late_gaps import healthy, set_clocks
+from tests.reducer.test_late_gaps import healthy
 from tests.reducer.test_late_limits import loop_with_no_pause
 from tests.reducer.test_late_proofs import lose, store_repeats
-from tests.reducer.test_late_reports import NODES, close_with_shard_0, send, taken_over
-from tests.reducer.test_restoring_in_turn import is_mended_after_rebuilds, make_backups
+from tests.reducer.test_late_reports import NODES, close_with_shard_0, send
 
 
 def known(reason):
@@ -40,44 +37,6 @@ def test_a_closed_job_refuses_late_rivals_from_the_batch_after_its_limit(monkeyp
         assert (await loop_with_no_pause(world))[0] <= 40
 
     monkeypatch.setattr("clippool.protocol.crowding.MAX_RIVALS", 20)
-    run(scenario)
-
-
-@known("a rebuilt replica inherits only the sum of a loss's digests, which no rows give")
-def test_a_whole_backup_mends_a_listed_loss_of_differing_copies_on_rebuilt_disks(tmp_path, monkeypatch):
-    restore = make_backups(tmp_path, monkeypatch, do_replicas_differ=True)
-    run(lambda world: is_mended_after_rebuilds(world, restore))
-
-
-async def is_refused_or_has(world, shards):
-    with suppress(Expired):
-        assert len(await taken_over(world)) == shards
-
-
-@known("a job restored with no late report is not marked, so with a new one it passes for the original")
-def test_a_new_late_report_between_two_restores_hides_no_loss(tmp_path, monkeypatch):
-    async def scenario(world):
-        await restore(world, "older")
-        await send(world, "slow", 3)
-        await asyncio.sleep(2)
-        await restore(world, "lacking")
-        await is_refused_or_has(world, 4)
-
-    restore = make_backups(tmp_path, monkeypatch, reports_in_older=0)
-    run(scenario)
-
-
-@known("late reports that have expired leave no digest by which to judge a backup")
-def test_an_older_backup_does_not_pass_for_all_the_late_reports_that_expired(tmp_path, monkeypatch):
-    async def scenario(world):
-        await close_with_shard_0(world)
-        await back_up(world, tmp_path / "older", monkeypatch)
-        await send(world, "slow", 1)
-        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
-        await set_clocks(world, NODES, 0)
-        await backup.restore(operator_of(world, monkeypatch), tmp_path / "older")
-        await is_refused_or_has(world, 2)
-
     run(scenario)
 
 

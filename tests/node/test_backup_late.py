@@ -16,7 +16,7 @@ from clippool.protocol.layout import reducers_of
 from clippool.server import supervised
 from clippool.storage.archive import Archive
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_reports
-from tests.reducer.staging import finish, run, submit
+from tests.reducer.staging import finish, report, run, submit
 from tests.reducer.test_late_gaps import set_clocks
 from tests.reducer.test_late_reports import (
     KEY,
@@ -141,17 +141,27 @@ def test_a_backup_that_lacks_late_reports_takes_nothing_from_a_cluster_that_has_
     run(scenario)
 
 
+async def send_late(world, has_late):
+    """To the job `old`, or else to a later one, so that some late reports expire either way."""
+    if has_late:
+        assert await send(world, "slow", 1) == ["closed"]
+    else:
+        await submit(world, "later")
+        await world.call(lambda reducer: reducer.jobs.cancel("later"), "n1/0")
+        assert await report(world, "later", 0)
+
+
 @pytest.mark.parametrize("has_late", [False, True])
 def test_a_restore_brings_back_what_expired_before_the_setting_was_raised(tmp_path, monkeypatch, has_late):
     async def scenario(world):
         await close_with_shard_0(world)
-        if has_late:
-            assert await send(world, "slow", 1) == ["closed"]
+        await send_late(world, has_late)
         await back_up(world, tmp_path / "backup.db", monkeypatch)
-        assert await send(world, "slow", 1) == ["closed"]
+        await send_late(world, has_late)
         await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
         await set_clocks(world, NODES, 0)
-        assert (await back_up(world, tmp_path / "bare.db", monkeypatch)).without_late == ["old"]
+        bare = await back_up(world, tmp_path / "bare.db", monkeypatch)
+        assert sorted(bare.without_late) == (["old"] if has_late else ["later", "old"])
         await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")
         assert len(await taken_over(world)) == 1 + has_late
 

@@ -10,7 +10,7 @@ from clippool.node import backup
 from clippool.protocol.messages import Heartbeat
 from clippool.storage.late_seen import Seen
 from clippool.storage.late_tags import UNKNOWN_TAG
-from tests.node.test_backup_late import back_up, operator_of
+from tests.node.test_backup_late import back_up, operator_of, send_late
 from tests.reducer.staging import restart, run
 from tests.reducer.test_catching_up import drop_frames
 from tests.reducer.test_late_gaps import add_node, healthy, set_clocks
@@ -242,10 +242,9 @@ def test_expired_late_reports_that_a_restore_brought_back_outlast_rebuilds_and_m
 ):
     async def scenario(world):
         await close_with_shard_0(world)
-        if has_late:
-            assert await send(world, "slow", 1) == ["closed"]
+        await send_late(world, has_late)
         await back_up(world, tmp_path / "backup.db", monkeypatch)
-        assert await send(world, "slow", 1) == ["closed"]
+        await send_late(world, has_late)
         await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
         await set_clocks(world, NODES, 0)
         await backup.restore(operator_of(world, monkeypatch), tmp_path / "backup.db")

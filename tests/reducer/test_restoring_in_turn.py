@@ -1,17 +1,21 @@
 """A backup that lists a loss of late reports, and others, restored into a new cluster in any order."""
 
 import asyncio
+import shutil
+import sqlite3
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
 
+from clippool.model.errors import Expired
 from clippool.node import backup, backup_file
 from clippool.protocol.messages import Heartbeat
 from tests.node.test_backup_late import back_up, operator_of
 from tests.protocol.cluster import first_map
 from tests.reducer.staging import run
 from tests.reducer.test_catching_up import drop_frames
-from tests.reducer.test_late_gaps import healthy
+from tests.reducer.test_late_gaps import healthy, set_clocks
 from tests.reducer.test_late_proofs import is_called_lost, lose, rebuild_each
 from tests.reducer.test_late_reports import NODES, close_with_shard_0, send, taken_over
 
@@ -84,3 +88,88 @@ def test_a_restore_during_an_upgrade_leaves_out_what_an_old_node_would_forget(tm
     assert not is_left_out(whole, 5)
     for saved in lacking, whole._replace(closed=replace(whole.closed, outdated={1: 1})):
         assert is_left_out(saved, 5) and not is_left_out(saved, 6)
+
+
+def test_a_whole_backup_mends_a_listed_loss_of_differing_copies_on_rebuilt_disks(tmp_path, monkeypatch):
+    restore = make_backups(tmp_path, monkeypatch, do_replicas_differ=True)
+    run(lambda world: is_mended_after_rebuilds(world, restore))
+
+
+async def is_refused_or_has(world, shards):
+    with suppress(Expired):
+        assert len(await taken_over(world)) == shards
+
+
+def test_a_new_late_report_between_two_restores_hides_no_loss(tmp_path, monkeypatch):
+    async def scenario(world):
+        await restore(world, "older")
+        await send(world, "slow", 3)
+        await asyncio.sleep(2)
+        await restore(world, "lacking")
+        await is_refused_or_has(world, 4)
+
+    restore = make_backups(tmp_path, monkeypatch, reports_in_older=0)
+    run(scenario)
+
+
+def test_an_older_backup_does_not_pass_for_all_the_late_reports_that_expired(tmp_path, monkeypatch):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        await back_up(world, tmp_path / "older", monkeypatch)
+        await send(world, "slow", 1)
+        await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+        await set_clocks(world, NODES, 0)
+        await backup.restore(operator_of(world, monkeypatch), tmp_path / "older")
+        await is_refused_or_has(world, 2)
+
+    run(scenario)
+
+
+async def expire_after_backups(world, folder, monkeypatch):
+    await close_with_shard_0(world)
+    for shard, name in (1, "older"), (2, "whole"):
+        assert await send(world, "slow", shard) == ["closed"]
+        await back_up(world, folder / name, monkeypatch)
+    await set_clocks(world, NODES, world.tuning.keep_reports_s + 60)
+    await back_up(world, folder / "expired", monkeypatch)
+    await set_clocks(world, NODES, 0)
+
+
+async def only_the_whole_backup_mends(world, folder, monkeypatch, first):
+    operator = operator_of(world, monkeypatch)
+    for name in first:
+        await backup.restore(operator, folder / name)
+    await asyncio.sleep(2)
+    await healthy(world)
+    await is_called_lost(world)
+    await rebuild_each(world)
+    assert (await backup.restore(operator, folder / "older")).without_late == ["old"]
+    await is_called_lost(world)
+    assert (await back_up(world, folder / "next", monkeypatch)).without_late == ["old"]
+    assert not (await backup.restore(operator, folder / "whole")).without_late
+    assert len(await taken_over(world)) == 3
+    await rebuild_each(world)
+    assert not (await back_up(world, folder / "last", monkeypatch)).without_late
+
+
+def test_rebuilt_disks_know_which_late_reports_expired(tmp_path, monkeypatch):
+    async def scenario(world):
+        await expire_after_backups(world, tmp_path, monkeypatch)
+        await rebuild_each(world)
+        await only_the_whole_backup_mends(world, tmp_path, monkeypatch, ["older"])
+
+    run(scenario)
+
+
+ROT = "UPDATE jobs SET late = CAST(substr(late, 1, 9) || 'x' || substr(late, 11) AS BLOB)"
+DAMAGE = {"late": ROT, "row": "DELETE FROM jobs", "late, with no digests": f"{ROT}; DROP TABLE digests"}
+
+
+@pytest.mark.parametrize("newer", ["expired", *DAMAGE])
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_newer_backup_knows_the_late_reports_that_it_no_longer_has(newer, step, tmp_path, monkeypatch):
+    run(lambda world: expire_after_backups(world, tmp_path, monkeypatch))
+    if newer in DAMAGE:
+        with closing(sqlite3.connect(shutil.copy(tmp_path / "whole", tmp_path / newer))) as db:
+            db.executescript(DAMAGE[newer])
+    run(lambda world: only_the_whole_backup_mends(world, tmp_path, monkeypatch, [newer, "older"][::step]))

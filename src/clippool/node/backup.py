@@ -8,7 +8,7 @@ import asyncio
 import time
 from array import array
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -31,8 +31,11 @@ from clippool.protocol.values import NO_REPORTS, Closed
 from clippool.server.supervised import Export, LateTags, Listing, ListJobs, LostLate, Outcome, Restore
 from clippool.storage.encoding import CheckedJob, PackedJob, checked, pack_closed
 from clippool.storage.index import Keys
+from clippool.storage.late_owed import Debt, debts_in
+from clippool.storage.late_tags import tag_of
 
 PAGE_JOBS = 1000
+PAGE_DEBTS = 30_000
 PAGE_SHARDS = 200_000  # shards in one page of a restore
 LIST_TIMEOUT_S = 5
 RESTART_TIMEOUT_S = 30  # for reducers that are restarting
@@ -77,9 +80,10 @@ def _checked(jobs: dict[int, PackedJob | None]) -> dict[int, CheckedJob | None]:
 
 
 def _as_first_closed(job: CheckedJob) -> PackedJob:
-    if not job.closed.late_before_ns:
+    if not job.closed.is_from_backup:
         return job.packed
-    return job.packed._replace(closed=pack_closed(msgspec.structs.replace(job.closed, late_before_ns=0)))
+    closed = msgspec.structs.replace(job.closed, late_before_ns=0, is_restored=False)
+    return job.packed._replace(closed=pack_closed(closed))
 
 
 async def back_up(operator: Operator, path: Path) -> Summary:
@@ -170,7 +174,17 @@ class _Backup:
         # The cluster that restores an expired job may keep reports for longer.
         is_lacking, header = is_short & (is_usable | ~has_expired), self._writer.header
         header.lacking_late = (order[is_lacking] + 1).tolist()
-        tags = self._late.unproven | self._late.tags_of(ascending[is_lacking])
+        digests, lacked = self._late.digests_of(ascending, closed_ms), dict[int, list[int]]()
+        jobs = ascending.searchsorted(digests["key"])
+        for key, _, tag in debts_in(digests[is_lacking.take(jobs)]):
+            lacked.setdefault(key, []).append(tag)
+        # Rows that were merged from differing copies, or that came after the listing, have another digest.
+        unproven = np.array(list(self._late.unproven), np.uint64)
+        differs = (np.bincount(jobs).take(jobs) > 1) | np.isin(digests["key"], unproven)
+        for at in np.flatnonzero(differs & ~is_short.take(jobs)).tolist():
+            digests["tag"][at] = tag_of(self._writer.late(int(order[jobs[at]]) + 1)) or digests["tag"][at]
+        self._writer.add_digests(digests)
+        tags = self._late.unproven | lacked
         rows = order.take(ascending.searchsorted(np.fromiter(tags, np.uint64, len(tags)))) + 1
         header.late_tags = dict(zip(rows.tolist(), tags.values(), strict=True))
         return [
@@ -259,9 +273,11 @@ class _Backup:
 async def restore(operator: Operator, path: Path) -> Summary:
     """Safe to repeat. It replaces no job, and repairs lost reports of those that the cluster already has."""
     summary, silent = Summary(), set[str]()
+    settled = array("Q")  # the jobs that come with their late reports, or with word of their loss
     await backup_ledger.restore(operator.ledger, backup_file.read_ledger(path))
     homes, partition_map = await _cluster(operator)
     for page in _pages(backup_file.read(path), summary):
+        settled.extend(key_of(one.closed.summary.id) for one in page if one.packed.late or one.lacks_late)
         while page:
             groups = _by_replicas(page, partition_map, summary)
             outcomes = await asyncio.gather(
@@ -283,7 +299,21 @@ async def restore(operator: Operator, path: Path) -> Summary:
                         _count(operator, saved, outcome, summary)
                     else:  # what went straight into archives may have gone to replicas that had left
                         page.append(saved)
+    digests = backup_file.read_digests(path)
+    digests = digests[~np.isin(digests["key"], np.array(settled, np.uint64))]
+    for at in range(0, len(digests), PAGE_DEBTS):
+        await _send_debts(operator, debts_in(digests[at : at + PAGE_DEBTS]), silent)
     return summary
+
+
+async def _send_debts(operator: Operator, debts: list[Debt], silent: set[str]) -> None:
+    """Of late reports that had expired, or whose job the file has lost. An older backup may lack some."""
+    (homes, partition_map), groups = await _cluster(operator), dict[tuple[str, ...], list[Debt]]()
+    for debt in debts:
+        groups.setdefault(partition_map.placement_of(debt[0]).reducers, []).append(debt)
+    for names, some in groups.items():
+        replicas = {name: homes[name] for name in names if name in homes}
+        await _send(operator, replicas, majority(len(names)), [], {}, {}, silent, some)
 
 
 def _replicas_of(saved: CheckedJob, partition_map: PartitionMap) -> tuple[str, ...]:
@@ -359,6 +389,7 @@ async def _send(
     lost_late: LostLate,
     tags: LateTags,
     silent: set[str],
+    debts: Sequence[Debt] = (),
 ) -> list[Outcome]:
     """Restore through any one replica, and repeat on the others what went straight into its archive.
 
@@ -376,7 +407,12 @@ async def _send(
             node, index = homes[name]
             try:
                 request = Restore(
-                    index, [jobs[at] for at in places], lost_late, takes_lacks=True, late_tags=tags
+                    index,
+                    [jobs[at] for at in places],
+                    lost_late,
+                    takes_lacks=True,
+                    late_tags=tags,
+                    debts=list(debts),
                 )
                 some = await operator.link.call(node, request, list[Outcome])
             except Unavailable as error:
@@ -388,7 +424,7 @@ async def _send(
             lacking.update(at for at, how in zip(places, some, strict=True) if how == "lacks")
             if not outcomes:
                 outcomes, places = some, [at for at, how in enumerate(some) if how in ("mended", "lacks")]
-            if not places and not lost_late:
+            if not places and not lost_late and not debts:
                 return outcomes
         if len(homes) - len(unasked) >= quorum:
             for at, count in lacking.items():

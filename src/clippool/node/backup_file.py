@@ -12,10 +12,12 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from clippool.migration.values import OldClosed, load, sound_reports
 from clippool.model.errors import Conflict, Invalid
 from clippool.model.files import sync_folder
+from clippool.model.rows import Rows
 from clippool.model.spec import key_of
 from clippool.protocol.late import ranked
 from clippool.protocol.values import Closed, Reports
@@ -29,8 +31,10 @@ from clippool.storage.encoding import (
     unpack_reports,
 )
 from clippool.storage.folder import either_copy, twice, verified, with_checksum
+from clippool.storage.witness import checked_rows, sound_rows
 
 FORMAT = 2
+BLOCK_DIGESTS = 400  # a block takes one page
 APPLICATION_ID = int.from_bytes(b"clip")
 _PLACE = struct.Struct("<QB")  # a row's number, and a column's
 _SCHEMA = f"""
@@ -40,6 +44,7 @@ PRAGMA user_version = {FORMAT};
 PRAGMA journal_mode = OFF;
 CREATE TABLE header (value BLOB NOT NULL);
 CREATE TABLE jobs (number INTEGER PRIMARY KEY, closed BLOB NOT NULL, counted BLOB, late BLOB);
+CREATE TABLE digests (number INTEGER PRIMARY KEY, block BLOB NOT NULL);
 """
 
 
@@ -49,6 +54,7 @@ class Header(msgspec.Struct):
     lacking_late: list[int] = []  # the rows of jobs that may have had late reports which are not here
     # By row: digests that replicas had of its late reports. It has all those, unless it is in `lacking_late`.
     late_tags: dict[int, list[int]] = {}
+    digest_blocks: int = 0  # each is stored twice. Releases before 0.9 have none
 
 
 def _row(number: int, job: PackedJob) -> list[bytes]:
@@ -61,6 +67,15 @@ def _values(number: int, row: Sequence[bytes | None]) -> Iterator[bytes | None]:
     for column, stored in enumerate(row):
         data = verified(stored or b"") or b""
         yield data[_PLACE.size :] if data.startswith(_PLACE.pack(number, column)) else None
+
+
+def _fingerprint(number: int, late: bytes | None) -> tuple[int, ...]:
+    """Stands in for the digest of a row's late reports, if it has any. It is the same in whichever row they
+    lie, and outlasts damage that spares their length and checksum."""
+    if (size := len(late or b"") - len(_row(number, PackedJob(b"", None, None))[-1])) <= 0 or not late:
+        return ()
+    blank = _row(number, PackedJob(b"", None, bytes(size)))[-1]
+    return (size << 32 | int.from_bytes(late[-4:], "little") ^ int.from_bytes(blank[-4:], "little"),)
 
 
 class Writer:
@@ -91,6 +106,13 @@ class Writer:
             both = ranked([unpack_reports(one) for one in (held, late) if one])
             stored = _row(number, PackedJob(b"", None, pack_reports(both, with_stamps=True)))[-1]
             self._db.execute("UPDATE jobs SET late = ? WHERE number = ?", [stored, number])
+
+    def add_digests(self, table: Rows) -> None:
+        """Of every job that has or had late reports, by ascending key. They outlast damage to its row."""
+        starts = range(0, len(table), BLOCK_DIGESTS)
+        blocks = (checked_rows(table[at : at + BLOCK_DIGESTS]) for at in [*starts, *starts])
+        self._db.executemany("INSERT INTO digests VALUES (?, ?)", enumerate(blocks))
+        self.header.digest_blocks = len(starts)
 
 
 @contextlib.contextmanager
@@ -132,6 +154,19 @@ def read_ledger(path: Path) -> dict[bytes, bytes]:
         return (_header(path, db) or Header()).ledger
 
 
+def read_digests(path: Path) -> Rows:
+    def block(number: int) -> Rows:
+        with contextlib.suppress(sqlite3.DatabaseError):
+            for (stored,) in db.execute("SELECT CAST(block AS BLOB) FROM digests WHERE number = ?", [number]):
+                return sound_rows(stored or b"")
+        return sound_rows(b"")
+
+    with _opened(path, "ro") as db:
+        count = (_header(path, db) or Header()).digest_blocks
+        blocks = [max(block(number), block(number + count), key=len) for number in range(count)]
+    return np.concatenate([sound_rows(b""), *blocks])
+
+
 def read(path: Path) -> Iterator[CheckedJob | None]:
     """Each job whose result is sound, and a None for each job with any damage."""
     with _opened(path, "ro") as db:
@@ -141,7 +176,8 @@ def read(path: Path) -> Iterator[CheckedJob | None]:
         # Corruption can change a type.
         values = ", ".join(f"CAST({column} AS BLOB)" for column in PackedJob._fields)
         query = f"SELECT {values} FROM jobs WHERE number = ?"
-        lacking_late = set(header.lacking_late)
+        lacking_late, digests = set(header.lacking_late), read_digests(path)
+        keys = digests["key"].copy()
         for number in range(1, header.jobs + 1):
             try:
                 row = db.execute(query, [number]).fetchone() or [None] * 3
@@ -150,6 +186,13 @@ def read(path: Path) -> Iterator[CheckedJob | None]:
             closed, counted, late = _values(number, row)
             job = checked(PackedJob(closed, counted or None, late or None)) if closed else None
             tags = tuple(header.late_tags.get(number, ()))
+            if job and number not in lacking_late:
+                if late is None:
+                    key = np.uint64(key_of(job.closed.summary.id))
+                    known = digests["tag"][keys.searchsorted(key) : keys.searchsorted(key, "right")]
+                    tags = tuple(known.tolist()) or _fingerprint(number, row[-1])
+                else:
+                    tags += _fingerprint(number, row[-1])
             yield job and job._replace(lacks_late=late is None or number in lacking_late, late_tags=tags)
             if closed and None in (counted, late):
                 yield None

@@ -10,11 +10,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from clippool.model.rows import Rows
 from clippool.protocol.partitions import PARTITIONS, PartitionMap
 from clippool.server.supervised import Listing
 from clippool.storage.encoding import unpack_reports
 from clippool.storage.index import Keys, mixed, partitions_of
+from clippool.storage.late_owed import table_of
 from clippool.storage.late_tags import tag_of
+from clippool.storage.segment import TABLE
 
 
 class _Listed(NamedTuple):
@@ -24,6 +27,13 @@ class _Listed(NamedTuple):
     is_exact: bool  # if not, it runs a release that lists no digests
     from_ms: int  # those of jobs that closed before then may have expired
     restored: Keys  # except these
+    unpaid: Rows  # as in `Listing.unpaid_late`
+
+
+def _unpaid(listed: _Listed, jobs: Keys, closed_ms: Keys) -> Rows:
+    """Less those of other jobs, which may have had the same ids."""
+    rows = listed.unpaid[np.isin(listed.unpaid["key"], jobs)]
+    return rows.compress(closed_ms.take(jobs.searchsorted(rows["key"])) == rows["closed_ms"])
 
 
 class LateCopies:
@@ -48,7 +58,8 @@ class LateCopies:
         vouches = set() if any(page.doubts_late for page in pages) else voting
         from_ms = max(expired_ms if page.late_from_ms is None else page.late_from_ms for page in pages)
         restored = np.array(pages[0].restored_late, np.uint64)
-        self._listed[reducer] = _Listed(keys, mixed(keys) ^ digests, vouches, is_exact, from_ms, restored)
+        marks, unpaid = mixed(keys) ^ digests, np.concatenate([table_of(page.unpaid_late) for page in pages])
+        self._listed[reducer] = _Listed(keys, marks, vouches, is_exact, from_ms, restored, unpaid)
 
     def may_have_none(self, reducer: str) -> bool:
         """Whether a job of its listing may come without late reports, though none were damaged."""
@@ -71,14 +82,19 @@ class LateCopies:
         keys = listed.keys[~np.isin(listed.marks, np.array(self._copied, np.uint64))]
         return keys[np.isin(keys, jobs)]
 
-    def tags_of(self, jobs: Keys) -> dict[int, list[int]]:
-        """By key, the digests that replicas listed. One that has lost a job's reports still knows theirs."""
-        tags: dict[int, set[int]] = {}
+    def digests_of(self, jobs: Keys, closed_ms: Keys) -> Rows:
+        """The different digests that replicas listed of these ascending jobs, in the same order. One that has
+        lost a job's reports still knows theirs."""
+        tables = [table_of([])]
         for listed in self._listed.values():
             keys = listed.keys[is_asked := np.isin(listed.keys, jobs) & listed.is_exact]
-            for key, tag in zip(keys.tolist(), (mixed(keys) ^ listed.marks[is_asked]).tolist(), strict=True):
-                tags.setdefault(key, set()).add(tag)
-        return {key: sorted(some) for key, some in tags.items()}
+            table = np.zeros(len(keys), TABLE)
+            table["key"], table["tag"] = keys, mixed(keys) ^ listed.marks[is_asked]
+            table["closed_ms"] = closed_ms.take(jobs.searchsorted(keys))
+            tables += table, _unpaid(listed, jobs, closed_ms)
+        table = np.concatenate(tables)
+        table = table.take(np.unique(mixed(table["key"]) ^ table["tag"], return_index=True)[1])
+        return table.take(np.lexsort((table["tag"], table["key"])))
 
     def are_short(self, jobs: Keys, closed_ms: Keys, partition_map: PartitionMap) -> NDArray[np.bool_]:
         """For each job, whether the late reports of fewer than a quorum were copied."""
@@ -86,6 +102,7 @@ class LateCopies:
         for reducer, listed in self._listed.items():
             vouches = np.isin(np.arange(PARTITIONS), list(listed.vouches)).take(partitions)
             is_kept = (closed_ms >= listed.from_ms) | np.isin(jobs, listed.restored)
+            is_kept &= ~np.isin(jobs, _unpaid(listed, jobs, closed_ms)["key"])
             votes += vouches & is_kept & ~np.isin(jobs, self.wanted_from(reducer, jobs))
         quorums = np.array([partition_map.placement(partition).quorum for partition in range(PARTITIONS)])
         short: NDArray[np.bool_] = votes < quorums.take(partitions)

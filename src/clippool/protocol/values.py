@@ -116,6 +116,7 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     fence_ns: int = 0  # no frame that was sent by then adds a late report to it. See `fences`
     late_before_ns: int = 0  # it came from a backup, which has a late report with an earlier stamp
     outdated: dict[int, int] = {}  # the `generations` of `rivals.Outdated`, which rank its late reports too
+    is_restored: bool = False  # it came from a backup, so it may have had other late reports
 
     @property
     def job(self) -> Job:
@@ -128,6 +129,11 @@ class Closed(msgspec.Struct, frozen=True, tag=3, dict=True):
     @cached_property
     def spec(self) -> Spec:
         return msgspec.json.decode(self.body, type=_WithSpec).spec
+
+    @property
+    def is_from_backup(self) -> bool:
+        """Release 0.8 marked only the jobs that came with late reports."""
+        return self.is_restored or bool(self.late_before_ns)
 
     def is_result_of(self, entry: Entry) -> bool:
         return (self.nonce, self.accepted_ms) == (entry.nonce, entry.accepted_ms)

@@ -144,7 +144,7 @@ class LateReads:
         """Whether a broken chain has yet to be compared with a quorum."""
         return bool(self._archive.broken_late().keys() - self._tried - self._lost)
 
-    async def judge_damage(self, told: dict[int, tuple[int, int, int]]) -> None:
+    async def judge_damage(self, told: dict[int, list[tuple[int, int, int]]]) -> None:
         """Mend broken chains that held nothing which a quorum lacks, such as a report that was never saved.
 
         `told` has the chains that others cannot read, for `note_lost_late`. Those that prove lost are noted.
@@ -155,7 +155,7 @@ class LateReads:
         self._expired &= self._lost
         offered, lost = self._archive.take_offered_late() & broken.keys(), len(self._lost - self._expired)
         for key in sorted((broken.keys() | told.keys()) - self._lost | offered):
-            job, is_in_doubt = told.pop(key, None), self._archive.doubts_late_of(key)
+            losses, is_in_doubt = told.pop(key, []), self._archive.doubts_late_of(key)
             with suppress(Unavailable, Unreadable, OSError):
                 if self._replica.votes_on(key, self._replica.map.version) and (
                     closed := self._state.closed(key)
@@ -166,7 +166,7 @@ class LateReads:
                         self._lost.add(key)
                         if not isinstance(error, LateLost):
                             self._expired.add(key)
-                        await self._archive.note_lost_late([job] if job else [])
+                        await self._archive.note_lost_late(losses)
                     else:
                         if key in broken:
                             await self._archive.make_late_whole(key, closed.closed_ms, reports)

@@ -16,10 +16,11 @@ from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
+import numpy as np
 
 from clippool.model.errors import ClippoolError
 from clippool.model.spec import key_of
-from clippool.protocol.late import AWAITED_FORMAT, awaiting
+from clippool.protocol.late import AWAITED_FORMAT, RESTORED_FORMAT, awaiting
 from clippool.protocol.partitions import PARTITIONS
 from clippool.protocol.timing import CALL_TIMEOUT_S, TICK_S
 from clippool.protocol.values import Closed, Reports, Unreadable
@@ -34,6 +35,7 @@ from clippool.storage.encoding import (
     unpack_closed,
     unpack_reports,
 )
+from clippool.storage.late_owed import Debt
 from clippool.storage.late_tags import UNKNOWN_TAG, unfound
 from clippool.wire.frames import LENGTH, with_length
 
@@ -66,6 +68,7 @@ class Listing(msgspec.Struct):
     # Those of jobs that closed before then may have expired. None from a release before 0.7
     late_from_ms: int | None = None
     restored_late: list[int] = []  # except these, which a backup gave back. In the first listing
+    unpaid_late: list[Debt] = []  # late reports that these jobs had, and that it does not have
 
 
 class Export(msgspec.Struct, tag="export"):
@@ -84,6 +87,7 @@ class Restore(msgspec.Struct, tag="restore"):
     lost_late: LostLate = {}
     takes_lacks: bool = False  # the caller knows that `Outcome`
     late_tags: LateTags = {}  # of what is lost, for a job of `lost_late`, and else of what is sent
+    debts: list[Debt] = []  # late reports that the backup knows of, in jobs that it has no reports of
 
 
 Request = ListJobs | Export | Restore
@@ -119,9 +123,11 @@ async def _answer(reducer: Reducer, request: Request) -> object:
             return await _listing(reducer, request.start)
         if isinstance(request, Export):
             return await _paced(reducer, reducer.ports.archive.export_jobs(request.keys, MAX_EXPORTED_BYTES))
+        if request.debts:
+            await reducer.ports.archive.owe_late(request.debts)
         await _note_lost_late(reducer, request.lost_late, request.late_tags)
         outcomes = await _restore_all(reducer, request.jobs, request.lost_late, request.late_tags)
-        return _with_lacks(reducer, request.jobs, outcomes) if request.takes_lacks else outcomes
+        return await _with_lacks(reducer, request.jobs, outcomes) if request.takes_lacks else outcomes
     except (ClippoolError, OSError) as error:
         return str(error)
 
@@ -151,7 +157,8 @@ async def _listing(reducer: Reducer, start: int) -> Listing:
     keys, places = archive.index("results").scan(range(PARTITIONS), start, MAX_LISTED_KEYS)
     late = await asyncio.to_thread(archive.index("late").get_many, keys)
     gaps = archive.doubts_late, archive.late_from_ms, [] if start else await archive.restored_late()
-    return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps)
+    unpaid = await archive.unpaid_late(keys)
+    return Listing(keys.tobytes(), places.tobytes(), voting, open_ids, late.tobytes(), *gaps, unpaid)
 
 
 async def _note_lost_late(reducer: Reducer, jobs: LostLate, tags: LateTags) -> None:
@@ -169,7 +176,7 @@ async def _note_lost_late(reducer: Reducer, jobs: LostLate, tags: LateTags) -> N
             continue
         with suppress(Unreadable):
             closed = state.closed(key)
-            if closed and closed.nonce == nonce and (closed.late_before_ns or archive.needs("late", key)):
+            if closed and closed.nonce == nonce and (closed.is_from_backup or archive.needs("late", key)):
                 new += [(key, closed_ms, tag) for tag in tags.get(key, ()) if tag != UNKNOWN_TAG]
     if new:
         await archive.note_lost_late(new)
@@ -200,13 +207,18 @@ async def _restore_all(
     return outcomes
 
 
-def _with_lacks(reducer: Reducer, jobs: list[PackedJob], outcomes: list[Outcome]) -> list[Outcome]:
-    if not (broken := reducer.ports.archive.broken_late()):
-        return outcomes
-    keys = (key_of(unpack_closed(job.closed).summary.id) for job in jobs)
+def _identities(jobs: list[PackedJob]) -> list[tuple[int, int]]:
+    """Each job's key, and when it closed."""
+    return [(key_of(one.summary.id), one.closed_ms) for one in (unpack_closed(job.closed) for job in jobs)]
+
+
+async def _with_lacks(reducer: Reducer, jobs: list[PackedJob], outcomes: list[Outcome]) -> list[Outcome]:
+    archive, results = reducer.ports.archive, await asyncio.to_thread(_identities, jobs)
+    unpaid = await archive.unpaid_late(np.array([key for key, _ in results], np.uint64))
+    broken, owing = archive.broken_late(), {debt[:2] for debt in unpaid}
     return [
-        "lacks" if key in broken and how != "conflicts" else how
-        for key, how in zip(keys, outcomes, strict=True)
+        "lacks" if (result[0] in broken or result in owing) and how != "conflicts" else how
+        for result, how in zip(results, outcomes, strict=True)
     ]
 
 
@@ -225,6 +237,8 @@ async def _restore(reducer: Reducer, job: PackedJob, direct: _Direct, lost_late:
         closed = awaiting(
             closed, late_reports() if is_one_slice(job.late) else await asyncio.to_thread(late_reports)
         )
+    if not was_here and reducer.replica.map.known_format >= RESTORED_FORMAT:
+        closed = msgspec.structs.replace(closed, is_restored=True)
     standing = await reducer.jobs.restore(closed, reports)
     if not isinstance(standing, Closed) or standing.body != closed.body:
         return "conflicts"

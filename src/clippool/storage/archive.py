@@ -22,6 +22,8 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar, get_args
 
+import numpy as np
+
 from clippool.model.files import is_for_lack_of_room, why_unwritable
 from clippool.protocol import values
 from clippool.protocol.crowding import Crowded
@@ -30,8 +32,9 @@ from clippool.protocol.values import NO_REPORTS, Closed, Reports, Search, Unread
 from clippool.storage.counted import Counted
 from clippool.storage.encoding import PackedJob, pack_closed, pack_reports, unpack_closed, unpack_reports
 from clippool.storage.folder import DiskFolder, Folder
-from clippool.storage.index import Index
+from clippool.storage.index import Index, Keys
 from clippool.storage.late import Chain, Doubts, LateReports
+from clippool.storage.late_owed import Debt
 from clippool.storage.old_rows import have_digest
 from clippool.storage.results import LostResult, Matches, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
@@ -277,6 +280,9 @@ class Archive:
         """The jobs whose late reports are known to be damaged, and when each closed."""
         return self._late.broken()
 
+    async def late_losses(self, keys: Sequence[int]) -> list[tuple[int, int, int]]:
+        return await self._read(lambda: self._late.losses(keys))
+
     async def note_lost_late(self, jobs: Sequence[tuple[int, int, int]]) -> None:
         """`jobs` is another archive's `broken_late`, each with its digest there."""
         await self._write(lambda: self._late.note_lost(jobs))
@@ -313,10 +319,37 @@ class Archive:
     async def has_late_expired(self, key: int, closed: Closed) -> bool:
         if closed.closed_ms < self._expired_before_ms:
             return True
-        if closed.closed_ms >= self.late_from_ms:
-            return False
-        found = await self._read(lambda: self._late.read(key))
-        return not (found and found.is_restored)
+        was_dropped = closed.closed_ms < self.late_from_ms
+
+        def is_short() -> bool:
+            if was_dropped and not ((found := self._late.read(key, ())) and found.is_restored):
+                return True
+            debts = self._late.owed.of(np.array([key], np.uint64))
+            return bool(self._late.unpaid([debt for debt in debts if debt[1] == closed.closed_ms]))
+
+        return (was_dropped or closed.is_from_backup) and await self._read(is_short)
+
+    async def unpaid_late(self, keys: Keys) -> list[Debt]:
+        """The tags by which `has_late_expired` holds for these jobs.
+
+        They do not bind a job whose late reports were always here, since a donor's clock may have been ahead.
+        """
+
+        def binds(debt: Debt) -> bool:
+            if debt[1] >= max(self._expired_before_ms, self.late_from_ms):
+                with suppress(Unreadable):
+                    return bool((closed := self.lookup(debt[0])) and closed.is_from_backup)
+            return True
+
+        return await self._read(lambda: self._late.unpaid(list(filter(binds, self._late.owed.of(keys)))))
+
+    async def late_debts(self, results: Sequence[Item]) -> list[Debt]:
+        """What another archive must `owe_late` before it absorbs these."""
+        return await self._read(lambda: self._late.debts_of([item[:2] for item in results]))
+
+    async def owe_late(self, debts: Sequence[Debt]) -> None:
+        if debts:
+            await self._write(lambda: self._late.owed.add(debts))
 
     async def restore_late(self, items: Sequence[Item], tags: Mapping[int, Sequence[int]]) -> None:
         """Each item is all of a job's late reports, as a backup has them. `tags` is as in `merge`."""

@@ -28,10 +28,11 @@ from clippool.protocol.late import Grouped, LateGaps, LateOfJob, LateRows, group
 from clippool.protocol.partitions import PARTITIONS, partition_of
 from clippool.protocol.values import Reports
 from clippool.storage.index import MASK, Index, row_hashes
+from clippool.storage.late_owed import Debt, Owed, debts_in
 from clippool.storage.late_seen import RecentlySeen, Seen
 from clippool.storage.late_tags import UNKNOWN_TAG, hashes, tag_for_all, tag_of, unfound
 from clippool.storage.segment import Record
-from clippool.storage.store import SegmentStore
+from clippool.storage.store import SegmentStore, places
 
 MAX_UNSORTED_BYTES = 16 * 2**20  # while a job's records are read, which may hold any number of repeats
 MAX_READ_AHEAD_BYTES = 4 * 2**20
@@ -96,6 +97,7 @@ class LateReports:
     def __init__(self, store: SegmentStore, results: SegmentStore, on_corrupt: Callable[[], None]) -> None:
         self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.expired_before_ms = 0
+        self.owed = Owed(results.folder)
         self._broken: dict[int, int] = {}  # by key, when the job closed
         self._seen = RecentlySeen()
         self.crowded: dict[int, bytes] = {}  # as in `crowding`. Replaced, never changed
@@ -197,6 +199,18 @@ class LateReports:
                 times = (table := self.store.table(number))["closed_ms"]
                 keys.update(table["key"][(times >= self.expired_before_ms) & (times < self.from_ms)].tolist())
         return [found.key for found in self.read_many(sorted(keys)) if found and found.is_restored]
+
+    def unpaid(self, debts: Sequence[Debt]) -> list[Debt]:
+        """Those whose rows are not proven to be here."""
+        kept = [debt for debt in debts if debt[1] >= self.expired_before_ms]
+        chains = zip(kept, self.read_many([key for key, _, _ in kept]), strict=True)
+        paid = {debt for debt, chain in chains if not unfound([debt[2]], [chain.reports] if chain else [])}
+        return [debt for debt in debts if debt not in paid]
+
+    def debts_of(self, jobs: Sequence[tuple[int, int]]) -> list[Debt]:
+        """Each job is a key and when it closed. What has expired counts, though it may still be stored."""
+        stored = [(key, ms, self.digests.get(key) or 0) for key, ms in jobs if ms < self.expired_before_ms]
+        return [debt for debt in stored if debt[2]] + self.owed.of(np.array([k for k, _ in jobs], np.uint64))
 
     def take_offered(self) -> set[int]:
         """The broken chains of which a whole copy was seen since the last call."""
@@ -386,6 +400,15 @@ class LateReports:
         self._broken.pop(key, None)
         self._end_doubts([key])
 
+    def losses(self, keys: Sequence[int]) -> list[tuple[int, int, int]]:
+        """For `note_lost`, the parts of those chains' tags that stand for several, which no rows give."""
+        return [
+            (chain.key, chain.closed_ms, tag)
+            for chain in self.read_many(keys)
+            if chain and len(chain.lost) > 1 and self.digests.get(chain.key) == tag_for_all(chain.lost)
+            for tag in chain.lost
+        ]
+
     def note_lost(self, jobs: Sequence[tuple[int, int, int]]) -> None:
         """Another replica had late reports of these jobs, and cannot read them. Having others is no answer,
         so the rows that are here follow a hole."""
@@ -401,8 +424,9 @@ class LateReports:
 
     def _append(self, records: Iterable[Record]) -> None:
         records = list(records)
-        expired = (one.closed_ms + 1 for one in records if one.closed_ms < self.expired_before_ms)
-        self._results.raise_late_from(max(expired, default=0))
+        expired = [one[:3] for one in records if one.closed_ms < self.expired_before_ms]
+        self._results.raise_late_from(max((closed_ms + 1 for _, closed_ms, _ in expired), default=0))
+        self.owed.add(expired)
         table = self.store.append([one for one in records if one.closed_ms >= self.expired_before_ms])
         self.digests.set_many(table["key"], table["tag"])
         for key in table["key"][table["tag"] == 0].tolist():  # it has no rows
@@ -411,6 +435,8 @@ class LateReports:
     def remove(self, number: int) -> None:
         """Remove a segment that has expired."""
         self._results.raise_late_from(self.store.spans[number].newest_ms + 1)
+        table = self.store.table(number)
+        self.owed.add(debts_in(table[self.store.index.get_many(table["key"]) == places(number, table)]))
         for key, _, digest, _, _ in self.store.remove(number).tolist():
             self.digests.discard(key, digest)
 

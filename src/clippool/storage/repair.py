@@ -23,6 +23,7 @@ from clippool.protocol.partitions import PARTITION_SHIFT
 from clippool.storage.archive import Archive, Item, Kind
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Index, Keys
+from clippool.storage.late_owed import Debt
 from clippool.storage.parcels import Parcels, joined
 from clippool.storage.results import LostResult
 from clippool.storage.segment import Slice
@@ -92,6 +93,9 @@ class FetchedItems(msgspec.Struct):
     unsure: list[int] = []
     restored: list[int] = []  # keys of late reports that a backup gave back after they had expired
     lost: list[LostResult] = []  # no holder can read them. An earlier release ignores that, and waits
+    debts: list[Debt] = []  # of the results in `items`
+    # For those of `broken` whose digest stands for several losses: each of those, in the same form.
+    losses: list[tuple[int, int, int]] = []
 
 
 class AskNews(msgspec.Struct):
@@ -175,7 +179,7 @@ class Repair:
         self.is_left_behind: Callable[[int], bool] = lambda key: False
         self.on_lost_result: Callable[[int], None] = lambda key: None
         # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
-        self.told_broken: dict[int, tuple[int, int, int]] = {}
+        self.told_broken: dict[int, list[tuple[int, int, int]]] = {}
         self._lost_results: set[int] = set()  # the keys of those that no holder could read
         self.lost = 0  # jobs of which no holder had a copy, in the last `copy_reports`
         self.awaited: str | None = None  # a silent holder, if that left some waiting
@@ -220,7 +224,13 @@ class Repair:
         if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
             with _unless_disk_fails():
                 lost = await self._archive.times_of(keys)
-        return seal(FetchedItems(items, done, has_more_later, large, told, parcels, unsure, restored, lost))
+        reply = FetchedItems(items, done, has_more_later, large, told, parcels, unsure, restored, lost)
+        with _unless_disk_fails():
+            if request.kind == "results" and items:
+                reply.debts = await self._archive.late_debts(items)
+            if told:
+                reply.losses = await self._archive.late_losses([key for key, _, _ in told])
+        return seal(reply)
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -281,10 +291,14 @@ class Repair:
             reply = unseal(body, FetchedItems)
             items, restored = reply.items, reply.restored
             await self._note_lost_results(reply.lost)
-            if reply.broken and inherits:
-                with _unless_disk_fails():
-                    await self._archive.note_lost_late(reply.broken)
-            self.told_broken |= {job[0]: job for job in reply.broken if self._archive.needs(kind, job[0])}
+            broken = {
+                job[0]: [one for one in reply.losses if one[0] == job[0]] or [job] for job in reply.broken
+            }
+            with _unless_disk_fails():
+                await self._archive.owe_late(reply.debts)
+                if broken and inherits:
+                    await self._archive.note_lost_late([one for some in broken.values() for one in some])
+            self.told_broken |= {key: some for key, some in broken.items() if self._archive.needs(kind, key)}
             for key, closed_ms, size in reply.large:
                 packed = await self._fetch_in_slices(donor, key, size, reply.parcels.get(key, 0))
                 items.append((key, closed_ms, packed))

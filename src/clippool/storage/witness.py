@@ -20,7 +20,7 @@ def _name(number: int) -> str:
     return f"{number:08}{_SUFFIX}"
 
 
-def _pack(table: Rows) -> bytes:
+def checked_rows(table: Rows) -> bytes:
     rows = np.empty(len(table), _CHECKED)
     rows["row"], rows["check"] = table, row_hashes(table)
     return rows.tobytes()
@@ -45,11 +45,13 @@ class Witness:
         return sound_rows(self._folder.read(_name(number)))
 
     def add(self, number: int, first_row: int, table: Rows) -> None:
-        self._folder.write(_name(number), len(_HEAD) + first_row * _CHECKED.itemsize, _pack(table), sync=True)
+        self._folder.write(
+            _name(number), len(_HEAD) + first_row * _CHECKED.itemsize, checked_rows(table), sync=True
+        )
 
     def keep(self, number: int, table: Rows) -> None:
         """Write the segment's file, unless it has just these rows."""
-        if self._folder.read(_name(number)) != (content := _HEAD + _pack(table)):
+        if self._folder.read(_name(number)) != (content := _HEAD + checked_rows(table)):
             self._folder.replace(_name(number), content)
 
     def remove(self, number: int) -> None:

@@ -1,0 +1,77 @@
+"""The tags of late reports that are gone, kept for good, so that an older backup cannot pass for them.
+
+They lie beside the results, in files that never change, and travel with a job's result and in backups.
+"""
+
+import threading
+from collections.abc import Iterable
+
+import numpy as np
+
+from clippool.model.rows import Rows
+from clippool.storage.folder import Folder
+from clippool.storage.index import Keys, row_hashes
+from clippool.storage.late_tags import RESTORED, UNKNOWN_TAG
+from clippool.storage.segment import TABLE
+from clippool.storage.witness import checked_rows, sound_rows
+
+SUFFIX = ".owed"
+MAX_TAGS = 8  # of one job, since a worker may go on reporting to it
+
+Debt = tuple[int, int, int]  # a key, when its job closed, and a tag
+
+
+def table_of(debts: Iterable[Debt]) -> Rows:
+    return np.array([(*debt, 0, 0) for debt in debts], TABLE)
+
+
+def debts_in(table: Rows) -> list[Debt]:
+    return [row[:3] for row in table.tolist()]
+
+
+def _by_key(*tables: Rows) -> tuple[Keys, Rows]:
+    table = np.concatenate(tables)
+    table = table.take(table["key"].argsort(kind="stable"))
+    return table["key"].copy(), table
+
+
+class Owed:
+    """One thread adds, and any may read. The files are read when they are first needed."""
+
+    def __init__(self, folder: Folder) -> None:
+        self._folder, self._lock = folder, threading.Lock()
+        self._runs: list[tuple[Keys, Rows]] | None = None  # each is sorted, and longer than the next
+
+    def _loaded(self) -> list[tuple[Keys, Rows]]:
+        with self._lock:
+            if self._runs is None:
+                names = [name for name in self._folder.sizes() if name.endswith(SUFFIX)]
+                tables = [sound_rows(self._folder.read(name)) for name in sorted(names)]
+                self._runs = [_by_key(*tables)] if tables else []
+            return self._runs
+
+    def of(self, keys: Keys) -> list[Debt]:
+        debts = list[Debt]()
+        for held, table in self._loaded():
+            starts = held.searchsorted(keys)
+            counts = held.searchsorted(keys, "right") - starts
+            places = (starts + counts - counts.cumsum()).repeat(counts) + np.arange(counts.sum())
+            debts += debts_in(table.take(places))
+        return debts
+
+    def add(self, debts: Iterable[Debt]) -> None:
+        if not (debts := sorted({debt for debt in debts if debt[2] not in (0, UNKNOWN_TAG, RESTORED)})):
+            return
+        held, new = dict[tuple[int, int], set[int]](), list[Debt]()
+        for debt in self.of(table_of(debts)["key"]):
+            held.setdefault(debt[:2], set()).add(debt[2])
+        for debt in debts:
+            if debt[2] not in (tags := held.setdefault(debt[:2], set())) and len(tags) < MAX_TAGS:
+                tags.add(debt[2])
+                new.append(debt)
+        if new:
+            table, runs = table_of(new), self._loaded()[:]
+            self._folder.replace(f"{int(row_hashes(table).sum()):016x}{SUFFIX}", checked_rows(table))
+            while runs and len(runs[-1][0]) <= 2 * len(table):
+                table = np.append(runs.pop()[1], table)
+            self._runs = [*runs, _by_key(table)]
