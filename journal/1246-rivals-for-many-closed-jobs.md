@@ -10,7 +10,7 @@
 
 **Tried.** Without the second part, that batch got 503 for as long as its sender repeated it whole.
 
-**Cost.** It now takes 2.3 s. **Limit.** A replica that lacks a job's counted reports, or cannot read that one job's in half a second, still keeps a rival without listing it.
+**Cost.** It now takes 2.3 s. **Limit.** A replica that lacks a job's counted reports keeps a rival without listing it. A slow read did too, until [1523](1523-a-slow-read-hid-a-conflict.md).
 
 **Test:** `test_every_rival_is_said_to_conflict_though_one_frame_has_no_time_to_compare_them_all`, in `tests/reducer/test_late_reports.py`.
 

@@ -8,6 +8,6 @@
 
 **Fix** (`protocol/failures.py`). They give up their places when room is needed. They could never show again, since the redo that voids a report also drops its shard's failure.
 
-**Still open.** While 100,000 shards are failed and missing, a further one's failure is dropped. All of a job's failures travel in one message and one result, so lifting the limit needs a new message. That was not tried.
+While 100,000 shards were failed and missing, a further one's failure was still dropped, until [1525](1525-failures-past-the-limit-were-dropped.md).
 
-**Test:** `tests/reducer/test_many_failures.py`. The open case is in `tests/known_issues/test_bounds.py`.
+**Test:** `tests/reducer/test_many_failures.py`.

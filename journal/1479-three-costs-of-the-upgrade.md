@@ -10,4 +10,4 @@ so it is the same whether the first run had these options or others. Only the us
 
 **`core5-far-report-misses-close`.** A plain HTTP report from 150 ms away reached its node just before another client's `close`, and its round trip outlasted the 120 ms for reports in flight.
 It was refused as `closed`, kept as late, and listed as missing. Until that trip ends, it looks just like a report whose sender has gone. Only the node that has it could hold the job for it, and that need not be one of the job's replicas.
-A message for that was not attempted. A `close` with `expect` waits for it.
+[1524](1524-a-far-report-missed-a-close.md) has since added a message for that.

@@ -87,11 +87,10 @@ def test_a_restarted_replica_resumes_its_jobs_with_other_work_in_between(monkeyp
 
 
 @known("all of a job's failures travel together, so their number has a limit")
-def test_a_failure_past_the_limit_is_listed_once_the_other_shards_have_reported(monkeypatch):
+def test_a_result_lists_the_failures_of_all_its_missing_shards(monkeypatch):
     async def scenario(world):
         await fail(team := await Team(world).submit(), range(4))
-        await team.report(range(3))
-        assert await fail(team, []) == [3]
+        assert len((await team.call("cancel")).job.result.failures) == 4
 
     monkeypatch.setattr(failures, "MAX_FAILED_SHARDS", 3)
     run(scenario)

@@ -57,23 +57,6 @@ def test_an_old_releases_backup_mends_repeats_that_were_lost_before_the_upgrade_
     run(scenario)
 
 
-@known("a replica that cannot read a job's counted reports in time keeps a rival without comparing it")
-def test_a_rival_is_said_to_conflict_though_every_disk_reads_slowly():
-    async def scenario(world):
-        await close_with_shard_0(world)
-        for process in world.processes.values():
-            archive = process.reducer.ports.archive
-
-            async def slowly(key, read=archive.counted):
-                await asyncio.sleep(0.6)
-                return await read(key)
-
-            archive.counted = slowly
-        assert await send(world, "second", 0, 0.8) == ["conflicting"]
-
-    run(scenario)
-
-
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="an earlier release left no note of what expired")
 def test_a_dead_replica_is_not_awaited_for_reports_that_an_earlier_release_expired(caplog, monkeypatch):
     monkeypatch.setattr(SegmentStore, "raise_counted_from", lambda *_: None)

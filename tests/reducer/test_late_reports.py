@@ -11,12 +11,13 @@ from clippool.model.spec import Spec, key_of
 from clippool.model.submission import Submission
 from clippool.protocol import values
 from clippool.protocol.messages import Extension, Fetched, Heartbeat
+from clippool.protocol.timing import CALL_TIMEOUT_S
 from clippool.protocol.values import CONFLICTING
 from clippool.reducer import peers
 from clippool.reducer.pacer import Pacer
 from clippool.storage import repair
 from clippool.storage.segment import MARK_BYTES
-from tests.reducer.staging import finish, restart, run, submit, until
+from tests.reducer.staging import finish, report, restart, run, submit, until
 from tests.reducer.test_catching_up import drop_frames, pause, resume
 
 KEY, NODES = key_of("old"), ("n0", "n1", "n2")
@@ -420,16 +421,37 @@ def test_every_rival_is_said_to_conflict_though_one_frame_has_no_time_to_compare
         for job in jobs:
             await finish(world, job)
         await asyncio.sleep(2)
-        for process in world.processes.values():
-            archive = process.reducer.ports.archive
-
-            async def slowly(key, read=archive.counted):
-                await asyncio.sleep(0.2)
-                return await read(key)
-
-            archive.counted = slowly
+        read_slowly(world, 0.2)
         rows = b"".join(packed().pack(key_of(job), 0, 1, 0, 0, 0, 0.9, math.inf, 1) for job in jobs)
         receipt = await world.call(lambda reducer: reducer.ingest.save("rival", rows, ()), "n1/0")
         assert (receipt.saved, receipt.conflicting) == (10, list(range(10)))
+
+    run(scenario)
+
+
+def read_slowly(world, read_s):
+    for process in world.processes.values():
+        archive = process.reducer.ports.archive
+
+        async def slowly(key, read=archive.counted):
+            await asyncio.sleep(read_s)
+            return await read(key)
+
+        archive.counted = slowly
+
+
+@pytest.mark.parametrize("read_s", [0.6, 1.5, 3, 10])
+def test_a_rival_is_said_to_conflict_though_every_disk_reads_slowly(read_s):
+    async def scenario(world):
+        await close_with_shard_0(world)
+        await submit(world, "open")
+        read_slowly(world, read_s)
+        for _ in range(int(read_s // CALL_TIMEOUT_S) + 1):
+            if (answer := await send(world, "second", 0, 0.8)) != ["unavailable"]:
+                break
+            assert await report(world, "open", 0) == []
+            await asyncio.sleep(1)
+        assert answer == ["conflicting"]
+        assert await send(world, "first", 0) == []
 
     run(scenario)

@@ -181,9 +181,9 @@ class Arrivals:
         """Forget the recent pace: shards that were noted all at once would look like a fast one."""
         self._drained_at = -math.inf
 
-    def drained_at(self, map_ended_at: float) -> float:
+    def drained_at(self, map_ended_at: float, coming_at: float = -math.inf) -> float:
         """When the reports that were in flight at a team's `close` count as drained."""
-        quiet_at = max(map_ended_at + DRAIN_QUIET_S, self._drained_at, self._retried_at + DRAIN_QUIET_S)
+        quiet_at = max(max(map_ended_at, coming_at, self._retried_at) + DRAIN_QUIET_S, self._drained_at)
         return min(quiet_at, map_ended_at + MAX_DRAIN_S)
 
     def came_after_drain(self, map_ended_at: float) -> bool:
@@ -228,6 +228,7 @@ class Ending:
     def __init__(self, spec: Spec) -> None:
         self.ended_at: float | None = None
         self.expect: int | Ranges | None = None
+        self.coming_at = -math.inf  # when some node last had reports that waited for their sender
         self._spec, self._covered_at = spec, math.inf
         self._expected_count, self._expected_at = -1, -math.inf
         # Expected shards that had no report at the last check.
@@ -279,7 +280,7 @@ class Ending:
         if self._covered_at == math.inf:
             self._covered_at = changed_at
             arrivals.start_drain()
-        drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at))
+        drained_at = arrivals.drained_at(max(self.ended_at, self._covered_at), self.coming_at)
         if self.expect is None:
             return drained_at, "map_ended"
         has_all = self._has_all(counted, seen)

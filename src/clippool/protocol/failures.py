@@ -1,5 +1,9 @@
-"""Why a job's shards failed. All of a job's failures travel together, so their texts have a budget."""
+"""Why a job's shards failed. The listed ones travel together, so their number and texts have a budget.
 
+Any others wait for a place. They travel only with their slice of the job, when a replica is rebuilt.
+"""
+
+import sys
 from collections.abc import Callable
 
 import numpy as np
@@ -9,7 +13,7 @@ from numpy.typing import NDArray
 from clippool.model.job import Failure
 from clippool.protocol.tables import Table
 
-MAX_FAILED_SHARDS = 100_000  # that still have no report
+MAX_FAILED_SHARDS = 100_000  # that are listed, and still have no report
 # Whole texts may take this much, and as much again for the first use of each text. Others keep their end.
 MAX_WHOLE_BYTES = 2**20
 SHORT_BYTES = 120
@@ -21,6 +25,7 @@ class Failures:
 
     def __init__(self) -> None:
         self.by_shard: dict[int, Failure] = {}
+        self._waiting: dict[int, Failure] = {}
         self._uses: dict[str, int] = {}  # of each whole text that is not short anyway
         self._first_bytes = self._repeated_bytes = 0
         self._has_failed: NDArray[np.bool_] | None = None  # by shard, once it has been full
@@ -29,32 +34,59 @@ class Failures:
     def make_room(self, coming: list[Failure], table: Table) -> list[Failure]:
         """Shards that have a report give up their places. Returns the failures that need one."""
         coming = [one for one in coming if not table.has(one.shard)]
-        if len(self.by_shard) + len(coming) > MAX_FAILED_SHARDS and self._swept_edit != table.edit:
+        if len(self.by_shard) + len(coming) > MAX_FAILED_SHARDS:
+            self._sweep(table)
+        return coming
+
+    def _sweep(self, table: Table) -> None:
+        if self._swept_edit != table.edit:
             if self._has_failed is None:
                 self._has_failed = np.zeros(table.shards, bool)
                 self._has_failed[list(self.by_shard)] = True
             self._remove((self._has_failed & table.seen()).nonzero()[0].tolist())
             self._swept_edit = table.edit
-        return coming
+
+    def move_up(self, table: Table) -> bool:
+        """Give free places to those that wait, and say whether any got one."""
+        if self._waiting:
+            self._sweep(table)
+        if not self._waiting or not (room := MAX_FAILED_SHARDS - len(self.by_shard)):
+            return False
+        shards = np.fromiter(self._waiting, np.int64)
+        missing = np.sort(shards[~table.seen()[shards]])
+        for shard in missing[:room].tolist():
+            self.add(self._waiting.pop(shard))
+        if len(missing) <= room:
+            self._waiting = {}
+        return bool(len(missing))
+
+    def waiting_in(self, shards: range) -> list[Failure]:
+        return list(filter(None, map(self._waiting.get, shards))) if self._waiting else []
 
     def add(self, failure: Failure) -> None:
-        if known := self.by_shard.get(failure.shard):
+        shard = failure.shard
+        if known := self.by_shard.get(shard) or self._waiting.get(shard):
             if failure == known or _order(failure) <= _order(known):
                 return
-            self._count(known.error, -1)
-        elif len(self.by_shard) >= MAX_FAILED_SHARDS:
+            if not self._waiting.pop(shard, None):
+                self._remove([shard])
+        if len(self.by_shard) >= MAX_FAILED_SHARDS:
+            error, worker = sys.intern(_shortened(failure).error), sys.intern(failure.worker)
+            self._waiting[shard] = replace(failure, error=error, worker=worker)
             return
         used_bytes = self._repeated_bytes if failure.error in self._uses else self._first_bytes
-        if used_bytes >= MAX_WHOLE_BYTES and len(text := failure.error.encode()) > SHORT_BYTES:
-            end = text[len(_CUT.encode()) - SHORT_BYTES :].decode(errors="ignore")
-            failure = replace(failure, error=_CUT + end)
+        if used_bytes >= MAX_WHOLE_BYTES:
+            failure = _shortened(failure)
         self._count(failure.error, 1)
-        self.by_shard[failure.shard] = failure
+        self.by_shard[shard] = failure
         if self._has_failed is not None:
-            self._has_failed[failure.shard] = True
+            self._has_failed[shard] = True
 
-    def drop(self, is_void: Callable[[int], bool]) -> None:
-        self._remove(list(filter(is_void, self.by_shard)))
+    def drop(self, are_void: Callable[[NDArray[np.uint32]], NDArray[np.bool_]]) -> None:
+        listed, waiting = (np.fromiter(some, np.uint32) for some in (self.by_shard, self._waiting))
+        self._remove(listed[are_void(listed)].tolist())
+        for shard in waiting[are_void(waiting)].tolist():
+            del self._waiting[shard]
 
     def _remove(self, shards: list[int]) -> None:
         if self._has_failed is not None:
@@ -75,6 +107,12 @@ class Failures:
 
     def listed(self) -> list[Failure]:
         return [self.by_shard[shard] for shard in sorted(self.by_shard)]
+
+
+def _shortened(failure: Failure) -> Failure:
+    if len(text := failure.error.encode()) <= SHORT_BYTES:
+        return failure
+    return replace(failure, error=_CUT + text[len(_CUT.encode()) - SHORT_BYTES :].decode(errors="ignore"))
 
 
 def _order(failure: Failure) -> tuple[int, str, bool, str]:

@@ -3,10 +3,12 @@
 import math
 import zlib
 from collections.abc import Sequence
+from itertools import compress
 from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from clippool.model.coverage import metric_coverages
 from clippool.model.job import Cause, Failure
@@ -107,7 +109,7 @@ class JobReplica:
         if self.table.generation > before:
             self.table.outdate(Outdated.by(redos, before + 1))
             self.notes.drop_redos(self.redos)
-            self.notes.failures.drop(lambda shard: self._failures_from(shard) > before)
+            self.notes.failures.drop(lambda shards: self._are_failures_void(shards, before))
             self.setbacks.clear()
             ending = self.ending
             self.start_map(now)
@@ -174,9 +176,10 @@ class JobReplica:
         return self._arrivals
 
     def take_note(self, note: Note, now: float) -> None:
-        if note.generation < self.table.generation:
-            standing = [one for one in note.failures if self._failures_from(one.shard) <= note.generation]
-            note = replace(note, failures=standing)
+        if note.failures and note.generation < self.table.generation:
+            shards = np.array([one.shard for one in note.failures], np.uint32)
+            standing = compress(note.failures, ~self._are_failures_void(shards, note.generation))
+            note = replace(note, failures=list(standing))
         if note.map_ended and note.generation >= self._closes_from:
             self.ending.end(now, note.expect)
         if note.failures:
@@ -186,9 +189,10 @@ class JobReplica:
         if note.redos:
             self.notes.drop_redos(self.redos)
 
-    def _failures_from(self, shard: int) -> int:
-        """The least generation whose failures stand. After any redo, a scheduler retries every shard."""
-        return self.table.generation if self.spec.task else self.table.floor(shard)
+    def _are_failures_void(self, shards: NDArray[np.uint32], generation: int) -> NDArray[np.bool_]:
+        """Those of that generation. After any redo, a scheduler retries every shard."""
+        floors = self.table.generation if self.spec.task else self.table.floors(shards)
+        return np.broadcast_to(floors > generation, shards.shape)
 
     def age_s(self, now: float) -> float:
         return (now if self.stopped_at is None else self.stopped_at) - self.opened_at
@@ -197,11 +201,18 @@ class JobReplica:
         self.opened_at -= max(age_s - self.age_s(now), 0)
 
     def failures(self, shard: int | None = None) -> list[Failure]:
-        """The failures of the shards that still have no report, or that one's."""
+        """The listed failures of the shards that still have no report, or that one's."""
+        self.notes.failures.move_up(self.table)
+        if shard is not None and (waiting := self._waiting_failures(slice(shard, shard + 1))):
+            return waiting
         if not (failures := self.notes.failures.by_shard):
             return []
         shards = np.sort(np.fromiter(failures if shard is None else failures.keys() & {shard}, np.int64))
         return [failures[one] for one in shards[~self.table.seen()[shards]].tolist()]
+
+    def _waiting_failures(self, part: slice) -> list[Failure]:
+        waiting = self.notes.failures.waiting_in(range(self.spec.shards)[part])
+        return [one for one in waiting if not self.table.has(one.shard)]
 
     def note(self, shard: int | None = None) -> Note:
         total, ending = self.notes.total(self.failures(shard)), self.ending
@@ -222,7 +233,7 @@ class JobReplica:
         """A copy of `part`, less the shards in the bitmap `but`. Only a `whole` copy has the register.
 
         The note may be large, so only the first part has it. A copy that a replica is rebuilt from must be
-        `with_beaten`.
+        `with_beaten`, which also brings the part's failures that are not listed.
         """
         register = replace(self.register) if whole else None
         if not self.entry:
@@ -230,6 +241,8 @@ class JobReplica:
         wanted = ~from_bitmap(but, self.spec.shards) if but else None
         reports = self.table.copy(names, wanted, part, with_beaten=with_beaten)
         note = Note() if part.start else self.note()
+        if with_beaten and (waiting := self._waiting_failures(part)):
+            note = replace(note, failures=note.failures + waiting)
         copy = Copy(self.key, self.entry, self.redos[:], reports, note, self.age_s(now), register)
         if whole:
             copy.beaten_workers = np.fromiter(self.table.beaten.workers, np.uint64).tobytes()
@@ -296,7 +309,8 @@ class JobReplica:
             arrivals = self.arrivals()
             if self.ending.waits_for_coverage and not self.is_covered():
                 return deadline
-            arrivals.has_failures = not all(map(table.has, self.notes.failures.by_shard))
+            failures = self.notes.failures
+            arrivals.has_failures = not all(map(table.has, failures.by_shard)) or failures.move_up(table)
             ending = self.ending.due(arrivals, table.changed_at, table.count, table.seen)
             if ending[1] == "inferred":
                 ending = max(ending[0], self._infers_from), "inferred"

@@ -333,6 +333,12 @@ class Fingerprints(Message, tag=21):
     jobs: list[tuple[int, int, int]]
 
 
+class Coming(Message, tag=122):
+    """Reports for these jobs have reached the sender, which has yet to pass them on."""
+
+    keys: list[int]
+
+
 class Reconcile(Message, tag=22):
     """The replicas of these jobs disagree, so each should pull from the others."""
 
@@ -474,7 +480,7 @@ Sent = (
     Append | Ack | AddNote | Prepare | Promise | Accept | Accepted | Reject | Decide | Submit | Busy
     | ReadJob | JobState | Watch | Fetch | Fetched | Find | Found | Copy | Fingerprints | Reconcile | Pull
     | Recover | Donation | Heartbeat | GetMap | Map | Extension | Done | Nothing | Forward | Working
-    | Parcelled | GetPiece | Piece | Fenced
+    | Parcelled | GetPiece | Piece | Fenced | Coming
 )  # fmt: skip
 
 encode = msgspec.msgpack.Encoder().encode

@@ -20,6 +20,7 @@ from clippool.protocol.messages import (
     Accept,
     Accepted,
     AddNote,
+    Coming,
     Copy,
     Decide,
     Done,
@@ -323,6 +324,11 @@ class Replica:
             return Nothing()
 
         return self._ask(request.key, request.version, take)
+
+    def on_coming(self, coming: Coming, now: float) -> None:
+        for job in map(self.state.jobs.get, coming.keys):
+            if job and job.entry:
+                job.ending.coming_at = now
 
     def on_read_job(self, look: ReadJob, now: float) -> Message:
         def describe(job: JobReplica | None) -> Message:

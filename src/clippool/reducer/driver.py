@@ -23,6 +23,7 @@ from clippool.protocol.messages import (
     Ack,
     AddNote,
     Append,
+    Coming,
     Copy,
     Decide,
     Fenced,
@@ -119,6 +120,7 @@ class Driver:
             Fingerprints: hear(gaps.on_fingerprints),
             Pull: hear(gaps.on_pull),
             Copy: hear(self._on_copy),
+            Coming: hear(lambda _, message, now: replica.on_coming(message, now)),
             Reconcile: hear(lambda _, message, __: out.wanted.update(message.keys)),
         }
         for kind, step in steps.items():

@@ -21,6 +21,7 @@ from clippool.protocol.values import Entry, Reports
 from clippool.reducer.answers import Answers
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.catchup import CatchUp
+from clippool.reducer.coming import Lobby
 from clippool.reducer.driver import MAX_LOG_BACKLOG_BYTES, Driver
 from clippool.reducer.ingest import Ingest
 from clippool.reducer.jobs import Jobs
@@ -79,7 +80,7 @@ class Reducer:
         self.driver = driver = Driver(self.replica, peers, ports, tasks, self._quorum.on_result)
         self.admission = Admission(state, tuning, ports.processor.cores)
         self.archiver = archiver = Archiver(driver, history, ports, tasks)
-        self.ingest = Ingest(peers, ports.clock)
+        self.ingest, self.lobby = Ingest(peers, ports.clock), Lobby(peers)
         late = LateReads(self.replica, self._quorum, peers, ports)
         self.jobs = Jobs(state, self._quorum, late, maps, peers, ports, tuning)
         self.listing = JobLister(self.jobs, maps, peers)
@@ -221,6 +222,7 @@ class Reducer:
         is_slow = self._ticks % TICKS_PER_SLOW_TICK == 0
         self._beat(lag_s, to_everyone=is_slow)
         self.ingest.tick()
+        self.lobby.tick(self.maps.current)
         self._thinning.tick()
         for tables in self.state.tables.values():
             tables.free_some()

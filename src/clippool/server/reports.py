@@ -204,17 +204,17 @@ def submit_plain(ingest: Ingest, body: bytes, team: int, respond: Callable[[Resp
 
 
 def routes(reducer: Reducer, secret: str) -> list[Route]:
-    ingest = reducer.ingest
+    ingest, lobby = reducer.ingest, reducer.lobby
 
     async def save(request: Request) -> Response:
         batch, team = await work_on(request.body, partial(_decode, request.body)), request.caller.team_key
         check_count(len(batch.reports))
         if plain := await work_on(request.body, partial(_pack_plain, batch.reports)):
-            await request.presence.confirm(is_thorough=False)
+            await lobby.confirm(request.presence, [((), plain)])
             return _answer(await ingest.save(batch.worker, plain, (), team=team))
         refused, alike = await work_on(request.body, partial(_sorted_out, batch, secret))
-        await request.presence.confirm(is_thorough=False)
         kinds = {kind: b"".join(rows.values()) for kind, rows in alike.items()}
+        await lobby.confirm(request.presence, ((metrics, rows) for (metrics, _), rows in kinds.items()))
         outcomes = await ingest.save_kinds(batch.worker, kinds, team, request.presence)
         conflicting: list[int] = []
         for indexes, receipt in zip(map(list, alike.values()), outcomes, strict=True):
@@ -229,7 +229,7 @@ def routes(reducer: Reducer, secret: str) -> list[Route]:
         except (ValueError, RecursionError) as error:
             raise Malformed(f"the body is not a Records message: {error}") from None
         check_records(records)
-        await request.presence.confirm(is_thorough=False)
+        await lobby.confirm(request.presence, [(records.metrics, records.rows)])
         saved = await save_recounted(reducer, records, request.caller.team_key)
         return Response(encode(saved), content_type="application/msgpack")
 
