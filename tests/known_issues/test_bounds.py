@@ -9,7 +9,6 @@ from clippool.protocol import failures, values
 from clippool.protocol.job import JobReplica
 from clippool.protocol.late import LateRows
 from clippool.protocol.partitions import partition_of
-from clippool.protocol.tables import Table
 from clippool.reducer import tasks
 from clippool.storage.encoding import unpack_reports
 from clippool.storage.repair import Repair
@@ -53,20 +52,6 @@ def test_a_result_with_very_many_ranges_travels_a_slice_at_a_time(monkeypatch):
         frames = spy_on(monkeypatch, fakes.Network, "send")
         await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
         assert max(map(len, frames)) < 2 * values.SLICE_BYTES
-
-    monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
-    run(scenario)
-
-
-@known("coverage is worked out from the whole table at once, if any report is short")
-def test_a_large_job_with_an_unscored_rollout_is_searched_a_slice_at_a_time(monkeypatch):
-    async def scenario(world):
-        await submit(world, "job", shards=SHARDS)
-        await report(world, [0], unscored=1)
-        columns = spy_on(monkeypatch, Table, "column")
-        await report(world, range(1, SHARDS))
-        await world.call(lambda reducer: reducer.jobs.wait("job", 2), "n1/0")
-        assert "values" not in columns
 
     monkeypatch.setattr(values, "SLICE_BYTES", 50 * ROW_BYTES)
     run(scenario)

@@ -50,6 +50,18 @@ def test_a_table_that_was_offered_no_short_report_is_not_searched_for_one(monkey
     run(scenario)
 
 
+def test_a_large_job_with_an_unscored_rollout_is_not_read_whole_for_its_coverage(monkeypatch):
+    async def scenario(world):
+        await submit(world, "job", shards=SHARDS)
+        await report(world, [0], unscored=1)
+        columns = spy_on(monkeypatch, Table, "column")
+        await report(world, range(1, SHARDS))
+        assert (await world.call(lambda reducer: reducer.jobs.wait("job", 2), "n1/0")).job.status == "final"
+        assert "values" not in columns
+
+    run(scenario)
+
+
 @pytest.mark.parametrize("missed_by", ["n0", "n2"])
 def test_short_reports_keep_it_open_whether_they_came_in_frames_or_in_a_copy(missed_by):
     async def scenario(world):

@@ -26,6 +26,7 @@ from clippool.protocol.redone import shards_of
 from clippool.protocol.register import Proposal, Register
 from clippool.protocol.rivals import Outdated
 from clippool.protocol.setbacks import Setbacks, Step
+from clippool.protocol.shortfall import MAX_ERROR
 from clippool.protocol.tables import WHOLE, Table
 from clippool.protocol.timing import TAKEOVER_S
 from clippool.protocol.values import NO_REPORTS, Entry, RedoDecision, Reports
@@ -271,8 +272,12 @@ class JobReplica:
         return self._covered[1]
 
     def _rollout_coverage(self) -> float:
+        """Exact, unless it is clearly on one side of `min_coverage`."""
         if not self.table.has_short():
             return self.table.count / self.spec.shards
+        rough = self.table.rough_coverage()
+        if rough is not None and abs(rough - self.spec.min_coverage) > MAX_ERROR:
+            return rough
         n, unscored = self.table.column("values")[:, :, 2], self.table.column("unscored")
         return min(metric_coverages(n, unscored, self.spec.shards, headline_column(self.spec)))
 

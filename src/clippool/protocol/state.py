@@ -15,7 +15,7 @@ from clippool.model.coverage import required_column
 from clippool.model.spec import Spec, key_of
 from clippool.model.tokens import team_key
 from clippool.protocol import values
-from clippool.protocol.job import Disturbance, JobReplica
+from clippool.protocol.job import Disturbance, JobReplica, headline_column
 from clippool.protocol.late import LateRows
 from clippool.protocol.messages import Accept, Copy, Decide, Prepare
 from clippool.protocol.names import Names
@@ -255,7 +255,12 @@ class State:
             self._stop_filling(job.key)
             spec, named = entry.spec, job.register.naming(entry.digest)
             table = self._tables_for(spec).open(
-                job.key, spec.shards, *_rules(spec, entry.stored.format), now, team_key(entry.owner)
+                job.key,
+                spec.shards,
+                *_rules(spec, entry.stored.format),
+                now,
+                team_key(entry.owner),
+                headline_column(spec),
             )
             filling = self._fillings[job.key] = Filling(
                 entry, table, named.slices() if named else iter(()), {}

@@ -25,6 +25,7 @@ from clippool.protocol.columns import Column
 from clippool.protocol.names import Names, distinct
 from clippool.protocol.redone import paint
 from clippool.protocol.rivals import Cells, Outdated, resolve
+from clippool.protocol.shortfall import Shortfall
 from clippool.protocol.values import RedoDecision, Reports, row_dtype
 
 NEVER = 2**62
@@ -85,7 +86,7 @@ class Tables:
         self._duplicate_bases: list[int] = []  # of each one's table
         self._with_duplicates: set[int] = set()  # the handles of those tables
         self.to_thin: set[int] = set()  # the keys of tables that may have too many beaten reports
-        self._never_short: set[int] = set()  # the keys of large tables that were offered no short report
+        self._large: dict[int, Table] = {}  # by key: those that have a `Shortfall`
         self._floors = Column(np.dtype("<u4"), cells)  # the least generation that is not void
         self._free = [(0, cells)]
         self._closed: list[tuple[int, int]] = []  # cells that are yet to be freed
@@ -110,6 +111,7 @@ class Tables:
         headline: int,
         now: float,
         owner: int = 0,
+        first: int = 0,
     ) -> "Table":
         base = self._allocate(shards)
         if not self._spare_handles:
@@ -125,7 +127,7 @@ class Tables:
         self.changed_at[handle], table = now, Table(self, key, handle, base, shards)
         self.by_handle[handle] = table
         if shards * self.dtype.itemsize > values.SLICE_BYTES:
-            self._never_short.add(key)
+            self._large[key], table._shortfall = table, Shortfall(shards, self.metrics, first)
         return table
 
     def close(self, table: "Table") -> None:
@@ -135,7 +137,7 @@ class Tables:
         del self.keys[at]
         self.count[handle], self.wake_at_count[handle], self.edits[handle] = 0, NEVER, 0
         del self.by_handle[handle]
-        self._never_short.discard(table.key)
+        self._large.pop(table.key, None)
         self.to_thin.discard(table.key)
         self._spare_handles.append(handle)
         self._seen.clear(start, start + table.shards)
@@ -232,9 +234,11 @@ class Tables:
         left, duplicates, conflicting = place(
             *gates, *arrays, rows, workers, teams, stamp, *wanted, self._edit, now
         )
-        if self._never_short:
+        if self._large:
             offered = np.frombuffer(rows, self.dtype)  # each has its job's key in place of its worker's
-            self._never_short.difference_update(offered["worker"][_are_short(offered)].tolist())
+            short = offered.compress(_are_short(offered))
+            for key in self._large.keys() & set(short["worker"].tolist()):
+                self._large[key]._weigh(short.compress(short["worker"] == key))
         size, tail = self.dtype.itemsize, stamp.to_bytes(8, "little")
         for at, handle in zip(duplicates[::2], duplicates[1::2], strict=True):
             self._duplicates.append(
@@ -256,6 +260,8 @@ class Tables:
         beaten, places = resolve(cells, self.cell_dtype, duplicates, bases, [one.outdated for one in tables])
         spans = places.searchsorted([(one.base, one.base + one.shards) for one in tables]).tolist()
         for table, (start, end) in zip(tables, spans, strict=True):
+            if table._shortfall:
+                table._weigh(duplicates.compress(bases == table.base).view(self.cell_dtype)["row"])
             if start < end:
                 table.beaten.add(beaten[start:end], table._own(self._cells), table.outdated)
                 self.to_thin.add(table.key)
@@ -290,6 +296,7 @@ class Table:
 
     __slots__ = (
         "_packed",
+        "_shortfall",
         "_snapshot",
         "_summed",
         "base",
@@ -307,6 +314,7 @@ class Table:
         self.generation = 0
         self.outdated = Outdated({}, base, base + shards)
         self.beaten = Beaten(tables.cell_dtype, min(shards, self._slice_shards))
+        self._shortfall: Shortfall | None = None
         # Caches, each tagged with its `edit`.
         self._snapshot, self._summed, self._packed = _NO_SNAPSHOT, (-1, b""), _NOT_PACKED
 
@@ -350,13 +358,26 @@ class Table:
 
     def has_short(self) -> bool:
         """For a job that is about to close if it has none."""
-        if self.key in self.tables._never_short:
-            return False
+        if self._shortfall:
+            self._settle()
+            return self._shortfall.count > 0
         if self._is_small:
             if not np.count_nonzero(_are_short(np.frombuffer(self._pack()[0], self.tables.dtype))):
                 return False
             self._packed = _NOT_PACKED
         return bool(self.short().any())
+
+    def rough_coverage(self) -> float | None:
+        """A large table's, as in `Shortfall`."""
+        self._settle()
+        return self._shortfall.coverage(self.count) if self._shortfall else None
+
+    def _weigh(self, offered: Rows) -> None:
+        """Call once these reports have been merged, whether or not they won."""
+        if self._shortfall and (self._shortfall.count or _are_short(offered).any()):
+            shards = distinct(offered["shard"][offered["shard"] < self.shards])
+            cells = self._own(self.tables._cells).take(shards[self._own(self.tables._seen)[shards]])
+            self._shortfall.hold(cells.view(self.tables.cell_dtype)["row"])
 
     def has(self, shard: int) -> bool:
         return bool(self.tables._seen.array.item(self.base + shard))
@@ -378,6 +399,7 @@ class Table:
         beaten, _ = resolve(tables._cells.array, tables.cell_dtype, duplicates, self.base, [self.outdated])
         self.beaten.add(beaten, self._own(tables._cells), self.outdated, may_have=True)
         tables.to_thin.add(self.key)
+        self._weigh(duplicates.view(tables.cell_dtype)["row"])
 
     def bars(self, start: int, winners: Sequence[Reports]) -> bytes:
         """As in `Beaten`."""
@@ -422,8 +444,6 @@ class Table:
         tables, cells = self.tables, _cells_of(reports)
         rows, seen = cells.view(tables.cell_dtype)["row"], self._own(tables._seen)
         shards = rows["shard"]
-        if self.key in tables._never_short and _are_short(rows).any():
-            tables._never_short.remove(self.key)
         if self.generation:
             is_valid = rows["generation"] >= self._own(tables._floors)[shards]
             cells, shards = cells[is_valid], shards[is_valid]
@@ -432,6 +452,8 @@ class Table:
             is_duplicate[np.setdiff1d(np.arange(len(shards)), np.unique(shards, return_index=True)[1])] = True
         is_new = ~is_duplicate
         seen[shards[is_new]], self._own(tables._cells)[shards[is_new]] = True, cells[is_new]
+        if self._shortfall:
+            self._weigh(cells[is_new].view(tables.cell_dtype)["row"])
         duplicates = cells.compress(is_duplicate)
         if len(
             duplicates := duplicates.compress(
@@ -455,6 +477,8 @@ class Table:
         self.generation += 1
         paint(self._own(tables._floors), shards, self.generation)
         paint(seen := self._own(tables._seen), shards, False)
+        if self._shortfall:
+            self._shortfall.keep_only(seen)
         tables._edit += 1
         tables.gate(self.key)["generation"] = self.generation
         tables.count[self.handle], tables.edits[self.handle] = np.count_nonzero(seen), tables._edit
