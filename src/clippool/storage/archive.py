@@ -79,17 +79,18 @@ class Archive:
         read: Runner,
         write: Runner,
         segment_records: int = MAX_SEGMENT_RECORDS,
+        *,
+        parity_folder_of: Callable[[Kind], Folder | None] = lambda kind: None,
     ) -> None:
+        def store(kind: Kind) -> SegmentStore:
+            return SegmentStore(folder_of(kind), segment_records, parity_folder=parity_folder_of(kind))
+
         self._on_damage, self._reader, self._writer = on_damage, read, write
         self.problem: str | None = None  # why the last check of its files failed
         # Called from any thread, once for each corrupt record found.
         self.on_corrupt: Callable[[], None] = lambda: None
-        self._results = Results(
-            SegmentStore(folder_of("results"), segment_records), lambda: self.on_corrupt()
-        )
-        self._counted = Counted(
-            SegmentStore(folder_of("counted"), segment_records), self._results, lambda: self.on_corrupt()
-        )
+        self._results = Results(store("results"), lambda: self.on_corrupt())
+        self._counted = Counted(store("counted"), self._results, lambda: self.on_corrupt())
         witness = Witness(
             self._results.store.folder
         )  # which cannot vanish unnoticed, since the log counts it
@@ -98,6 +99,7 @@ class Archive:
             LATE_SEGMENT_FACTOR * segment_records,
             must_exist=len(self) > 0,
             witness=witness,
+            parity_folder=parity_folder_of("late"),
         )
         self._exporting_late = asyncio.Lock()  # each export holds two copies of a job's late reports
         self._late = LateReports(late, self._results.store, lambda: self.on_corrupt())
@@ -583,7 +585,10 @@ class DiskArchive(Archive):
         self._readers, read = _threads(READER_THREADS, "archive-read")
         self._writers, write = _threads(1, "archive-write")
         self._folders = {kind: DiskFolder(folder / kind) for kind in get_args(Kind)}
-        super().__init__(self._folders.__getitem__, on_damage, read, write, **sizes)
+        parity = {kind: DiskFolder(folder / "parity" / kind) for kind in get_args(Kind)}
+        super().__init__(
+            self._folders.__getitem__, on_damage, read, write, parity_folder_of=parity.get, **sizes
+        )
         self._tasks: list[asyncio.Task[None]] = []
         self.is_reducer_busy: Callable[[], bool] = lambda: False
         with suppress(RuntimeError):

@@ -91,6 +91,12 @@ def read_slice(folder: Folder, name: str, offset: int, key: int, start: int, siz
     )
 
 
+def end_of(folder: Folder, name: str, offset: int) -> int:
+    """Of the record there, or the offset itself if its header is bad."""
+    fields = _fields(folder.read(name, offset, HEADER_BYTES))
+    return offset + HEADER_BYTES + fields[3] if fields else offset
+
+
 def _fields(data: bytes) -> tuple[int, ...] | None:
     sound = either_copy(data[:HEADER_BYTES]) if len(data) >= HEADER_BYTES else None
     return _HEADER.unpack(sound) if sound else None

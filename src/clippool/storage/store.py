@@ -24,7 +24,8 @@ from clippool.protocol.partitions import PARTITIONS
 from clippool.storage import segment
 from clippool.storage.folder import Folder, LaterFormat, either_copy, twice, verified, with_checksum
 from clippool.storage.index import Index, Keys, partitions_of
-from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Slice
+from clippool.storage.parity import STRIPE_BYTES, Parity
+from clippool.storage.segment import HEADER_BYTES, MARK_BYTES, TABLE, Record, Row, Slice
 from clippool.storage.witness import Witness, sound_rows
 
 FORMAT = 2
@@ -73,7 +74,9 @@ class SegmentStore:
         *,
         must_exist: bool = False,
         witness: Witness | None = None,
+        parity_folder: Folder | None = None,
     ) -> None:
+        self._parity = Parity(folder, parity_folder) if parity_folder else None
         self.folder, self._segment_records, self._witness = folder, segment_records, witness
         self.index = Index()  # of places
         self.spans: dict[int, Span] = {}  # of the segments that have records
@@ -95,6 +98,8 @@ class SegmentStore:
             self._catch_up()
             for number in sorted(self.spans.keys() - witnessed):
                 self._keep_witnessed(number)
+            if self._parity:
+                self._parity.keep_only(set(map(file_name, self._manifest.lengths)))
 
     def _catch_up(self) -> None:
         """Do the writes that opening deferred. Call before any other write."""
@@ -172,7 +177,7 @@ class SegmentStore:
             if table is None and length and size < length:
                 table = self._table_if_mended(number, sizes)
             if table is None:
-                rows, end, whole = segment.scan(self.folder, name, size, length)
+                rows, end, whole = self._scan(name, size, length)
                 table = np.array(rows, TABLE)
                 if len(lost := self._lost_rows(number, table)):  # they stay, and fail when they are read
                     table, whole = np.sort(np.append(table, lost), order="offset"), False
@@ -206,6 +211,17 @@ class SegmentStore:
             self._deferred.append(partial(self._start_segment, lengths, self.active + 1))
             self.active, self._end = self.active + 1, MARK_BYTES
             self._rows[self.active] = bytearray()
+
+    def _scan(self, name: str, size: int, at_least: int) -> tuple[list[Row], int, bool]:
+        """As `segment.scan`, once parity has rebuilt what it can."""
+        rows, end, whole = segment.scan(self.folder, name, size, at_least)
+        if whole or not self._parity:
+            return rows, end, whole
+        self._parity.mend(name, 0, size)
+        with suppress(OSError):
+            if not either_copy(self.folder.read(name, 0, MARK_BYTES)) and self._parity.ends_at(name, size):
+                self.folder.write(name, 0, segment.mark(size), sync=False)
+        return segment.scan(self.folder, name, size, at_least)
 
     def _lost_rows(self, number: int, found: Rows) -> Rows:
         if not self._witness:
@@ -260,7 +276,7 @@ class SegmentStore:
         if (table := self._stored_table(number)) is not None:
             return table
         length = self._manifest.lengths.get(number, 0)
-        rows, _, whole = segment.scan(self.folder, file_name(number), length, length)
+        rows, _, whole = self._scan(file_name(number), length, length)
         if not whole and number in self._manifest.lengths:
             raise FileNotFoundError(f"{self.folder}/{file_name(number)} is damaged, and so is its table")
         return np.array(rows, TABLE)
@@ -271,8 +287,13 @@ class SegmentStore:
         return table.compress(table["offset"] == place & 0xFFFFFFFF)
 
     def read(self, key: int, place: int) -> Record | None:
-        """None if it fails its checksum."""
-        if not (record := segment.read(self.folder, file_name(place >> 32), place & 0xFFFFFFFF, key)):
+        """None if it fails its checksum, and parity cannot rebuild it."""
+        name, at = file_name(place >> 32), place & 0xFFFFFFFF
+        if not (record := segment.read(self.folder, name, at, key)) and self._parity:
+            self._parity.mend(name, at, at + segment.FIRST_READ_BYTES)
+            self._parity.mend(name, at, segment.end_of(self.folder, name, at))
+            record = segment.read(self.folder, name, at, key)
+        if not record:
             self._note_rot(place >> 32)
         return record
 
@@ -337,6 +358,8 @@ class SegmentStore:
         if self._witness:
             with suppress(OSError):  # `mend` makes up for it
                 self._witness.add(self.active, self.active_records, table)
+        if self._parity:
+            self._parity.cover(name, self._end, end, are_new=True)
         self._end = end
         self._rows[self.active] += table.tobytes()
         self._widen(self.active, table)
@@ -357,6 +380,7 @@ class SegmentStore:
         del self._rows[number]
 
     def _start_segment(self, lengths: dict[int, int], number: int) -> None:
+        self._remove_parity(number)
         self.folder.replace(file_name(number), segment.mark(MARK_BYTES))
         if self._witness:
             self._witness.keep(number, np.zeros(0, TABLE))
@@ -382,9 +406,15 @@ class SegmentStore:
     def free(self, number: int) -> None:
         """Give back the space of a segment that is to be removed, on a disk too full to record that."""
         self._note_rot(number)
+        self._remove_parity(number)
         self.folder.truncate(file_name(number), MARK_BYTES)
 
+    def _remove_parity(self, number: int) -> None:
+        if self._parity:
+            self._parity.remove(file_name(number))
+
     def _unlink(self, number: int) -> None:
+        self._remove_parity(number)
         for kind in ("terms", "table", "rows", "data"):
             self.folder.remove(file_name(number, kind))
         if self._witness:
@@ -405,21 +435,25 @@ class SegmentStore:
                 self.remove(number)
 
     def find_corrupt(self, number: int, last_bytes: int = 2**32) -> Iterator[list[tuple[int, int]]]:
-        """Reads a segment in small steps, and gives the key and place of each bad record in the step."""
+        """Reads a segment in small steps, and gives the key and place of each bad record in the step.
+
+        It also makes any parity that is missing.
+        """
         table = self.table(number)
         ends = table["offset"].astype(np.int64) + HEADER_BYTES + table["size"]
         start = int(ends.searchsorted(ends.max(initial=0) - last_bytes))
         while start < len(table):
             first = int(table["offset"][start])
             stop = max(start + 1, int(ends.searchsorted(first + READ_AHEAD_BYTES)))
-            data = self.folder.read(file_name(number), first, int(ends[stop - 1]) - first)
+            end = int(ends[stop - 1])
+            data = self.folder.read(file_name(number), first, end - first)
             bad = [
                 (key, number << 32 | at)
                 for key, _, _, at, _ in table[start:stop].tolist()
-                if not segment.parse(data, key, at - first)
+                if not segment.parse(data, key, at - first) and not self.read(key, number << 32 | at)
             ]
-            if bad:
-                self._note_rot(number)
+            if self._parity and (stop == len(table) or first // STRIPE_BYTES < end // STRIPE_BYTES):
+                self._parity.cover(file_name(number), first, end)
             yield bad
             start = stop
 

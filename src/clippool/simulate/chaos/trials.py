@@ -73,18 +73,35 @@ def first_pages_rot(site: Site) -> None:
         site.is_whole()
 
 
+def _rot_everywhere(site: Site, share: float, *, keeps_parity: bool) -> bool:
+    """Returns whether an operator was asked to accept a loss."""
+    site.cluster.stop(*site.cluster.names)
+    damage.zero_page(site.archive("n1"), share)
+    if not keeps_parity:
+        shutil.rmtree(site.archive("n1") / "parity", ignore_errors=True)
+    for name in "n2", "n3":
+        damage.delete(path := site.archive(name))
+        (shutil.copytree if site.archive("n1").is_dir() else shutil.copy)(site.archive("n1"), path)
+    site.cluster.start(*site.cluster.names)
+    return site.accept_loss_if_asked()
+
+
+@trial
+def parity_rebuilds_a_page_that_rots_on_every_node(site: Site) -> None:
+    """It takes each small manifest too, so an operator may be asked."""
+    for share in 0.2, 0.5, 0.8:
+        _rot_everywhere(site, share, keeps_parity=True)
+        site.back_up()
+        site.is_whole()
+
+
 @trial
 def the_same_page_rots_on_every_node(site: Site) -> None:
-    """No answer is wrong, and no loss is silent: the backup names it, or an operator must accept it."""
+    """With no parity, no answer is wrong, and no loss is silent: the backup names it, or an operator must
+    accept it."""
     first = site.back_up()
     for share in 0.2, 0.5, 0.8:
-        site.cluster.stop(*site.cluster.names)
-        damage.zero_page(site.archive("n1"), share)
-        for name in "n2", "n3":
-            damage.delete(path := site.archive(name))
-            (shutil.copytree if site.archive("n1").is_dir() else shutil.copy)(site.archive("n1"), path)
-        site.cluster.start(*site.cluster.names)
-        accepted = site.accept_loss_if_asked()
+        accepted = _rot_everywhere(site, share, keeps_parity=False)
         done = site.operate("backup", site.folder / f"short-{share}.db", "--json", code=None)
         told, held = json.loads(done.stdout), copies.held_by(site.cluster, "n2")
         bare, gone = set(told["without_reports"]), site.held.keys() - held.keys()

@@ -1,0 +1,160 @@
+"""Parity for a store's segments, so that pages which every replica has lost can still be rebuilt.
+
+A segment is cut into stripes, and each stripe's pages are dealt to `COLUMNS` columns. A stripe's block has a
+checksum of each page and the XOR of each column, so it can rebuild one page in each column. It is stored
+twice, further apart than a lost page is long. The segment's mark changes, so it counts as zeros.
+
+A block covers only durable bytes, and is not synced. One that is torn, behind or missing is made again from
+the segment. So no failure here fails the store. Any thread may call.
+"""
+
+import logging
+import threading
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+import numpy as np
+from google_crc32c import extend as extend_crc32c
+from google_crc32c import value as crc32c
+from numpy.typing import NDArray
+
+from clippool.storage.folder import Folder, verified, with_checksum
+from clippool.storage.segment import MARK_BYTES
+from clippool.wire.frames import LENGTH
+
+PAGE_BYTES, COLUMNS = 4096, 16
+ROW_BYTES = COLUMNS * PAGE_BYTES
+STRIPE_BYTES = 64 * ROW_BYTES
+SLOT_BYTES = 96 * 1024  # for one copy of a block
+
+logger = logging.getLogger(__name__)
+
+
+def _pages(size: int) -> int:
+    return -(-size // PAGE_BYTES)
+
+
+def _stripes(start: int, end: int) -> range:
+    """Where each one begins that has any of these bytes."""
+    return range(start - start % STRIPE_BYTES, end, STRIPE_BYTES)
+
+
+@dataclass
+class _Block:
+    size: int = 0  # of what it covers
+    checksums: list[int] = field(default_factory=list)
+    row: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(ROW_BYTES, np.uint8))
+
+    def add(self, data: bytes) -> None:
+        done = 0
+        while done < len(data):
+            if not (in_page := self.size % PAGE_BYTES):
+                self.checksums.append(0)
+            part = data[done : done + PAGE_BYTES - in_page]
+            self.checksums[-1] = extend_crc32c(self.checksums[-1], part)
+            self.flip(self.size, part)
+            self.size, done = self.size + len(part), done + len(part)
+
+    def flip(self, at: int, part: bytes) -> None:
+        self.row[at % ROW_BYTES :][: len(part)] ^= np.frombuffer(part, np.uint8)
+
+    def packed(self) -> bytes:
+        checksums = np.array(self.checksums, "<u4").tobytes()
+        return with_checksum(LENGTH.pack(self.size) + checksums + self.row[: self.size].tobytes())
+
+    @classmethod
+    def unpacked(cls, slot: bytes) -> "_Block | None":
+        size = LENGTH.unpack_from(slot.ljust(LENGTH.size))[0]
+        row_at = LENGTH.size + 4 * _pages(size)
+        if not (data := verified(slot[: row_at + min(size, ROW_BYTES) + 4])):
+            return None
+        block = cls(size, np.frombuffer(data[LENGTH.size : row_at], "<u4").tolist())
+        block.flip(0, data[row_at:])
+        return block
+
+
+class Parity:
+    """`folder` has a file for each segment in `segments`, by the same name."""
+
+    def __init__(self, segments: Folder, folder: Folder) -> None:
+        self._segments, self._folder, self._lock = segments, folder, threading.Lock()
+        self._hopeless: set[tuple[str, int]] = set()  # stripes that are not worth reading for each record
+
+    def _copies(self, name: str, stripe: int) -> list[_Block]:
+        at = stripe // STRIPE_BYTES * 2 * SLOT_BYTES
+        slots = (self._folder.read(name, start, SLOT_BYTES) for start in (at, at + SLOT_BYTES))
+        return sorted(filter(None, map(_Block.unpacked, slots)), key=lambda block: -block.size)
+
+    def _save(self, name: str, stripe: int, block: _Block) -> None:
+        at, packed = stripe // STRIPE_BYTES * 2 * SLOT_BYTES, block.packed()
+        try:
+            self._folder.write(name, at, packed, sync=False)
+        except FileNotFoundError:
+            self._folder.replace(name, b"")
+            self._folder.write(name, at, packed, sync=False)
+        self._folder.write(name, at + SLOT_BYTES, packed, sync=False)
+
+    def _read(self, name: str, at: int, size: int) -> bytes:
+        data = self._segments.read(name, at, size)
+        return bytes(min(MARK_BYTES, len(data))) + data[MARK_BYTES:] if at == 0 else data
+
+    def cover(self, name: str, start: int, end: int, *, are_new: bool = False) -> None:
+        """These bytes are durable. A block that already covers new ones is of a segment that was put back."""
+        for stripe in _stripes(start, end):
+            with self._lock, suppress(OSError):
+                self._hopeless.discard((name, stripe))
+                copies = self._copies(name, stripe)
+                copies = [one for one in copies if not are_new or stripe + one.size <= start]
+                block = copies[0] if copies else _Block()
+                if (size := min(end - stripe, STRIPE_BYTES) - block.size) > 0:
+                    block.add(self._read(name, stripe + block.size, size))
+                if block.size and (size > 0 or len(copies) < 2):
+                    self._save(name, stripe, block)
+
+    def ends_at(self, name: str, size: int) -> bool:
+        """Whether the segment is known to have been durable at just this size."""
+        stripe = max(_stripes(size - 1, size))
+        with self._lock:
+            return size > 0 and any(stripe + block.size == size for block in self._copies(name, stripe))
+
+    def mend(self, name: str, start: int, end: int) -> None:
+        """Rebuild what can be, in the stripes that have these bytes."""
+        for stripe in _stripes(start, end):
+            with self._lock, suppress(OSError):
+                if (name, stripe) not in self._hopeless:
+                    self._hopeless.add((name, stripe))
+                    if (copies := self._copies(name, stripe)) and self._mend(name, stripe, copies[0]):
+                        self._hopeless.discard((name, stripe))
+
+    def _mend(self, name: str, stripe: int, block: _Block) -> bool:
+        """Returns whether the stripe is now sound."""
+
+        def sound_page(at: int) -> bytes | None:
+            page = self._read(name, stripe + at, min(PAGE_BYTES, block.size - at))
+            return page if page and crc32c(page) == block.checksums[at // PAGE_BYTES] else None
+
+        bad = []
+        for at in range(0, block.size, PAGE_BYTES):
+            if page := sound_page(at):
+                block.flip(at, page)
+            else:
+                bad.append(at)
+        size = self._segments.sizes().get(name, 0) if bad else 0
+        for at in bad:
+            page = block.row[at % ROW_BYTES :][: min(PAGE_BYTES, block.size - at)].tobytes()
+            if stripe + at + len(page) <= size and crc32c(page) == block.checksums[at // PAGE_BYTES]:
+                if stripe + at == 0:  # the disk takes only a whole page in place of one that it cannot read
+                    page = self._segments.read(name, 0, MARK_BYTES).ljust(MARK_BYTES) + page[MARK_BYTES:]
+                self._segments.write(name, stripe + at, page, sync=False)
+        if mended := sum(sound_page(at) is not None for at in bad):
+            logger.error("%s/%s was damaged; parity rebuilt %d pages", self._segments, name, mended)
+        return mended == len(bad)
+
+    def remove(self, name: str) -> None:
+        with self._lock, suppress(OSError):
+            self._folder.remove(name)
+
+    def keep_only(self, names: set[str]) -> None:
+        """An earlier release removes a segment without its parity."""
+        for name in self._folder.sizes().keys() - names:
+            self.remove(name)
