@@ -46,6 +46,7 @@ def zero_late_reports(cluster, name):
         with path.open("r+b") as file:
             file.seek(path.stat().st_size // 3)
             file.write(bytes(path.stat().st_size // 3))
+        (path.parent.with_name("parity") / "late" / path.name).unlink(missing_ok=True)
 
 
 def test_late_rivals_outlast_a_wiped_an_old_and_a_damaged_disk_and_a_restore(tmp_path):

@@ -49,7 +49,13 @@ def backup(own, tmp_path):
     return tmp_path / "first.db"
 
 
+def lose_parity(own):
+    for path in own.dir.glob("data/*/reducer-0/archive/parity/*/*.data"):
+        path.unlink()
+
+
 def test_rot_on_every_node_loses_no_job_that_has_a_good_copy(own, backup):
+    lose_parity(own)
     for at, name in enumerate(own.names):
         for kind in "results", "counted":
             [path] = own.data_dir(name).glob(f"reducer-0/archive/{kind}/*.data")
@@ -79,6 +85,7 @@ def test_a_restore_mends_reports_that_every_node_has_lost(own, backup):
 
 def test_a_result_that_rots_on_every_node_spoils_no_listing_and_a_restore_mends_it(own, backup):
     own.stop(*own.names)
+    lose_parity(own)
     for path in own.dir.glob("data/*/reducer-0/archive/results/*.data"):
         path.write_bytes(path.read_bytes().replace(b'"job-77"', b'"job-7?"'))
     own.start(*own.names)

@@ -132,3 +132,14 @@ def test_parity_follows_a_segment_when_either_is_put_back(tmp_path, old):
     records += append(store_in(now), draw, [1000] * 10)
     overwrite(now / "store" / "00000000.data", LOST_BYTES, bytes(LOST_BYTES))
     assert read(store := store_in(now), records) == records and store.intact
+
+
+def test_a_page_that_is_lost_from_the_largest_file_takes_no_jobs_reports(tmp_path):
+    async def lost():
+        await fill(archive := DiskArchive(tmp_path, lambda: None), range(300))
+        archive.close()
+        damage.zero_page(max(damage.files(tmp_path / "counted"), key=lambda path: path.stat().st_size), 0.5)
+        with contextlib.closing(DiskArchive(tmp_path, lambda: None)) as archive:
+            return [await archive.counted(key_of(number)) for number in range(300)].count(None)
+
+    assert asyncio.run(lost()) == 0

@@ -139,16 +139,19 @@ class Parity:
                 block.flip(at, page)
             else:
                 bad.append(at)
-        size = self._segments.sizes().get(name, 0) if bad else 0
+        if not bad:
+            return True
+        logger.error(
+            "%s/%s is damaged, and will be copied from parity or another replica", self._segments, name
+        )
+        size = self._segments.sizes().get(name, 0)
         for at in bad:
             page = block.row[at % ROW_BYTES :][: min(PAGE_BYTES, block.size - at)].tobytes()
             if stripe + at + len(page) <= size and crc32c(page) == block.checksums[at // PAGE_BYTES]:
                 if stripe + at == 0:  # the disk takes only a whole page in place of one that it cannot read
                     page = self._segments.read(name, 0, MARK_BYTES).ljust(MARK_BYTES) + page[MARK_BYTES:]
                 self._segments.write(name, stripe + at, page, sync=False)
-        if mended := sum(sound_page(at) is not None for at in bad):
-            logger.error("%s/%s was damaged; parity rebuilt %d pages", self._segments, name, mended)
-        return mended == len(bad)
+        return all(map(sound_page, bad))
 
     def remove(self, name: str) -> None:
         with self._lock, suppress(OSError):
