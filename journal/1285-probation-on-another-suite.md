@@ -8,9 +8,6 @@
 
 **Fix** (`scheduler/task.py`). From format 6, a verdict has the declared group of the block that convicted, and trials are of that group. Other verdicts keep their bytes.
 
-**Cost.** If no later job has that group, only `clear` frees the worker.
+Suites that only `params` tell apart, and groups that are no longer run, [were dealt with later](1561-probation-replays-the-convicting-job.md).
 
-**Still open,** for suites that only `params` tell apart. Two histories: the next job's `params` differ by a suite, and its shards show nothing of the fault. Or they differ by a checkpoint, as every job's do, and
-a worker that waited for the same `params` would never return. The scheduler cannot read them.
-
-**Test:** `tests/scheduler/test_own_scores.py`. The open case is in `tests/known_issues/test_workers.py`.
+**Test:** `tests/scheduler/test_own_scores.py`.

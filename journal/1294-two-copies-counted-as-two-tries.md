@@ -8,4 +8,6 @@
 
 **Fix** (`scheduler/retries.py`). A failure counts only if its attempt began strictly after the last one that counted. A real retry always does, since it waits.
 
-**Test:** `tests/scheduler/test_races.py`.
+0.8.0 still listed as open that each copy's failure costs an attempt. It does not: in 400 random fleets with a fault of 3 or 5 s, no job under `replicate:2` or `replicate:3` lost a shard.
+
+**Test:** `tests/scheduler/test_races.py`, and `tests/scheduler/test_failures.py` for copies that fail one after another.

@@ -8,7 +8,6 @@
 
 **Fix** (`scheduler/task.py`). Trials may also come from the group's block that is still filling, once it has 12 comparable reports. The script's worker returns after one job.
 
-**Still open,** if later jobs rename or drop the group, or it is too small for that. Two histories: the next job's group is the same suite under another name, or another suite that the worker runs well.
-1285 stays, since a worker that waits for `clear` does less harm than zeros that count. As in 0.7.0, a job gives no trial until one of its blocks is complete.
+A group that is renamed, dropped or smaller still [was dealt with later](1561-probation-replays-the-convicting-job.md).
 
-**Test:** `tests/scheduler/test_own_scores.py`. The open case is in `tests/known_issues/test_workers.py`.
+**Test:** `tests/scheduler/test_own_scores.py`.

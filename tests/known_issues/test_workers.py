@@ -20,6 +20,7 @@ from tests.scheduler.test_hangs import fleet_of
 from tests.scheduler.test_identities import is_dealt
 from tests.scheduler.test_no_stalls import record
 from tests.scheduler.test_own_scores import is_out_after_jobs_with
+from tests.scheduler.test_probation import convicted_on_swe, is_out_after
 from tests.scheduler.test_races import instant_and_sound
 from tests.scheduler.waves import RECORDS, Wave
 from tests.worker.test_shard_functions import default_names
@@ -136,21 +137,16 @@ def test_workers_that_are_slightly_off_count_in_no_job():
     assert not any(job.wins[worker] for job in fleet.jobs.values() for worker in range(4))
 
 
-@known("another job's `params` may name another suite, or only another checkpoint")
-def test_a_worker_does_not_pass_probation_on_an_undeclared_suite_that_it_runs_well():
-    def plan(worker, job, shard):
-        return Plan(1, RECORDS[0] if (worker, job.spec.params) == (0, "swe") else record(shard))
-
-    fleet = Fleet([Machine(4) for _ in range(5)], plan)
-    fleet.submit(shards=400, params="swe")
-    fleet.submit(at=fleet.run().now, shards=2000, params="math")
-    assert "0" in fleet.run().verdicts
-
-
-@known("a suite under another name, or under none, looks like another suite")
+@known("such a verdict has no exhibit, and a suite under another name looks like another suite")
 @pytest.mark.parametrize("groups", [{"swe-2": [(0, 999)]}, None])
-def test_a_mended_worker_returns_though_no_job_has_the_group_that_convicted_it(groups):
+def test_a_mended_worker_returns_from_an_earlier_releases_verdict_though_no_job_has_its_group(groups):
     assert not is_out_after_jobs_with(groups)
+
+
+@known("a job that cannot be run again shows nothing, and waiting for it would keep every mended worker out")
+def test_a_worker_does_not_pass_on_another_suite_though_its_own_can_no_longer_be_run():
+    fleet = convicted_on_swe(lambda: Plan(1, None))
+    assert is_out_after(fleet, params="math")
 
 
 @known("it looks like the stopped worker, restarted with another task")

@@ -184,6 +184,8 @@ class Fleet:
     def _tick(self):
         while True:
             self.scheduler.tick(self.now)
+            for id in self.scheduler.wanted_specs:
+                self.scheduler.recall(id, self.jobs[id].spec if id in self.jobs else None, self.now)
             self._act()
             yield TICK_S
 

@@ -133,8 +133,8 @@ def test_probation_is_on_the_group_that_convicted(is_mended):
         is_broken = worker == 0 and "swe" in job.spec.groups and not (is_mended and fleet.convictions)
         return Plan(1, RECORDS[0 if is_broken else Random(shard).randint(5, 15)])
 
-    fleet = Fleet([Machine(4) for _ in range(5)], plan)
-    for group, shards, is_out in ("swe", 400, True), ("math", 2000, True), ("swe", 2000, not is_mended):
+    fleet, stays = Fleet([Machine(4) for _ in range(5)], plan), not is_mended
+    for group, shards, is_out in ("swe", 400, True), ("math", 2000, stays), ("swe", 2000, stays):
         fleet.submit(at=max(fleet.now, 0), shards=shards, groups={group: [(0, shards - 1)]})
         assert (group, "0" in fleet.run().verdicts) == (group, is_out)
         fleet.move_scheduler()

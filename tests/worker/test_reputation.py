@@ -10,12 +10,14 @@ import pytest
 
 import clippool
 from clippool.node.local import LocalCluster
+from clippool.scheduler.probation import FIRST_ATTEMPT
 from tests.worker.crew import TIMEOUT_S, Crew, wait_for
 from tests.worker.test_faulty_tasks import write_task
 
 # Rollouts ignore their seeds. While the file `broken` exists, the bad worker uses few tokens.
 TASK = (
     "is_broken = os.environ['WHO'].startswith('bad') and os.path.exists(params['broken'])",
+    f"if shard.attempt >= {FIRST_ATTEMPT}: open(params['broken'] + '.tried', 'w').close()",
     "time.sleep(0.02)",
     "for _ in range(20):",
     "    tokens = random.lognormvariate(7, 1) / (50 if is_broken else 1)",
@@ -100,6 +102,23 @@ def test_a_conviction_outlasts_the_worker_and_every_node(tmp_path):
         (job := submit(crew, 50)).result(TIMEOUT_S)
         assert bad not in {report.worker for report in job.reports()}
         assert min(each.shards for each in crew.client.workers().workers if each.name != bad) > 30
+
+
+def test_a_new_scheduler_replays_the_closed_job_that_convicted_before_it_frees_the_worker(tmp_path):
+    with LocalCluster(tmp_path / "cluster", reducers=1) as cluster, closing(Crew(cluster, tmp_path)) as crew:
+        bad = start(crew)
+        swe = submit(crew, 500)
+        assert swe.result(TIMEOUT_S).convicted_workers == [bad]
+        for node in cluster.names:
+            cluster.kill(node)
+            cluster.start(node)
+            cluster.wait_healthy()
+        (tried := tmp_path / "broken.tried").unlink(missing_ok=True)
+        crew.submit(100_000, {"broken": str(tmp_path / "nothing")}, rollouts_per_shard=20, metrics=METRICS)
+        wait_for(lambda: tried.exists() and standings(crew)[bad] == "convicted")
+        (crew.folder / "broken").unlink()
+        wait_for(lambda: standings(crew)[bad] in ("new", "good"))
+        assert bad not in {report.worker for report in swe.reports()}
 
 
 def test_a_team_redoes_shards_of_a_running_job(crew, tmp_path):

@@ -89,6 +89,9 @@ class SchedulingPort(Protocol):
     async def look_up(self, job: str) -> OpenJob:
         """For a job that a worker speaks of, before `on_job` has named it."""
 
+    async def spec_of(self, job: str) -> Spec:
+        """Of a closed job too."""
+
     async def so_far(self, job: str) -> SoFar: ...
 
     async def save(self, job: str, workers: Sequence[str], rows: bytes) -> list[Refusal]:

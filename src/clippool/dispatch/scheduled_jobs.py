@@ -190,6 +190,9 @@ class ScheduledJobs:
             raise Conflict(f"job {job} is closed")
         return _open_job(found, len(redone(answer[0].redos)))
 
+    async def spec_of(self, job: str) -> Spec:
+        return (await self._jobs.find(job)).spec
+
     async def so_far(self, job: str) -> SoFar:
         """The shards whose reports are sure to count, so that their workers can be let go.
 

@@ -10,7 +10,15 @@ from random import Random
 
 from clippool.dispatch.port import FleetView, OpenJob, SchedulingPort
 from clippool.dispatch.verdicts import Verdicts
-from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Overloaded, Unavailable
+from clippool.model.errors import (
+    ClippoolError,
+    Conflict,
+    Forbidden,
+    Invalid,
+    NotFound,
+    Overloaded,
+    Unavailable,
+)
 from clippool.model.fleet import WorkerStatus
 from clippool.model.note import Note
 from clippool.model.report import packed
@@ -184,6 +192,9 @@ class Schedulers:
                 for job in sorted(task.scheduler.unknown_jobs.keys() - self._looking_up):
                     self._looking_up.add(job)
                     self._port.spawn(self._look_up(task, job))
+                for job in sorted(task.scheduler.wanted_specs - self._looking_up):
+                    self._looking_up.add(job)
+                    self._port.spawn(self._recall(task, job))
             await asyncio.sleep(TICK_S)
         self._is_ticking = False
 
@@ -231,6 +242,15 @@ class Schedulers:
             task.scheduler.close(job)
         except Unavailable:
             await asyncio.sleep(UPKEEP_S)
+        self._looking_up.remove(job)
+
+    async def _recall(self, task: _Task, job: str) -> None:
+        try:
+            task.scheduler.recall(job, await self._port.spec_of(job), self._port.now())
+        except NotFound:
+            task.scheduler.recall(job, None, self._port.now())
+        except ClippoolError:
+            await asyncio.sleep(RECORDS_EVERY_S)
         self._looking_up.remove(job)
 
     async def _restore(self, task: _Task) -> None:

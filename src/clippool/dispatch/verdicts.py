@@ -28,6 +28,7 @@ MAX_READS_PER_S = 6  # of all reducers together
 OBEY_S = 2.0  # how long a reducer may take to redo its open jobs
 VOTERS_FORMAT = 5  # an earlier release does not say where it votes
 GROUP_FORMAT = 6  # an earlier release would drop a verdict's group, and then differ in its digest
+EXHIBIT_FORMAT = 7  # and likewise its exhibit
 
 logger = logging.getLogger(__name__)
 
@@ -228,6 +229,8 @@ class Verdicts:
         worker, team = subject[0], None if verdict and self.has_older_peers else subject[1]
         if verdict and self._reducer.maps.current.known_format < GROUP_FORMAT:
             verdict = msgspec.structs.replace(verdict, group=msgspec.UNSET)
+        if verdict and self._reducer.maps.current.known_format < EXHIBIT_FORMAT:
+            verdict = msgspec.structs.replace(verdict, exhibit=msgspec.UNSET)
         logger.warning(
             "worker %s %s", worker, f"is convicted: {verdict.reason}" if verdict else "passed probation"
         )

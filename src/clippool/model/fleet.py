@@ -10,6 +10,15 @@ from clippool.model import limits
 Standing = Literal["new", "good", "slow", "hasty", "failing", "suspect", "convicted", "probation", "banned"]
 
 
+class Exhibit(msgspec.Struct, frozen=True):
+    """Other workers' shards in the block that convicted one, and their scores on the verdict's metric."""
+
+    job: str
+    params: str  # a digest of that job's
+    shards: tuple[int, ...]
+    scores: tuple[float, ...]
+
+
 class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     """Why a worker gets no shard that counts. It is stored, and holds for every task."""
 
@@ -22,6 +31,7 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     bet: int = 0  # the index of the reputation test's bet that convicted it; its probation uses the same bet
     team: str | None = None  # of a convicted worker's token. Other teams' jobs are not affected
     group: str | UnsetType = UNSET  # of the shards that convicted it, if their job declared groups
+    exhibit: Exhibit | UnsetType = UNSET
 
 
 Subject = tuple[str, str | None]  # a worker's name, and its team if the ruling is for that team's jobs

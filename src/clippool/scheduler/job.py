@@ -1,5 +1,6 @@
 """One job's dealing. Workers ask for one shard for each free slot, so an unstarted shard waits on nobody."""
 
+import hashlib
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -88,6 +89,10 @@ class TaskJob:
     @cached_property
     def params(self) -> Raw:
         return Raw(to_json(self.spec.params))
+
+    @cached_property
+    def params_digest(self) -> str:
+        return hashlib.blake2b(self.params, digest_size=8).hexdigest()
 
     def is_ready(self, now: float) -> bool:
         """It has a shard to deal. A job whose reports cannot be saved would only waste rollouts."""

@@ -2,20 +2,25 @@
 
 Its value takes that report's place in the block, and the bet that convicted it is played again. A worker that
 is still broken keeps winning that bet, and a mended one loses it.
+
+A job with other `params` may be another suite, which a broken worker runs well. So a worker that passes on
+such jobs also replays its verdict's exhibit, and stays out if the fault still shows there. The replay alone
+frees one whose group is no longer run, but only if it is as convincing as a whole round.
 """
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
 import numpy as np
-from msgspec import UnsetType
+from msgspec import UNSET, UnsetType
 
-from clippool.model.fleet import Verdict
+from clippool.model.fleet import Exhibit, Verdict
 from clippool.scheduler.blocks import BlockEntry
 from clippool.scheduler.fleet import LEASE_S
 from clippool.scheduler.identities import id_of
+from clippool.scheduler.job import TaskJob
 from clippool.scheduler.reputation import BETS, log_payoffs
 
 FIRST_ATTEMPT = 2**30  # attempts from this number up are trials
@@ -23,26 +28,62 @@ FIRST_WAIT_S, MAX_WAIT_S = 10.0, 3600.0
 PASS_AT, FAIL_AT = -math.log(10_000), math.log(20)  # a broken worker passes one round in 10,000 at most
 MIN_SHARDS, MAX_SHARDS = 20, 1_000
 BUDGET, MAX_CREDIT = 0.005, 200.0  # trials for each shard dealt, and how many may be saved up
+MIN_EXHIBIT, MAX_EXHIBIT = 8, 128  # shards
+MAX_UNSCORED = 3  # replays in a row. Then the exhibit's job cannot be run any more
+
+
+def exhibit_of(job: TaskJob, block: Sequence[BlockEntry], worker: str, metric: str) -> Exhibit | UnsetType:
+    """`block` has the comparable reports of the one that convicts this worker."""
+    if (column := job.judged.get(metric)) is None:
+        return UNSET
+    others = [
+        (each.shard, each.values[3 * column])
+        for each in block
+        if each.reporter and worker not in (each.charged.id, each.reporter.id) and each.values[3 * column + 2]
+    ]
+    if len(others) < MIN_EXHIBIT:
+        return UNSET
+    shards, scores = zip(*others[:MAX_EXHIBIT], strict=True)
+    return Exhibit(job.id, job.params_digest, shards, scores)
 
 
 @dataclass(slots=True)
 class Trial:
     job: str
     attempt: int
-    entry: BlockEntry
-    block: Sequence[BlockEntry]
+    shard: int
+    others: Sequence[float]  # the scores that its own is ranked among
     column: int
     heard_at: float
+    is_replay: bool = False
+    until: float = math.inf  # any other ends with its job
+
+
+@dataclass(slots=True)
+class _Tally:
+    shards: int = 0
+    winnings: float = 0
+    unscored: int = 0  # in a row
+
+    @property
+    def acquits(self) -> bool:
+        return self.winnings <= PASS_AT and self.shards >= MIN_SHARDS
 
 
 @dataclass(slots=True)
 class _Round:
     verdict: Verdict
     opens_at: float
+    replay_at: float  # with no trial before it
     wait_s: float
-    shards: int = 0
-    winnings: float = 0
+    trials: _Tally = field(default_factory=_Tally)  # of open jobs
+    replays: _Tally = field(default_factory=_Tally)
+    has_strayed: bool = False  # some trial had other `params` than the exhibit
     trial: Trial | None = None
+
+    @property
+    def has_begun(self) -> bool:
+        return bool(self.trials.shards or self.replays.shards)
 
 
 class Probation:
@@ -57,7 +98,8 @@ class Probation:
         self._credit = min(self._credit + BUDGET, MAX_CREDIT)
 
     def begin(self, verdict: Verdict, now: float, wait_s: float = FIRST_WAIT_S) -> None:
-        self._rounds[id_of(verdict.worker, verdict.team)] = _Round(verdict, now + wait_s, wait_s)
+        opens_at = now + wait_s
+        self._rounds[id_of(verdict.worker, verdict.team)] = _Round(verdict, opens_at, opens_at, wait_s)
 
     def end(self, worker: str) -> None:
         self._rounds.pop(worker, None)
@@ -65,21 +107,46 @@ class Probation:
     def needs(self, group: str | UnsetType) -> bool:
         return any(each.verdict.group == group for each in self._rounds.values())
 
+    def exhibited_jobs(self) -> set[str]:
+        return {exhibit.job for each in self._rounds.values() if (exhibit := each.verdict.exhibit)}
+
     def is_under_way(self, worker: str) -> bool:
-        return worker in self._rounds and self._rounds[worker].shards > 0
+        return worker in self._rounds and self._rounds[worker].has_begun
 
     def is_due(self, worker: str, now: float) -> bool:
         """The budget goes to rounds that have begun before it goes to new ones."""
         round = self._rounds.get(worker)
-        if not round or now < round.opens_at or self._credit < (1 if round.shards else MIN_SHARDS):
+        if not round or now < round.opens_at or self._credit < (1 if round.has_begun else MIN_SHARDS):
             return False
         return not round.trial or now - round.trial.heard_at > LEASE_S
 
-    def deal(self, worker: str, job: str, block: Sequence[BlockEntry], column: int, now: float) -> Trial:
-        """`column` is that of the metric that convicted it."""
+    def needs_only_replay(self, worker: str) -> bool:
+        return self._rounds[worker].trials.acquits
+
+    def may_begin_with_replay(self, worker: str, now: float) -> bool:
         round = self._rounds[worker]
+        return round.verdict.group is not UNSET and not round.trials.shards and now >= round.replay_at
+
+    def deal(self, worker: str, job: TaskJob, block: Sequence[BlockEntry], now: float) -> Trial:
+        round, entry = self._rounds[worker], self._random.choice(block)
+        at = 3 * job.judged[round.verdict.metric]
+        others = [each.values[at] for each in block if each is not entry and each.values[at + 2]]
+        if exhibit := round.verdict.exhibit:
+            round.has_strayed |= exhibit.params != job.params_digest
+        round.replays = _Tally()
+        return self._start(round, job, entry.shard, others, now)
+
+    def deal_replay(self, worker: str, job: TaskJob, exhibit: Exhibit, now: float) -> Trial:
+        round = self._rounds[worker]
+        at = round.replays.shards % len(exhibit.shards)
+        others = exhibit.scores[:at] + exhibit.scores[at + 1 :]
+        trial = self._start(round, job, exhibit.shards[at], others, now)
+        trial.is_replay, trial.until = True, now + job.spec.deadline_s
+        return trial
+
+    def _start(self, round: _Round, job: TaskJob, shard: int, others: Sequence[float], now: float) -> Trial:
         number = FIRST_ATTEMPT + self._random.getrandbits(29)
-        round.trial = Trial(job, number, self._random.choice(block), block, column, now)
+        round.trial = Trial(job.id, number, shard, others, job.judged[round.verdict.metric], now)
         self._credit -= 1
         return round.trial
 
@@ -87,17 +154,24 @@ class Probation:
         round = self._rounds.get(worker)
         return round.trial if round and round.trial and round.trial.attempt == attempt else None
 
-    def judge(self, worker: str, values: Sequence[float] | None, now: float) -> bool:
+    def judge(self, worker: str, trial: Trial, values: Sequence[float] | None, now: float) -> bool:
         """End the running trial, which gave these values or none. Returns whether the worker has passed."""
         round = self._rounds[worker]
-        trial, round.trial = round.trial, None
-        round.shards += 1
-        if trial and values and values[(at := 3 * trial.column) + 2]:
-            others = [
-                each.values[at] for each in trial.block if each is not trial.entry and each.values[at + 2]
-            ]
-            round.winnings += log_payoffs(np.array([values[at], *others]))[0, round.verdict.bet % BETS]
-        if not values or round.winnings >= FAIL_AT or round.shards >= MAX_SHARDS:
+        round.trial, tally = None, round.replays if trial.is_replay else round.trials
+        tally.shards += 1
+        tally.unscored = 0 if values else tally.unscored + 1
+        if values and values[(at := 3 * trial.column) + 2]:
+            tally.winnings += log_payoffs(np.array([values[at], *trial.others]))[0, round.verdict.bet % BETS]
+        if tally.winnings >= FAIL_AT or round.trials.unscored or round.trials.shards >= MAX_SHARDS:
             self.begin(round.verdict, now, min(2 * round.wait_s, MAX_WAIT_S))
+            if not round.trials.shards:  # an old exhibit may be out of date, so open jobs' trials do not wait
+                self._rounds[worker].opens_at = now
             return False
-        return round.winnings <= PASS_AT and round.shards >= MIN_SHARDS
+        if not trial.is_replay:
+            return tally.acquits and not round.has_strayed
+        if tally.acquits:
+            return True
+        if tally.shards <= max(len(trial.others), MIN_SHARDS - 1) and tally.unscored < MAX_UNSCORED:
+            return False
+        round.replays, round.replay_at = _Tally(), now + MAX_WAIT_S  # more would only show the exhibit's luck
+        return round.trials.acquits

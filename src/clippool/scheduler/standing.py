@@ -1,7 +1,7 @@
 """Each worker's standing with one task: its evidence, its verdict and its probation."""
 
 import statistics
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from math import exp
 from random import Random
 
@@ -9,10 +9,11 @@ import msgspec
 
 from clippool.model.fleet import Standing, Verdict, WorkerStatus
 from clippool.model.tokens import may_report
-from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry
-from clippool.scheduler.fleet import Eligibility, Fleet, Worker
+from clippool.scheduler.blocks import MIN_WORKERS, BlockEntry, comparable
+from clippool.scheduler.fleet import Fleet, Worker
 from clippool.scheduler.identities import id_of, subject_of
-from clippool.scheduler.probation import Probation
+from clippool.scheduler.job import TaskJob
+from clippool.scheduler.probation import Probation, Trial, exhibit_of
 from clippool.scheduler.reputation import FINDINGS, SUSPECT, Reputation, is_alarming
 
 # Enough shards to raise the alarm if a tenth of the workers score half a standard deviation off.
@@ -84,12 +85,12 @@ class Standings:
         self,
         block: Sequence[BlockEntry],
         group: str | msgspec.UnsetType,
-        metrics: Mapping[str, int],
-        eligibility: Eligibility,
+        job: TaskJob,
         now: float,
     ) -> None:
         """The test tells only who differs, so it never quarantines half of a job's workers."""
-        for id, metric, bet in self.reputation.score(block, metrics):
+        eligibility = job.invited
+        for id, metric, bet in self.reputation.score(block, job.judged):
             live = sum(bool(one.info and eligibility.admits(one.info)) for one in self._fleet.live.values())
             if 2 * (self._fleet.census(eligibility, now).workers - 1) > live:
                 reason = f"its {metric or 'score'} was {FINDINGS[bet]} other workers'"
@@ -103,12 +104,16 @@ class Standings:
                     bet=bet,
                     team=team,
                     group=group,
+                    exhibit=exhibit_of(job, comparable(block), id, metric),
                 )
                 self._find(id, verdict, now)
 
-    def end_trial(self, worker: Worker, values: Sequence[float] | None, now: float) -> None:
-        if self.probation.judge(worker.id, values, now):
-            self._find(worker.id, None, now)
+    def end_trial(self, worker: Worker, trial: Trial, values: Sequence[float] | None, now: float) -> None:
+        if self.probation.judge(worker.id, trial, values, now):
+            self.acquit(worker, now)
+
+    def acquit(self, worker: Worker, now: float) -> None:
+        self._find(worker.id, None, now)
 
     def review(self, now: float) -> None:
         """The fleet is in doubt until it has a record, and again whenever that record is alarming."""

@@ -64,6 +64,7 @@ class TaskScheduler:
         self._recheck: dict[str, tuple[float, float]] = {}  # by settled job: since, and when next
         # A scored block for trials, by job, and by group if a probation needs that one.
         self._references: dict[tuple[str, str | UnsetType], list[BlockEntry]] = {}
+        self._exhibited: dict[str, TaskJob | None] = {}  # to deal replays of. None: no such job is stored
         self._parked: dict[Hashable, tuple[WorkerInfo, int, float]] = {}  # with its number, and its end
         self._opens_at, self._ticked_at, self._review_at, self._match_at = now + LISTEN_S, now, now, now
         self._flush_at, self._deals = now, 0
@@ -77,7 +78,15 @@ class TaskScheduler:
     def parked(self) -> list[Hashable]:
         return list(self._parked)
 
+    @property
+    def wanted_specs(self) -> set[str]:
+        """Jobs that may have closed. Answer each with `recall`."""
+        return self.standings.probation.exhibited_jobs() - self._exhibited.keys()
+
     # Jobs
+
+    def recall(self, id: str, spec: Spec | None, now: float) -> None:
+        self._exhibited[id] = TaskJob(id, spec, 0, None, self._shared, now) if spec else None
 
     def open(
         self,
@@ -260,14 +269,31 @@ class TaskScheduler:
         probation = self.standings.probation
         if not (worker.verdict and probation.is_due(worker.id, now)):
             return None
-        for id, block in self._blocks_for_trials(worker.verdict.group):
-            job = self.jobs[id]
-            column = job.judged.get(worker.verdict.metric)
-            if column is None or job.shards.undealt <= 1 or not job.invited.admits(info):
-                continue
-            if sound := comparable(block):
-                trial = probation.deal(worker.id, id, sound, column, now)
-                return self._assignment(job, trial.entry.shard, trial.attempt, worker.name, MAX_BEAT_S)
+        if not probation.needs_only_replay(worker.id):
+            for id, block in self._blocks_for_trials(worker.verdict.group):
+                job = self.jobs[id]
+                is_fit = worker.verdict.metric in job.judged and job.invited.admits(info)
+                if is_fit and job.shards.undealt > 1 and (sound := comparable(block)):
+                    trial = probation.deal(worker.id, job, sound, now)
+                    return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
+            if not (self._order and probation.may_begin_with_replay(worker.id, now)):
+                return None
+        return self._deal_replay(worker, worker.verdict, info, now)
+
+    def _deal_replay(
+        self, worker: Worker, verdict: Verdict, info: WorkerInfo, now: float
+    ) -> Assignment | None:
+        """If the exhibit's job is lost, or is of another version, the trials of open jobs decide."""
+        probation = self.standings.probation
+        if not (exhibit := verdict.exhibit) or exhibit.job not in self._exhibited:
+            return None
+        job = self._exhibited[exhibit.job]
+        is_same = job and job.params_digest == exhibit.params and verdict.metric in job.judged
+        if job and is_same and job.invited.admits(info):
+            trial = probation.deal_replay(worker.id, job, exhibit, now)
+            return self._assignment(job, trial.shard, trial.attempt, worker.name, MAX_BEAT_S)
+        if probation.needs_only_replay(worker.id):
+            self.standings.acquit(worker, now)
         return None
 
     def _blocks_for_trials(self, group: str | UnsetType) -> Iterator[tuple[str, list[BlockEntry]]]:
@@ -334,13 +360,17 @@ class TaskScheduler:
         return False
 
     def _hear_trial(self, worker: Worker, job: TaskJob | None, news: News, now: float) -> float | None:
-        if not (job and (trial := self.standings.probation.trial(worker.id, news.attempt))):
+        trial = self.standings.probation.trial(worker.id, news.attempt)
+        if trial and trial.is_replay:
+            job = self._exhibited.get(trial.job)
+        if not (job and trial):
             return None
-        if news.state == "running":
+        if news.state == "running" and now < trial.until:
             trial.heard_at = now
             return MAX_BEAT_S
         values = news.record.values(job.metrics) if news.record else None
-        self.standings.end_trial(worker, None if values and why_unfit(job.spec, values) else values, now)
+        is_unfit = values and why_unfit(job.spec, values)
+        self.standings.end_trial(worker, trial, None if is_unfit else values, now)
         return None
 
     def _assemble(self, fragment: Fragment, now: float) -> None:
@@ -360,7 +390,9 @@ class TaskScheduler:
     def _score(self, job: TaskJob, now: float) -> None:
         for block in job.blocks.to_score(now):
             group = job.group_names[block.group]
-            self.standings.score(block.entries, group, job.judged, job.invited, now)
+            self.standings.score(block.entries, group, job, now)
+            if job.id in self.wanted_specs:
+                self.recall(job.id, job.spec, now)
             if self.jobs.get(job.id) is not job:
                 continue
             key = job.id, group if self.standings.probation.needs(group) else UNSET
@@ -416,6 +448,8 @@ class TaskScheduler:
         for witness in self._witnesses.expire(now):
             witness.job.blocks.note_outcome(witness.lost_to.shard)
             self._score(witness.job, now)
+        for id in self._exhibited.keys() - self.standings.probation.exhibited_jobs():
+            del self._exhibited[id]
         was_in_doubt = self.standings.is_in_doubt
         self.standings.review(now)
         if self.standings.is_in_doubt and not was_in_doubt:

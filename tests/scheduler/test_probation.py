@@ -1,0 +1,105 @@
+"""A convicted worker returns only if the shards that convicted it no longer show its fault."""
+
+import math
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.scheduler.fleet import Fleet, Machine, Plan
+from tests.scheduler.waves import RECORDS
+
+
+def convicted_on_swe(then, **spec):
+    """Worker 0 scores the first job zero. Later it runs that job by the plan `then()`, or else soundly."""
+
+    def plan(worker, job, shard):
+        sound = Plan(1, RECORDS[Random(f"{job.id} {shard}").randint(5, 15)])
+        if worker or job is not swe:
+            return sound
+        return (then() or sound) if fleet.convictions else zeros()
+
+    fleet = Fleet([Machine(4) for _ in range(5)], plan)
+    swe = fleet.submit(**{"shards": 400, "params": "swe"} | spec)
+    assert list(fleet.run().verdicts) == ["0"]
+    return fleet
+
+
+def zeros():
+    return Plan(1, RECORDS[0])
+
+
+def mended():
+    return None
+
+
+def is_out_after(fleet, **spec):
+    job = fleet.submit(at=fleet.now, **{"shards": 4000} | spec)
+    assert fleet.run() and job.closed_at
+    return "0" in fleet.verdicts
+
+
+@pytest.mark.parametrize("moves", [False, True])
+@pytest.mark.parametrize("then", [zeros, mended])
+def test_a_suite_that_only_params_tell_apart_frees_only_a_mended_worker(then, moves):
+    fleet = convicted_on_swe(then)
+    if moves:
+        fleet.move_scheduler()
+    assert is_out_after(fleet, params="math") == (then is zeros)
+
+
+@pytest.mark.parametrize("then", [zeros, mended])
+@pytest.mark.parametrize(
+    "groups",
+    [
+        None,
+        {"swe-2": [(0, 999)]},
+        {"swe": [(0, 4)], "math": [(5, 999)]},
+        {f"part-{at}": [(10 * at, 10 * at + 9)] for at in range(100)},
+    ],
+)
+def test_a_worker_returns_once_mended_though_its_group_is_renamed_dropped_or_small(groups, then):
+    fleet = convicted_on_swe(then, groups={"swe": [(0, 399)]})
+    fleet.move_scheduler()
+    assert is_out_after(fleet, shards=1000, params="swe", groups=groups) == (then is zeros)
+
+
+@pytest.mark.parametrize("plan", [Plan(1, None), Plan(math.inf)])
+def test_a_job_that_now_fails_or_hangs_does_not_keep_a_worker_out(plan):
+    assert not is_out_after(convicted_on_swe(lambda: plan, deadline_s=50), params="next checkpoint")
+
+
+def test_one_failed_replay_does_not_free_a_broken_worker():
+    plans = [Plan(1, None)]
+    assert is_out_after(convicted_on_swe(lambda: plans.pop() if plans else zeros()), params="math")
+
+
+def test_a_job_that_fails_frees_no_worker_whose_group_is_not_run():
+    fleet = convicted_on_swe(lambda: Plan(1, None), groups={"swe": [(0, 399)]})
+    assert is_out_after(fleet, params="math")
+
+
+def test_a_lost_job_does_not_keep_a_worker_out():
+    fleet = convicted_on_swe(zeros)
+    verdict = fleet.verdicts["0"]
+    fleet.verdicts["0"] = replace(verdict, exhibit=replace(verdict.exhibit, job="lost"))
+    fleet.move_scheduler()
+    assert not is_out_after(fleet, params="math")
+
+
+def test_a_worker_replays_no_job_of_another_version():
+    def plan(worker, job, shard):
+        assert job.spec.task_version == fleet.infos[worker].task_version
+        return zeros() if (worker, job.spec.params) == (0, 1) else Plan(1, RECORDS[5 + shard % 11])
+
+    fleet = Fleet([Machine(4, version="1") for _ in range(5)], plan)
+    fleet.submit(shards=400, params=1, task_version="1")
+    assert "0" in fleet.run().verdicts
+    fleet.infos = [replace(each, task_version="2") for each in fleet.infos]
+    assert not is_out_after(fleet, params=2, task_version="2")
+
+
+def test_no_closed_job_is_replayed_while_open_ones_have_its_params():
+    replays = []
+    assert not is_out_after(convicted_on_swe(lambda: replays.append(1), shards=160), params="swe")
+    assert not replays
