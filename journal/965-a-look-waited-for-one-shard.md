@@ -7,7 +7,7 @@
 **Cause.** Only a failure let dealing pass a look that seemed to meet the goal.
 
 **Fix** (`stopping/waiting.py`). A look's last two shards, or 2%, count as lost for dealing once they have taken three times as long as any other. The scheduler
-goes by its attempts, and `wanted` by the time of the last report. The looks, and so the verdicts, are as they were. Passing every shard that is over a few
+goes by its attempts, and `wanted` by [the time of the last report](1562-wanted-mixed-two-clocks.md). The looks, and so the verdicts, are as they were. Passing every shard that is over a few
 typical times was not built: where failures are slow, each look has many of those, and the job would run whole.
 
 **Cost.** Half as many rollouts again for each look that is passed. With a `min_coverage` of 1 no look can do without the shard, so the job runs whole, which

@@ -211,3 +211,17 @@ def test_a_redone_shard_is_wanted_though_a_held_job_meets_its_goal_without_it(cl
     assert ask(110, 0) == ([order[3], order[105]], 2, False)
     assert ask(110, 2) == ([], 2, False)
     assert run_wanted(client, job) == [order[3]]
+
+
+def test_wanted_goes_past_a_look_whose_other_reports_were_all_taken_over(client, name):
+    spec = {"deadline_s": 45, "min_coverage": 0.995}
+    first, order = submit(client, name, close="hold", min_coverage=0.01)
+    send(client, first, order[1:100])
+    first.close()
+    first.result(60)
+    job = client.submit(f"{name}-on", from_job=name, stop={"half_width": 0.1}, close="auto", **spec)
+    with client.reporter(worker="w") as reporter:
+        for shards in job.wanted():
+            run = [shard for shard in shards if shard != order[0]]
+            reporter.report_many(job.id, run, NEW[run], None, 20)
+    assert job.result(60).closed_by == "stopped"

@@ -28,7 +28,8 @@ from clippool.reducer.late import LateLost
 from clippool.reducer.looking import reports_in
 from clippool.reducer.process import Reducer
 from clippool.server import explaining
-from clippool.stopping import Advice, Rule, Scores, waiting
+from clippool.server.look_times import Cursor, LookTimes
+from clippool.stopping import Advice, Rule, Scores, looks_of, waiting
 
 MAX_INLINE_SHARDS = 100_000  # of a job whose progress is worked out on the event loop
 MAX_INLINE_FAILURES = 2_000
@@ -40,7 +41,7 @@ Fleet = tuple[int | None, list[str]]  # the live workers that may run a job, and
 class JobReader:
     def __init__(self, reducer: Reducer, fleet: Callable[[str, Spec], Awaitable[Fleet]]) -> None:
         self._jobs, self._offload, self._fleet = reducer.jobs, reducer.ports.offload, fleet
-        self._clock = reducer.ports.clock
+        self._clock, self._times = reducer.ports.clock, LookTimes()
 
     async def read(self, job_id: str, wait_s: float = 0) -> Job | Closed:
         found = (await self._jobs.wait(job_id, wait_s) if wait_s else None) or await self._jobs.find(job_id)
@@ -82,10 +83,19 @@ class JobReader:
         answer = await self._jobs.look(key_of(job_id), "reports" if spec.stop else "progress")
         if isinstance(answer, Closed):
             return Wanted(done=True)
-        reports, now_ns = len(reports_in(answer).array), self._clock.wall_ns()
-        return await self._offload(
-            costs.pooling_work(spec, reports, _wanted, spec, answer, start, generation, limit, now_ns)
+        reports, now = reports_in(answer), self._clock.now()
+        count, newest_ns = len(reports.array), int(np.frombuffer(reports.stamps, np.uint64).max(initial=0))
+        quiet_s, cursor = max(self._clock.wall_ns() - newest_ns, 0) / 1e9, Cursor(job_id, start, generation)
+        is_overdue = bool(spec.stop) and self._times.is_overdue(cursor, count, quiet_s, now)
+        wanted = await self._offload(
+            costs.pooling_work(
+                spec, count, _wanted, spec, answer, start, generation, limit, quiet_s, is_overdue
+            )
         )
+        if spec.stop:
+            to = Cursor(job_id, wanted.next, wanted.generation)
+            self._times.move(cursor, to, looks_of(spec), self._clock.now())
+        return wanted
 
     async def explain(self, job_id: str, shard: int) -> Explanation:
         spec = (await self._jobs.find(job_id)).spec
@@ -119,16 +129,18 @@ def _are_redone(spec: Spec, redos: list[Redone]) -> NDArray[np.bool_]:
 
 
 def _advise(
-    rule: Rule, states: list[JobState], failed: list[int], awaited: Places, start: int, now_ns: int
+    rule: Rule,
+    states: list[JobState],
+    failed: list[int],
+    awaited: Places,
+    start: int,
+    quiet_s: float,
+    is_overdue: bool,
 ) -> Advice:
     """`awaited` are the places of the shards that the caller has had, with no report or failure yet."""
     spec, reports = rule.spec, reports_in(states)
-    quiet_s = max(now_ns - int(np.frombuffer(reports.stamps, np.uint64).max(initial=0)), 0) / 1e9
-    age_s, passed = (
-        max(one.age_s for one in states),
-        max((size for size in rule.looks if size < start), default=0),
-    )
-    is_overdue = 0 < quiet_s < age_s and waiting.is_overdue(age_s, age_s - quiet_s)
+    age_s = max(one.age_s for one in states)
+    passed = max((size for size in rule.looks if size < start), default=0)
     if waiting.are_few(len(awaited), start) and (is_overdue or (awaited < passed).all()):
         failed = failed + rule.order[awaited].tolist()
     advice = rule.advise(Scores.of_rows(spec, reports.array), failed)
@@ -143,7 +155,13 @@ def _advise(
 
 
 def _wanted(
-    spec: Spec, states: list[JobState], start: int, generation: int, limit: int, now_ns: int
+    spec: Spec,
+    states: list[JobState],
+    start: int,
+    generation: int,
+    limit: int,
+    quiet_s: float,
+    is_overdue: bool,
 ) -> Wanted:
     """Before `start` the caller has had every shard, so only those of a later redo are listed again."""
     rule, redos = Rule(spec), redone(states[0].redos)
@@ -153,7 +171,7 @@ def _wanted(
     is_met, deal_to = False, spec.shards
     if spec.stop:
         awaited = np.setdiff1d(lacking[lacking < start], rule.place[failed])
-        is_met, deal_to = _advise(rule, states, failed, awaited, start, now_ns)
+        is_met, deal_to = _advise(rule, states, failed, awaited, start, quiet_s, is_overdue)
         to_rerun = np.setdiff1d(rule.order[lacking[lacking < deal_to]], failed)
         is_met = is_met and not _are_redone(spec, redos)[to_rerun].any()
     is_void = _are_redone(spec, redos[generation:])

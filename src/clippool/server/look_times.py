@@ -1,0 +1,58 @@
+"""How long the shards of a look have taken since `wanted` handed out the first, by a monotonic clock.
+
+A job's age includes its time in a queue, and reports' stamps are of other nodes' clocks, or are missing. A
+process that is first asked midway starts timing then. It may deal past a look too soon, but never holds one.
+"""
+
+from collections import OrderedDict
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from clippool.stopping import waiting
+
+MAX_CURSORS = 50_000
+
+
+class Cursor(NamedTuple):
+    """Where a caller's loop stands."""
+
+    job: str
+    start: int
+    generation: int
+
+
+@dataclass(slots=True)
+class _Times:
+    reports: int
+    began_at: float
+    asked_at: float
+    longest_s: float = 0
+
+
+class LookTimes:
+    def __init__(self) -> None:
+        self._times: OrderedDict[Cursor, _Times] = OrderedDict()
+
+    def _keep(self, cursor: Cursor, times: _Times) -> None:
+        self._times[cursor] = times
+        self._times.move_to_end(cursor)
+        if len(self._times) > MAX_CURSORS:
+            self._times.popitem(last=False)
+
+    def is_overdue(self, cursor: Cursor, reports: int, quiet_s: float, now: float) -> bool:
+        """`quiet_s` is the newest stamp's age. It only says where between two requests a new report came."""
+        self._keep(cursor, times := self._times.get(cursor) or _Times(reports, now, now))
+        if reports > times.reports:
+            times.longest_s = max(times.longest_s, max(now - quiet_s, times.asked_at) - times.began_at)
+        times.reports, times.asked_at = reports, now
+        return waiting.is_overdue(now - times.began_at, times.longest_s)
+
+    def move(self, cursor: Cursor, to: Cursor, looks: Sequence[int], now: float) -> None:
+        """The caller has been answered."""
+        if to == cursor or not (times := self._times.get(cursor)):
+            return
+        was_in, is_in = (waiting.look_after(looks, each.start - 1) for each in (cursor, to))
+        if not cursor.start or was_in != is_in:
+            times = _Times(times.reports, now, now)
+        self._keep(to, replace(times, began_at=times.began_at if to.generation == cursor.generation else now))
