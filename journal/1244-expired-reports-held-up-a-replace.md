@@ -9,7 +9,6 @@
 **Fix.** An archive's manifest says how far its counted reports have expired, and a rebuilt replica inherits the earliest of its donors' times. Such reports are still asked for, since
 one clock may have been ahead. They are not waited for, or logged as lost. Earlier releases ignore the new fields.
 
-**Limit.** If the setting was raised under an earlier release, nothing tells those reports from lost ones, until later ones expire. `recover --without` ends that wait,
-as it does for reports that were really lost, and `/healthz` now names it. An independent test of this fix, run by a model, showed it (`server6-replace-hangs-after-old-expiry`), and it has an xfail in `tests/known_issues/test_storage.py`.
+Reports that expired under an earlier release or before a backup are in [1503](1503-a-replace-waited-for-reports-that-nobody-had.md).
 
 **Test:** `tests/reducer/test_expired_reports.py`.

@@ -8,7 +8,6 @@
 
 **Fix.** An open copy with no vote for a result promises none. Once the result is called lost, the replica stores the unreadable record and drops that copy, with which it could vote for a second result.
 
-**Still open.** A replica that has voted for a result waits as before. Its vote may be the last copy, which a quorum of open replicas would decide again after one bad disk, so it must not be dropped.
-Nor can it be taken for the result, since it may have been outbid. The rotten record's checksum could prove it, where that survives. That was not attempted.
+For a replica that has voted for a result, see [1502](1502-a-vote-for-a-lost-result.md).
 
-**Tests:** `tests/reducer/test_lost_results.py`, and a strict xfail in `tests/known_issues/test_lost_results.py`.
+**Tests:** `tests/reducer/test_lost_results.py`.

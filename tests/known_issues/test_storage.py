@@ -5,9 +5,7 @@ import asyncio
 import pytest
 
 from clippool.node import backup
-from clippool.storage.store import SegmentStore
 from tests.node.test_backup_late import back_up, operator_of
-from tests.reducer import test_expired_reports
 from tests.reducer.staging import report, restart, run, submit
 from tests.reducer.test_late_gaps import healthy
 from tests.reducer.test_late_limits import loop_with_no_pause
@@ -55,9 +53,3 @@ def test_an_old_releases_backup_mends_repeats_that_were_lost_before_the_upgrade_
         assert not (await backup.restore(operator_of(world, monkeypatch), tmp_path / "whole")).without_late
 
     run(scenario)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="an earlier release left no note of what expired")
-def test_a_dead_replica_is_not_awaited_for_reports_that_an_earlier_release_expired(caplog, monkeypatch):
-    monkeypatch.setattr(SegmentStore, "raise_counted_from", lambda *_: None)
-    test_expired_reports.test_a_dead_replica_is_not_awaited_for_them(caplog)

@@ -3,20 +3,25 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from clippool.model.errors import Unavailable
+from clippool.model.spec import key_of
 from clippool.node import backup, backup_file
 from clippool.storage.encoding import PackedJob, pack_closed
+from clippool.storage.segment import HEADER_BYTES, MARK_BYTES
 from tests.node.test_backup_late import back_up, operator_of
 from tests.reducer.staging import finish, report, restart, run, submit
 from tests.reducer.test_late_gaps import healthy
 from tests.reducer.test_late_reports import NODES, drop_logs
 
 
-def rot(world, node):
+def rot(world, node, *, with_header=False):
     folder = world.machines[node].disks[f"{node}/0"].archive.folders["results"]
     folder.synced = dict(folder.files)
     folder.write("00000000.data", folder.files["00000000.data"].index(b"rotten"), b"R", sync=True)
+    if with_header:
+        folder.write("00000000.data", MARK_BYTES, bytes(HEADER_BYTES), sync=True)
 
 
 async def found(world, job_id, node):
@@ -54,7 +59,19 @@ async def recovered(world):
         await asyncio.sleep(0.1)
 
 
-async def leave_open_on_n2(world, tmp_path, monkeypatch, *, has_voted=False):
+async def vote_for_another(reducer, closed):
+    job = reducer.state.jobs[key_of("rotten")]
+    job.register.accepted = replace(
+        job.register.accepted, value=replace(closed, closed_ms=closed.closed_ms - 1)
+    )
+    job.register.accepted_in = job.register.promised = job.register.promised[0] + 1, 0, 0
+    reducer.replica.out.records += reducer.archiver._copies(job)
+    await reducer.driver.durable()
+
+
+async def leave_open_on_n2(
+    world, tmp_path, monkeypatch, *, has_voted=False, is_outbid=False, with_header=False
+):
     """Returns the job's result, which then rots on the other two."""
     await submit(world, "rotten", shards=1)
     await asyncio.sleep(1)
@@ -67,6 +84,8 @@ async def leave_open_on_n2(world, tmp_path, monkeypatch, *, has_voted=False):
         closed = await world.call(lambda reducer: reducer.jobs.wait("rotten", 10), "n1/0")
         if has_voted:
             await asyncio.sleep(0.1)
+            if is_outbid:
+                await vote_for_another(world.processes["n2/0"].reducer, closed)
             world.shut_down(world.machines["n2"])
     await asyncio.sleep(5)
     for node in NODES[:2]:
@@ -74,7 +93,9 @@ async def leave_open_on_n2(world, tmp_path, monkeypatch, *, has_voted=False):
     with backup_file.writing(tmp_path / "backup.db") as writer:
         writer.add([PackedJob(pack_closed(closed), None, None)])
     for node in NODES[:2]:
-        rot(world, node)
+        if with_header:  # a sealed segment's table still names the job
+            world.processes[f"{node}/0"].reducer.ports.archive._results.store.seal()
+        rot(world, node, with_header=with_header)
         restart(world, node)
     world.boot(world.machines["n2"])
     return closed
@@ -95,5 +116,21 @@ def test_a_replica_that_missed_the_close_recovers_beside_the_lost_result(tmp_pat
         await asyncio.sleep(5)
         for node in NODES:
             assert await found(world, "rotten", node) == closed
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("empty", [None, "n0", "n1"])
+@pytest.mark.parametrize("is_outbid", [False, True])
+def test_a_vote_mends_the_lost_result_if_it_was_for_that_one(tmp_path, monkeypatch, empty, is_outbid):
+    async def scenario(world):
+        closed = await leave_open_on_n2(world, tmp_path, monkeypatch, has_voted=True, is_outbid=is_outbid)
+        if empty:
+            restart(world, empty, empty=True)
+        await recovered(world)
+        await asyncio.sleep(15)
+        for node in NODES:
+            answer = await found(world, "rotten", node)
+            assert isinstance(answer, Unavailable) if is_outbid else answer == closed
 
     run(scenario)

@@ -17,8 +17,10 @@ from dataclasses import dataclass, field
 from clippool.model.cluster import Tuning
 from clippool.model.errors import Unavailable
 from clippool.protocol.health import has_lost_quorum
+from clippool.protocol.messages import Decide
 from clippool.protocol.partitions import Placement, partition_of
 from clippool.protocol.timing import CALL_TIMEOUT_S, SLOW_TICK_S
+from clippool.protocol.values import Closed
 from clippool.reducer.archiver import Archiver
 from clippool.reducer.driver import Driver
 from clippool.reducer.late import LateReads
@@ -72,6 +74,7 @@ class CatchUp:
         self.repair = Repair(
             ports.archive, self._ask, self._is_on_its_way, archiver.archive_unless_stuck, self.pacer.rest
         )
+        self.repair.vote_on, self.repair.on_proven_vote = self._vote_on, self._on_proven_vote
         self._slow_repair = Repair(ports.archive, self._ask, rest=self.pacer.rest_long)
         self._followed: dict[str, Followed] = {}
         self._shared: dict[str, Shared] = {}
@@ -260,7 +263,7 @@ class CatchUp:
             if keys := sorted(self._bare):
                 self._bare.clear()
                 try:
-                    keys = await self.repair.copy_counted(keys, self._running_holders_of)
+                    keys = await self.repair.copy_counted(keys, self._running_holders_of, self._holders_of)
                 finally:
                     self._bare.update(keys)
                 if keys:
@@ -338,6 +341,15 @@ class CatchUp:
             self._replica.out.wanted.add(key)
             self._driver.flush_soon()
         return key in self._state.jobs or key in self._state.unarchived
+
+    def _vote_on(self, key: int) -> Closed | None:
+        accepted = job.register.accepted if (job := self._state.jobs.get(key)) else None
+        return accepted.value if accepted and isinstance(accepted.value, Closed) else None
+
+    def _on_proven_vote(self, key: int, closed: Closed) -> None:
+        """Another replica has archived this very result, so it was decided."""
+        self._replica.on_decide(Decide(key, 0, closed), self._now())
+        self._driver.flush_soon()
 
     def donates_as(self) -> int:
         """The id of this run if others may copy from it, and else 0."""

@@ -36,7 +36,7 @@ from clippool.storage.index import Index, Keys
 from clippool.storage.late import Chain, Doubts, LateReports
 from clippool.storage.late_owed import Debt
 from clippool.storage.old_rows import have_digest
-from clippool.storage.results import LostResult, Matches, Results
+from clippool.storage.results import LostResult, Matches, Remains, Results
 from clippool.storage.segment import MARK_BYTES, Record, Slice
 from clippool.storage.store import MAX_SEGMENT_RECORDS, SegmentStore
 from clippool.storage.witness import Witness
@@ -427,6 +427,13 @@ class Archive:
     async def never_expired_among(self, keys: list[int]) -> list[int]:
         return keys and await self._read(lambda: [k for k in keys if not self._counted.may_have_expired(k)])
 
+    def note_gone(self, keys: Sequence[int]) -> None:
+        """Every holder of these jobs has said that it lacks their counted reports."""
+        self._counted.gone.set_many(np.array(keys, np.uint64), np.ones(len(keys), np.uint64))
+
+    def is_gone(self, key: int) -> bool:
+        return self._counted.gone.get(key) is not None
+
     async def is_lost_copy_of(self, key: int, closed: Closed) -> bool:
         """Whether `closed` is this job's corrupt result, so that a backup may repair it but not replace
         it."""
@@ -435,6 +442,11 @@ class Archive:
     async def times_of(self, keys: Sequence[int]) -> list[LostResult]:
         """What is still known of these jobs, whose results cannot be read."""
         return await self._read(lambda: self._results.times_of(keys))
+
+    async def remains_of(self, keys: Sequence[int]) -> list[Remains]:
+        """Of those of these jobs whose results are known to be unreadable."""
+        rotten = [key for key in keys if key in self._results.corrupt_keys]
+        return await self._read(lambda: self._results.remains_of(rotten)) if rotten else []
 
     async def note_lost_results(self, jobs: Sequence[LostResult]) -> None:
         await self._write(lambda: self._results.note_lost(jobs))

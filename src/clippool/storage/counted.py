@@ -8,6 +8,7 @@ import numpy as np
 
 from clippool.protocol.values import NO_REPORTS, Unreadable
 from clippool.storage.encoding import unpack_closed
+from clippool.storage.index import Index
 from clippool.storage.results import Results
 from clippool.storage.segment import Record
 from clippool.storage.store import SegmentStore, places
@@ -19,6 +20,7 @@ class Counted:
     def __init__(self, store: SegmentStore, results: Results, on_corrupt: Callable[[], None]) -> None:
         self.store, self._results, self._on_corrupt = store, results, on_corrupt
         self.unchecked: set[int] = set()  # segments of results whose jobs may lack their reports
+        self.gone = Index()  # jobs whose reports every holder lacked, so that none is worth waiting for
 
     def record(self, key: int) -> Record | None:
         if (place := self.store.index.get(key)) is None:
@@ -31,6 +33,7 @@ class Counted:
         if self.store.index.discard(key, place) and (at := self._results.store.index.get(key)):
             logger.error("the reports of job %016x are damaged, and will be copied from another replica", key)
             self.unchecked.add(at >> 32)
+            self.gone.discard(key, 1)  # a restore had brought them back
             self._on_corrupt()
 
     def survey(self) -> None:

@@ -20,12 +20,13 @@ import numpy as np
 
 from clippool.model.errors import Unavailable
 from clippool.protocol.partitions import PARTITION_SHIFT
+from clippool.protocol.values import Closed
 from clippool.storage.archive import Archive, Item, Kind
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Index, Keys
 from clippool.storage.late_owed import Debt
 from clippool.storage.parcels import Parcels, joined
-from clippool.storage.results import LostResult
+from clippool.storage.results import LostResult, Remains
 from clippool.storage.segment import Slice
 
 RANGE_KEYS = 64
@@ -72,6 +73,7 @@ class FetchItems(msgspec.Struct, tag=2):
     keys: list[int]
     takes_slices: bool = False
     takes_parcels: bool = False
+    remains: list[Remains] = []  # of the results that the asker cannot read. An earlier release ignores them
 
 
 class FetchSlice(msgspec.Struct, tag=4):
@@ -96,6 +98,7 @@ class FetchedItems(msgspec.Struct):
     debts: list[Debt] = []  # of the results in `items`
     # For those of `broken` whose digest stands for several losses: each of those, in the same form.
     losses: list[tuple[int, int, int]] = []
+    gone: list[int] = []  # keys of counted reports that it lacks, as did every other holder when it asked
 
 
 class AskNews(msgspec.Struct):
@@ -177,6 +180,8 @@ class Repair:
         self.parcels = Parcels()
         self.is_being_rebuilt: Callable[[int], bool] = lambda partition: False
         self.is_left_behind: Callable[[int], bool] = lambda key: False
+        self.vote_on: Callable[[int], Closed | None] = lambda key: None  # for a job that is open here
+        self.on_proven_vote: Callable[[int, Closed], None] = lambda key, closed: None
         self.on_lost_result: Callable[[int], None] = lambda key: None
         # By key, as in `FetchedItems.broken`: chains that a donor cannot read, and that are not here.
         self.told_broken: dict[int, list[tuple[int, int, int]]] = {}
@@ -200,6 +205,9 @@ class Repair:
             )
         if isinstance(request, Compare):
             return seal(self._compare(request))
+        for remains in request.remains:
+            if (vote := self.vote_on(remains.key)) and remains.are_of(vote):
+                self.on_proven_vote(remains.key, vote)
         held = self._archive.index(request.kind)
         late_keys = request.keys if request.kind == "late" else []
         unsure = [key for key in late_keys if self.is_being_rebuilt(key >> PARTITION_SHIFT)]
@@ -218,19 +226,27 @@ class Repair:
         broken = self._archive.broken_late() if request.kind == "late" and lacking else {}
         told = [(key, broken[key], held.get(key) or 0) for key in sorted(lacking & broken.keys())]
         if request.kind == "results":
-            coming = {key for key in coming if not self.is_left_behind(key)}
+            times = {remains.key: remains.closed_ms for remains in request.remains}
+            coming = {key for key in coming if not self._cannot_give(key, times.get(key))}
         has_more_later = not coming.isdisjoint(lacking)
         lost = list[LostResult]()
         if request.kind == "results" and (keys := sorted(lacking & self._lost_results)):
             with _unless_disk_fails():
                 lost = await self._archive.times_of(keys)
         reply = FetchedItems(items, done, has_more_later, large, told, parcels, unsure, restored, lost)
+        if request.kind == "counted":
+            reply.gone = sorted(filter(self._archive.is_gone, lacking))
         with _unless_disk_fails():
             if request.kind == "results" and items:
                 reply.debts = await self._archive.late_debts(items)
             if told:
                 reply.losses = await self._archive.late_losses([key for key, _, _ in told])
         return seal(reply)
+
+    def _cannot_give(self, key: int, closed_ms: int | None) -> bool:
+        """Whether a job that closed elsewhere is open here, with no vote for a result of that time."""
+        vote = self.vote_on(key)
+        return self.is_left_behind(key) or bool(vote and closed_ms not in (None, vote.closed_ms))
 
     def _compare(self, request: Compare) -> Differing:
         starts, index = _numbers(request.starts), self._archive.index(request.kind)
@@ -279,8 +295,12 @@ class Repair:
         at, has_more_later = 0, False
         while at < len(keys):
             page = list(keys[at : at + MAX_FETCHED_KEYS[kind]])
+            request = FetchItems(kind, page, takes_slices=True, takes_parcels=True)
+            if kind == "results":
+                with _unless_disk_fails():
+                    request.remains = await self._archive.remains_of(page)
             body, stored = await asyncio.gather(
-                self._ask(donor, seal(FetchItems(kind, page, takes_slices=True, takes_parcels=True))),
+                self._ask(donor, seal(request)),
                 self._absorb(kind, items, restored),
                 return_exceptions=True,
             )
@@ -291,6 +311,7 @@ class Repair:
             reply = unseal(body, FetchedItems)
             items, restored = reply.items, reply.restored
             await self._note_lost_results(reply.lost)
+            self._archive.note_gone(reply.gone)
             broken = {
                 job[0]: [one for one in reply.losses if one[0] == job[0]] or [job] for job in reply.broken
             }
@@ -316,7 +337,7 @@ class Repair:
             job
             for job in told
             if job[0] not in self._archive
-            and (self.is_left_behind(job[0]) or not self._is_on_its_way(job[0]))
+            and (self._cannot_give(*job[:2]) or not self._is_on_its_way(job[0]))
         ]
         if not lost:
             return
@@ -466,8 +487,9 @@ class Repair:
         with _unless_disk_fails():
             async for keys in self._archive.lacking(expired_before_ms):
                 rest, more_lost = await self._copy_from_any("counted", keys, holders_of, silent)
-                waiting += len(await self._archive.never_expired_among(rest))
-                lost += await self._archive.never_expired_among(more_lost)
+                waiting += len(await self._worth_waiting_for(rest))
+                lost += (more_lost := await self._archive.never_expired_among(more_lost))
+                self._archive.note_gone(more_lost)
         if len(lost) > self.lost:
             logger.error(
                 "no replica has a good copy of the result or the reports of %d closed jobs", len(lost)
@@ -482,13 +504,19 @@ class Repair:
                 with suppress(Unavailable):  # recovery has already copied those that a quorum kept
                     await self.copy_late(holder, rest)
 
-    async def copy_counted(self, keys: list[int], holders_of: Holders) -> list[int]:
-        """Fetch these jobs' reports, if they lack them. Returns the jobs that wait for a holder."""
+    async def copy_counted(self, keys: list[int], running_of: Holders, holders_of: Holders) -> list[int]:
+        """Fetch these jobs' reports, if they lack them. Returns the jobs that wait for a running holder."""
         with _unless_disk_fails():
             keys = await self._archive.lacking_among(keys)
-        keys, _ = await self._copy_from_any("counted", keys, holders_of, set())
+        asked = {partition: running_of(partition) for partition in {key >> PARTITION_SHIFT for key in keys}}
+        keys, lost = await self._copy_from_any("counted", keys, asked.__getitem__, set())
+        answered = {partition for partition, names in asked.items() if names == holders_of(partition)}
+        self._archive.note_gone([key for key in lost if key >> PARTITION_SHIFT in answered])
         with _unless_disk_fails():
-            return await self._archive.never_expired_among(keys)
+            return await self._worth_waiting_for(keys)
+
+    async def _worth_waiting_for(self, keys: list[int]) -> list[int]:
+        return await self._archive.never_expired_among([k for k in keys if not self._archive.is_gone(k)])
 
     async def _copy_from_any(
         self, kind: Kind, keys: list[int], holders_of: Holders, silent: set[str]

@@ -9,12 +9,13 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from google_crc32c import value as crc32c
 from numpy.typing import NDArray
 
 from clippool.model.rows import Rows
 from clippool.protocol.search import matches_closed
 from clippool.protocol.values import Closed, Listed, Search, Unreadable
-from clippool.storage.encoding import unpack_closed
+from clippool.storage.encoding import pack_closed, unpack_closed
 from clippool.storage.folder import verified, with_checksum
 from clippool.storage.index import Keys
 from clippool.storage.segment import Record
@@ -26,6 +27,19 @@ MAX_RECENT_KEYS = 2**16  # a sibling that falls further behind may have to compa
 LostResult = tuple[int, int, int]  # a key, when its job closed, and when it was accepted
 
 logger = logging.getLogger(__name__)
+
+
+class Remains(NamedTuple):
+    """What is left of a result that fails its checksum."""
+
+    key: int
+    closed_ms: int
+    size: int
+    checksum: int | None  # None if its header is lost too
+
+    def are_of(self, closed: Closed) -> bool:
+        packed = pack_closed(closed)
+        return (closed.closed_ms, len(packed), crc32c(packed)) == self[1:]
 
 
 class Matches(NamedTuple):
@@ -91,6 +105,15 @@ class Results:
     def times_of(self, keys: Iterable[int]) -> list[LostResult]:
         rows = (self.store.row_at(place) for key in keys if (place := self.store.index.get(key)))
         return [one[:3] for some in rows for one in some.tolist()]
+
+    def remains_of(self, keys: Iterable[int]) -> list[Remains]:
+        found = []
+        for key in keys:
+            if place := self.store.index.get(key):
+                head = self.store.read_slice(key, place, 0, 0)
+                for _, closed_ms, _, _, size in self.store.row_at(place).tolist():
+                    found.append(Remains(key, closed_ms, size, head.checksum if head else None))
+        return found
 
     def note_lost(self, jobs: Sequence[LostResult]) -> None:
         """Keep a record that cannot be read for each, so that its job is not taken for one that never was."""
