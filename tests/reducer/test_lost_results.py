@@ -85,7 +85,7 @@ async def leave_open_on_n2(
         if has_voted:
             await asyncio.sleep(0.1)
             if is_outbid:
-                await vote_for_another(world.processes["n2/0"].reducer, closed)
+                await world.call(lambda reducer: vote_for_another(reducer, closed), "n2/0")
             world.shut_down(world.machines["n2"])
     await asyncio.sleep(5)
     for node in NODES[:2]:
