@@ -23,4 +23,4 @@ started only beside the furthest log, and an empty one only by a join. No ban or
 
 **Limit.** An empty disk must still be copied from a quorum. Beside a slow one, that had not happened after 40 s. It did once the slow disk was mended.
 
-**Tests:** the last two in `tests/node/test_guard.py`, and the first on a slow member in `tests/node/test_bad_disks.py`. [1484](1484-a-member-gave-way-too-soon.md) has what this costs.
+**Tests:** the last two in `tests/node/test_guard.py`, and the first on a slow member in `tests/node/test_bad_disks.py`. [1484](1484-a-member-gave-way-too-soon.md) has what this cost, and why a member no longer gives way while there is a leader.

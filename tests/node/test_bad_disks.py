@@ -3,7 +3,6 @@
 import asyncio
 import os
 import threading
-import time
 import types
 from unittest import mock
 
@@ -138,14 +137,11 @@ def test_a_member_whose_database_has_an_unreadable_page_waits_to_be_copied(tmp_p
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("is_led", [False, True])
-def test_a_slow_member_gives_way_and_starts_again_only_as_the_guard_allows(is_led, tmp_path, monkeypatch):
+def test_a_slow_member_gives_way_and_starts_again_only_as_the_guard_allows(tmp_path, monkeypatch):
     async def gathered():
-        return reports((2, 7), (2, 7), (3, 8), claimed="n0 n2", led="n0 n2" * is_led, waiting="n1")
+        return reports((2, 7), (2, 7), (3, 8), claimed="n0 n2", waiting="n1")
 
     async def watch(_):
-        member.applied_index = 7 if is_led else None
-        member._disk.is_hung()  # as when a peer asks
         await asyncio.Event().wait()
 
     async def whole_log():
@@ -155,7 +151,6 @@ def test_a_slow_member_gives_way_and_starts_again_only_as_the_guard_allows(is_le
     tuning = types.SimpleNamespace(ledger_election_ms=1)
     member._config.settings = types.SimpleNamespace(tuning=tuning, tls=False)
     member._reports, member._watch, member._scrub, member._read_log = gathered, watch, watch, whole_log
-    monkeypatch.setattr(os, "fsync", lambda _: time.sleep(0.01))
     monkeypatch.setattr(ledger_process_module, "Member", lambda *_: mock.AsyncMock())
     monkeypatch.setattr(ledger_process_module.etcd_program, "command", lambda *_: ["sleep", "600"])
     monkeypatch.setattr(ledger_process_module, "WATCH_EVERY_S", 0.001)

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from clippool.model.cluster import Node
-from clippool.node.guard import MemberReport, Roster, Start, Wait, decide, is_in_the_way
+from clippool.node.guard import MemberReport, Roster, Start, Wait, decide, has_spare_voter, is_in_the_way
 
 BLANK = (0, 0)
 
@@ -116,10 +116,8 @@ def test_members_that_all_fail_keep_trying():
     assert decide("n0", reports((2, 9), (2, 8), (2, 7), failing="n0 n1 n2")) is Start.RESUME
 
 
-def in_the_way(given, is_slow=False):
-    return [
-        name for name, one in given.items() if one.claimed and is_in_the_way(name, given, is_slow=is_slow)
-    ]
+def in_the_way(given):
+    return [name for name, one in given.items() if one.claimed and is_in_the_way(name, given)]
 
 
 def test_with_no_leader_only_a_member_that_is_behind_can_be_in_the_way():
@@ -132,14 +130,15 @@ def test_with_no_leader_only_a_member_that_is_behind_can_be_in_the_way():
     assert not in_the_way(reports(*logs, **flags, failing="n1"))
 
 
-def test_with_a_leader_a_slow_member_gives_way_only_to_one_that_can_take_its_place_in_the_quorum():
-    logs, flags = [BLANK, (2, 7), BLANK], {"claimed": "n0 n2 n3 n4", "led": "n0 n2 n3 n4"}
-    stuck = reports(*logs, **flags, waiting="n1")
-    assert "n0" in in_the_way(stuck, is_slow=True) and not in_the_way(stuck)
-    for given in (
-        reports(*logs, **flags),  # as with a full disk
-        reports(BLANK, BLANK, BLANK, **flags, waiting="n1"),
-        reports(*logs, BLANK, BLANK, **flags, waiting="n1"),
-        {name: stuck[name] for name in ("n0", "n1")},
-    ):
-        assert not in_the_way(given, is_slow=True)
+def test_with_a_leader_nobody_is_in_the_way():
+    assert not in_the_way(reports((2, 7), (2, 7), (3, 8), claimed="n0 n2", led="n2", waiting="n1"))
+
+
+@pytest.mark.parametrize(
+    ("size", "before", "after", "has_spare"),
+    [(3, "n0", "n0", False), (5, "n0", "n0", True), (5, "n0 n1", "n0 n1", False), (5, "n0 n1", "n0", True)],
+)
+def test_a_commit_vouches_for_all_running_voters_only_if_it_needs_each(size, before, after, has_spare):
+    polls = [reports(*[BLANK] * size, waiting=names) for names in (before, after)]
+    assert has_spare_voter(roster(size).voters, *polls) == has_spare
+    assert has_spare_voter(roster(5).voters, {"n0": polls[0]["n0"]})

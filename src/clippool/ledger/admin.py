@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 from aetcd import rpc
 
-from clippool.ledger.etcd import EtcdStore
+from clippool.ledger.etcd import FENCE_KEY, EtcdStore, abandon
 from clippool.ledger.members import Member
 from clippool.ledger.membership import pack_membership, read_membership
 from clippool.ledger.store import MEMBERSHIP_KEY, Txn
@@ -18,6 +18,7 @@ from clippool.model.errors import Conflict, Unavailable
 
 MAX_SWAP_TRIES = 10
 NEW_TERM_TIMEOUT_S, NEW_TERM_POLL_S = 5.0, 0.02
+SLOW_COMMIT_S, ASK_AGAIN_S = 25.0, 0.5  # a commit may wait for five syncs of a disk that is not yet hung
 
 
 class MemberInfo(NamedTuple):
@@ -33,6 +34,16 @@ class Leader(NamedTuple):
     member: Member
     status: Any
     followers: list[Any]  # the statuses of the other voters that answered
+
+    def is_over(self, later: Any) -> bool:
+        """Whether a later status of its own shows that its term has ended."""
+        return (later.leader, later.raftTerm) != (self.status.leader, self.status.raftTerm)
+
+    def handover(self) -> Any:
+        if not self.followers:
+            raise Unavailable("no other ledger member can take the lead")
+        successor = max(self.followers, key=lambda status: status.raftIndex)
+        return rpc.MoveLeaderRequest(targetID=successor.header.member_id)
 
 
 def peer_url(node: Node) -> str:
@@ -77,10 +88,7 @@ class LedgerAdmin(EtcdStore):
     async def change_leader(self) -> None:
         """Returns once an entry has committed under a leader that was elected during this call."""
         before = await self.leader()
-        if not before.followers:
-            raise Unavailable("no other ledger member can take the lead")
-        successor = max(before.followers, key=lambda status: status.raftIndex).header.member_id
-        await before.member.call(rpc.MoveLeaderRequest(targetID=successor))
+        await before.member.call(before.handover())
         # A status gives the term of the last entry applied, and the new leader's first one needs a sync.
         give_up_at = time.monotonic() + NEW_TERM_TIMEOUT_S
         while (await self.leader()).status.raftTerm <= before.status.raftTerm:
@@ -88,6 +96,35 @@ class LedgerAdmin(EtcdStore):
                 raise Unavailable("the ledger's leader has not changed")
             await asyncio.sleep(NEW_TERM_POLL_S)
         await self.read([])
+
+    async def confirm(self, leader: Leader) -> None:
+        """Returns once it has committed a new entry, and still leads. A slow disk gets its time."""
+        await self._while_it_leads(leader, rpc.DeleteRangeRequest(key=FENCE_KEY))
+        if leader.is_over(await leader.member.call(rpc.StatusRequest(), NEW_TERM_TIMEOUT_S)):
+            raise Unavailable("the ledger's leader is changing")
+
+    async def end_term(self, leader: Leader) -> None:
+        """Returns once it has lost its lead. Beside a slow disk, the election may need one more voter."""
+        handover = leader.handover()
+        with contextlib.suppress(Unavailable):  # as when it is asked again, and no longer leads
+            await self._while_it_leads(leader, handover)
+        if not leader.is_over(await leader.member.call(rpc.StatusRequest(), NEW_TERM_TIMEOUT_S)):
+            raise Unavailable("the ledger's leader has not changed")
+
+    async def _while_it_leads(self, leader: Leader, request: Any) -> None:
+        """Waits for the answer or for the term's end, which etcd does not report to a caller."""
+        calls, give_up_at = [], time.monotonic() + SLOW_COMMIT_S
+        try:
+            while not leader.is_over(await leader.member.call(rpc.StatusRequest(), NEW_TERM_TIMEOUT_S)):
+                if time.monotonic() > give_up_at:
+                    raise Unavailable("the ledger's leader does not answer")
+                calls.append(asyncio.create_task(leader.member.call(request, SLOW_COMMIT_S)))
+                done, _ = await asyncio.wait(calls, timeout=ASK_AGAIN_S, return_when=asyncio.FIRST_COMPLETED)
+                if done:
+                    done.pop().result()
+                    return
+        finally:
+            abandon(calls)
 
     async def add_learner(self, node: Node) -> None:
         request = rpc.MemberAddRequest(peerURLs=[peer_url(node)], isLearner=True)

@@ -154,7 +154,7 @@ class EtcdStore:
                 return await ways[1]
             return await ways[0]
         finally:
-            _abandon(ways)
+            abandon(ways)
 
     async def glimpse(self, key: bytes) -> list[Stored]:
         async def ask(member: Member) -> list[Stored]:
@@ -216,11 +216,11 @@ class EtcdStore:
                     await asyncio.sleep(AFTER_FAILURE_S if done else 0)
                     ask()
         finally:
-            _abandon(asking)
+            abandon(asking)
         raise (_Behind if is_behind else Unavailable)(trouble)
 
 
-def _abandon(tasks: Iterable[asyncio.Task[Any]]) -> None:
+def abandon(tasks: Iterable[asyncio.Task[Any]]) -> None:
     for task in tasks:
         task.cancel()
         task.add_done_callback(lambda task: task.cancelled() or task.exception())

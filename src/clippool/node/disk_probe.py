@@ -1,4 +1,4 @@
-"""Tells whether a disk is slow to finish writes, or has stopped."""
+"""Tells whether a disk has stopped finishing writes."""
 
 import asyncio
 import os
@@ -18,7 +18,6 @@ class DiskProbe:
         self._path = path
         self._thread: threading.Thread | None = None
         self._started_at = -PROBE_EVERY_S
-        self._took_s = 0.0
 
     def is_hung(self) -> bool:
         """Starts a write, unless one is under way. So keep asking."""
@@ -31,12 +30,6 @@ class DiskProbe:
             self._thread.start()
         return False
 
-    def is_slower_than(self, limit_s: float) -> bool:
-        """By the last write. If that was slow, it starts another."""
-        if is_slow := self._took_s > limit_s:
-            self.is_hung()
-        return is_slow
-
     async def wait_for_write(self) -> None:
         while self._thread and self._thread.is_alive():
             await asyncio.sleep(PROBE_EVERY_S / 20)
@@ -45,4 +38,3 @@ class DiskProbe:
         with suppress(OSError), self._path.open("wb", buffering=0) as file:
             file.write(b"\n")
             os.fsync(file.fileno())
-        self._took_s = time.monotonic() - self._started_at

@@ -4,7 +4,8 @@ Raft trusts a member to remember what it acknowledged, but a disk may come back 
 it says so. If that member and one that lags form a quorum, committed writes are lost. So a member starts
 only in one of these ways:
 
-- Join. The others have a leader, and commit an entry without this member. They then hold everything.
+- Join. The others have a leader, and commit an entry without this member. They then hold everything. That
+  leader's term must end, since it remembers how far this member's log went.
 - Resume. Every voter has said how far its log goes. Some good disk has each committed entry, so the furthest
   log has them all, and a member that holds it votes only for another that does. Such holders may start.
   Others may start while they number less than a quorum, so that every quorum includes a holder.
@@ -82,22 +83,18 @@ def decide(
     return _resume(me, present, len(voters) // 2 + 1, forced=forced_without is not None)
 
 
-def is_in_the_way(me: str, reports: Mapping[str, MemberReport], *, is_slow: bool) -> bool:
-    """Whether a waiting member could resume, if only this running one were stopped too.
+def has_spare_voter(voters: list[Node], *polls: Mapping[str, MemberReport]) -> bool:
+    """Whether a commit between the polls may have left out a running voter. That one may be a candidate, and
+    hold a vote that a joining member has forgotten. So the others must then elect their next leader first."""
+    stopped = sum(all(node.name in poll and poll[node.name].waiting for poll in polls) for node in voters)
+    return len(voters) - stopped > len(voters) // 2 + 1
 
-    A leader hides how far the logs go. But if its quorum needs a slow disk, a join may never finish.
-    """
+
+def is_in_the_way(me: str, reports: Mapping[str, MemberReport]) -> bool:
+    """Whether there is no leader, and a waiting member could resume if this running one were stopped too."""
     waiting = [name for name, report in reports.items() if report.waiting and not report.failing]
-    if any(report.led for report in reports.values()):
-        voters = {node.name for node in newest_roster(reports).voters}
-        return (
-            is_slow
-            and voters <= reports.keys()
-            and sum(reports[name].claimed for name in voters.difference([me], waiting)) <= len(voters) // 2
-            and any(reports[name].sound for name in voters.intersection(waiting))
-        )
     without = {**reports, me: msgspec.structs.replace(reports[me], claimed=False)}
-    return any(
+    return not any(report.led for report in reports.values()) and any(
         isinstance(decide(name, reports), Wait) and decide(name, without) is Start.RESUME for name in waiting
     )
 

@@ -213,12 +213,16 @@ class LedgerProcess:
             if unfit := await self._choose_etcd(min(running_at)):
                 return unfit
             index = leader.status.raftAppliedIndex
-            infos = await ledger.list_members()
-            self._folder.adopt(Roster(index, [info.node for info in infos if not info.learner]))
+            before = await self._reports()
+            await ledger.confirm(leader)
+            infos = await admin.members_known_to(leader.member)
+            voters = [info.node for info in infos if not info.learner]
+            self._folder.adopt(Roster(index, voters))
             info, own = admin.member_of(self._node, infos), await self._read_log()
             if info and not info.learner:
                 # A leader remembers how far this member's log went, and would commit entries that it lacks.
-                await ledger.change_leader()
+                has_spare = guard.has_spare_voter(voters, before, await self._reports())
+                await (ledger.change_leader() if has_spare else ledger.end_term(leader))
                 is_bad = own.damaged or self._has_rotted or self._failed_runs >= FAILING_AFTER_RUNS
                 if is_bad or self._is_unreadable or own.member_id != info.id:
                     self._folder.set_ledger_aside(
@@ -321,7 +325,7 @@ class LedgerProcess:
         troubled_since = troubled_at = -math.inf
         while not self._gives_way:
             await asyncio.sleep(WATCH_EVERY_S)
-            if not (is_slow := self._disk.is_slower_than(election_s)) and self.applied_index is not None:
+            if self.applied_index is not None:
                 self._turns = 0
                 continue
             patience_s = max(MIN_PATIENCE_S, GIVE_WAY_AFTER_ELECTIONS * election_s) * 2**self._turns
@@ -330,7 +334,7 @@ class LedgerProcess:
             troubled_at = now
             if now - troubled_since > patience_s:
                 reports = await self._reports()
-                self._gives_way = guard.is_in_the_way(self._node.name, reports, is_slow=is_slow)
+                self._gives_way = guard.is_in_the_way(self._node.name, reports)
                 if not any(report.waiting for report in reports.values()):
                     troubled_since, self._turns = now, 0
         self._turns += 1

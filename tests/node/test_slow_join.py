@@ -1,0 +1,79 @@
+"""A member joins a quorum that needs a slow disk, and that quorum stays up meanwhile."""
+
+import asyncio
+import types
+from unittest import mock
+
+import pytest
+from aetcd import rpc
+
+from clippool.ledger import admin
+from clippool.model.errors import Unavailable
+from clippool.node import ledger_process as ledger_process_module
+from tests.node.test_bad_disks import ledger_process
+from tests.node.test_guard import reports
+
+
+def test_a_slow_member_of_a_working_quorum_gives_a_join_its_time(tmp_path, monkeypatch):
+    async def gathered():
+        return reports((2, 7), (2, 7), (3, 8), claimed="n0 n2", led="n0 n2", waiting="n1")
+
+    async def sleep(seconds):
+        clock.now += seconds
+        member.applied_index = 7 if int(clock.now) % 2 else None  # it is often too slow to answer
+        if clock.now > 600:
+            raise TimeoutError
+
+    member, clock = ledger_process(tmp_path, monkeypatch), types.SimpleNamespace(now=0)
+    member._config.settings = types.SimpleNamespace(tuning=types.SimpleNamespace(ledger_election_ms=500))
+    member._reports, member._disk = gathered, mock.Mock()
+    monkeypatch.setattr(ledger_process_module, "time", types.SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(ledger_process_module, "asyncio", types.SimpleNamespace(sleep=sleep))
+    with pytest.raises(TimeoutError):
+        asyncio.run(member._give_way(child := mock.Mock()))
+    child.kill.assert_not_called()
+
+
+class SlowLeader:
+    """It answers nothing but its status until it has been asked for that five times, and `then` happens."""
+
+    def __init__(self, then):
+        self.then, self.asked, self.answers = then, 0, asyncio.Event()
+
+    def status(self):
+        term = 2 + (self.asked > 5 and "ends" in self.then)
+        return types.SimpleNamespace(
+            leader=1, raftTerm=term, raftIndex=9, header=rpc.ResponseHeader(member_id=1)
+        )
+
+    async def call(self, request, _timeout_s):
+        if not isinstance(request, rpc.StatusRequest):
+            return await self.answers.wait()
+        self.asked += 1
+        if self.asked > 5 and "answers" in self.then:
+            self.answers.set()
+        return self.status()
+
+
+@pytest.mark.parametrize(
+    ("step", "then", "is_done"),
+    [
+        ("confirm", "answers", True),
+        ("confirm", "ends", False),
+        ("confirm", "answers and ends", False),
+        ("end_term", "ends", True),
+        ("end_term", "answers", False),
+    ],
+)
+def test_each_step_of_a_join_waits_for_its_own_proof(step, then, is_done, monkeypatch):
+    async def run():
+        member = SlowLeader(then)
+        leader = admin.Leader(member, member.status(), [member.status()])
+        try:
+            await getattr(object.__new__(admin.LedgerAdmin), step)(leader)
+        except Unavailable:
+            return False, member.asked > 5
+        return True, member.asked > 5
+
+    monkeypatch.setattr(admin, "ASK_AGAIN_S", 0.001)
+    assert asyncio.run(run()) == (is_done, True)
