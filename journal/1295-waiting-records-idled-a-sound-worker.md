@@ -8,6 +8,6 @@
 
 **Fix** (`scheduler/races.py`). While a worker is refused so, its records wait only as they do once every shard is dealt. The script's job takes 11 s.
 
-**Cost.** Such a worker's copy may replace a slow outcome, as in 0.7.0. The table in 1282 was not measured again.
+**Cost.** Such a worker's copy may replace a slow outcome, as in 0.7.0, though [no longer at once](1563-a-held-up-copy-won-at-once.md). The table in 1282 was not measured again.
 
 **Test:** `tests/scheduler/test_races.py`.

@@ -256,3 +256,19 @@ def test_records_that_wait_for_a_slow_machine_do_not_idle_the_sound_one(slow_slo
     fleet = Fleet([Machine(4), Machine(slow_slots)], plan)
     job = fleet.submit(shards=120, redundancy="replicate:2")
     assert fleet.run(until=30) and job.closed_at
+
+
+def test_a_held_up_workers_copy_does_not_replace_a_slower_machines_outcome_at_once():
+    def mean(seed):
+        def plan(worker, *_):
+            passes = draw() < 0.8
+            return Plan(
+                (0.1 if passes else 1.2) * (4 if worker else 1) * (0.9 + draw() / 5), RECORDS[20 * passes], []
+            )
+
+        draw, fleet = Random(seed).random, Fleet([Machine(8), Machine(16)], plan, seed)
+        job = fleet.submit(shards=300, redundancy="replicate:2", rollouts_per_shard=1)
+        assert fleet.run() and job.closed_at
+        return statistics.fmean(each.values[0] for each in job.reports.values())
+
+    assert statistics.fmean(map(mean, range(30))) < 0.832

@@ -142,6 +142,8 @@ class Races:
             return True
         if now >= rival.started_at + max(wait_s, self._is_disputed * LONGER * self._paces.longest_s):
             return False
+        if self._shards.undealt:
+            return True
         member, typical_s = rival.member, self._paces.shard_s or math.inf
         is_slow = member.finished > 1 and (member.shard_s or 0) > SLOW * typical_s
         is_slow = is_slow or rival.worker.is_shown_slow
