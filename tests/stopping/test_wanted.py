@@ -225,3 +225,23 @@ def test_wanted_goes_past_a_look_whose_other_reports_were_all_taken_over(client,
             run = [shard for shard in shards if shard != order[0]]
             reporter.report_many(job.id, run, NEW[run], None, 20)
     assert job.result(60).closed_by == "stopped"
+
+
+def test_small_batches_past_a_looks_straggler_do_not_wait_for_each_other(client, name):
+    job, order = submit(client, name, stop={"half_width": 0.1}, min_coverage=1)
+    send(client, job, order[1:100])
+    answer = client.call("GET", f"/v1/jobs/{name}/wanted?start=105&count=5")
+    assert json.loads(answer.body)["shards"] == list(order[105:110])
+
+
+def test_redone_shards_come_no_more_than_count_at_a_time(client, name):
+    job, order = submit(client, name, shards=25, close="hold")
+    batches = []
+    with client.reporter(worker="w") as reporter:
+        for shards in job.wanted(count=10):
+            batches.append(shards)
+            reporter.report_many(job.id, shards, NEW[shards], None, 20, generation=shards.generation)
+            if len(batches) == 3:
+                reporter.flush()
+                job.redo(range(25))
+    assert batches == 2 * [list(order[at : at + 10]) for at in (0, 10, 20)]

@@ -394,7 +394,8 @@ class AsyncJobHandle:
             query = urlencode({"start": last.next, "generation": last.generation, "count": count})
             last = from_json(body_of(await self._client.call("GET", f"{self._path}/wanted?{query}")), Wanted)
             if last.shards:
-                yield Batch(last.shards, last.generation)
+                for at in range(0, len(last.shards), most := int(count)):  # one answer has all of a redo
+                    yield Batch(last.shards[at : at + most], last.generation)
                 poll_s = FIRST_POLL_S
             elif not last.done:
                 await asyncio.sleep(poll_s := min(1.5 * poll_s, MAX_POLL_S))

@@ -137,12 +137,16 @@ def _advise(
     quiet_s: float,
     is_overdue: bool,
 ) -> Advice:
-    """`awaited` are the places of the shards that the caller has had, with no report or failure yet."""
+    """`awaited` are the places of the shards that the caller has had, with no report or failure yet.
+
+    A look's last few are not waited for if they are overdue, or if the caller is past that look already.
+    """
     spec, reports = rule.spec, reports_in(states)
     age_s = max(one.age_s for one in states)
-    passed = max((size for size in rule.looks if size < start), default=0)
-    if waiting.are_few(len(awaited), start) and (is_overdue or (awaited < passed).all()):
-        failed = failed + rule.order[awaited].tolist()
+    for size in reversed([size for size in rule.looks if size < start] + [start] * is_overdue):
+        if waiting.are_few(len(stragglers := awaited[awaited < size]), size):
+            failed = failed + rule.order[stragglers].tolist()
+            break
     advice = rule.advise(Scores.of_rows(spec, reports.array), failed)
     if (
         advice.is_met
