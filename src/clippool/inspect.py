@@ -40,7 +40,9 @@ from clippool.formats.reports import build
 from clippool.formats.settings import telling
 from clippool.formats.table import Table, take
 from clippool.model import limits
+from clippool.model.coverage import are_short, metric_coverages
 from clippool.model.errors import Conflict, Invalid, NotFound
+from clippool.model.rows import Rows
 from clippool.model.scores import Score
 from clippool.model.shard import Shard
 from clippool.model.spec import Spec
@@ -145,6 +147,9 @@ class _Plan:
 
     def _samples_of(self, shards: int) -> dict[str, Sample]:
         return {id: self.samples[id] for ids in self.members[:shards] for id in ids}
+
+    def report(self, reporter: Reporter, rows: Rows) -> None:
+        reporter.report_records(rows, sorted(self.rules.metrics), unscored_of=self.rules.metrics[0])
 
     def rollouts(self, shard: int) -> int:
         return len(self.members[shard]) * self.epochs
@@ -355,16 +360,21 @@ def _scores_in(table: Table) -> list[list[Any]]:
 
 
 class _Live:
-    """Reports each shard once all of its rollouts have scores. The rest may be retried, so they wait."""
+    """Reports each shard once all of its rollouts have scores. The rest may be retried, so they wait.
+
+    A counted shard is never run again, since a score that is absent on purpose may depend on the outcome. So
+    one that lacks a score through a fault is `held`, and the next run takes it if the job cannot do without.
+    """
 
     def __init__(self, plan: _Plan, job: str, batch: Batch, reporter: Reporter) -> None:
         self._plan, self._job, self._batch, self._reporter = plan, job, batch, reporter
         self._scored: dict[int, dict[tuple[str, int], Entry]] = {}
         self.sent: set[int] = set()
+        self.held: list[Rows] = []
 
     def add(self, entry: Entry) -> None:
         plan = self._plan
-        if not plan.is_mean or entry["error"] or not scores_of(entry["scores"] or {}):
+        if not plan.is_mean or _is_faulty(entry):
             return
         shard = plan.shard_of[str(entry["id"])]
         scored = self._scored.setdefault(shard, {})
@@ -382,7 +392,7 @@ class _Live:
         if any(scores_of(one["scores"] or {}) for one in samples):
             self._send(log)
         for shard in set(self._batch) - self.sent - errors.keys() if log["status"] == "success" else ():
-            self._reporter.fail(self._job, shard, "no rollout has a score")
+            self._reporter.fail(self._job, shard, "a rollout has no score")
 
     def _send(self, log: Log) -> None:
         plan = self._plan
@@ -398,13 +408,47 @@ class _Live:
         names = plan.reports.names or []  # a part of the task may name its shards otherwise
         table.columns["sample"] = [names[plan.shard_of[id]] for id in table.columns["id"]]
         reports = build(table, plan.rules)
-        metrics = sorted(reports.metrics)
-        for _, rows in reports.by_worker([job_key(self._job)], 0, metrics):
+        faulty = [plan.shard_of[str(one["id"])] for one in log["samples"] if _is_faulty(one)]
+        for _, rows in reports.by_worker([job_key(self._job)], 0, sorted(plan.rules.metrics)):
             rows["shard"] = [plan.number_of[(reports.names or [])[own]] for own in rows["shard"].tolist()]
             rows["generation"] = self._batch.generation
             unsent = rows[[shard not in self.sent for shard in rows["shard"].tolist()]]
-            self._reporter.report_records(unsent, metrics, unscored_of=reports.metrics[0])
-            self.sent.update(rows["shard"].tolist())
+            waits = np.isin(unsent["shard"], faulty) & are_short(
+                unsent["values"][:, :, 2], unsent["unscored"]
+            )
+            self.held += [unsent[waits]] if waits.any() else []
+            plan.report(self._reporter, unsent[~waits])
+            self.sent.update(unsent["shard"][~waits].tolist())
+
+
+def _is_enough(coverage: float, spec: Spec, share: float = 1) -> bool:
+    return coverage + 1e-12 >= spec.min_coverage * share
+
+
+def _is_faulty(entry: Entry) -> bool:
+    return bool(entry["error"]) or not scores_of(entry["scores"] or {})
+
+
+def _send_if_enough(
+    plan: _Plan, handle: JobHandle, reporter: Reporter, held: list[Rows], so_far: bool
+) -> None:
+    """Empties `held` if the job has `min_coverage` with them: of all its shards, or of those `so_far`."""
+    state = handle.status()
+    if not (progress := state.progress):
+        return
+    rows, shards, metrics = np.concatenate(held), state.spec.shards, sorted(plan.rules.metrics)
+    rows = rows[[shard not in progress.counted for shard in rows["shard"].tolist()]]
+    more = metric_coverages(
+        rows["values"][:, :, 2], rows["unscored"], shards, metrics.index(plan.rules.metrics[0])
+    )
+    least = min(
+        progress.metric_coverage.get(name, progress.coverage) + own
+        for name, own in zip(metrics, more, strict=True)
+    )
+    share = (len(progress.counted) + len(progress.failures)) / shards if so_far else 1
+    if _is_enough(least, state.spec, share):
+        plan.report(reporter, rows)
+        held.clear()
 
 
 def _spec_of(client: Client, job: str | None) -> Spec | None:
@@ -444,7 +488,7 @@ def run(
 ) -> JobHandle:
     """Submit a job, run the samples that it wants here, report each as it finishes, and close the job.
 
-    If the job is open already, only the samples that it lacks, or has only some scores of, are run.
+    If the job is open already, only the samples that it lacks are run.
 
     `group_by` is a key of the samples' metadata. `metrics` are by default the task's scorers. `spec` has
     further fields of the job, and `options` go to `inspect_ai.eval`. The job's `params` name the model.
@@ -476,22 +520,30 @@ def run(
     state = handle.status()
     if exist_ok and state.status != "running":
         return handle
-    if state.progress and state.progress.short:
-        handle.redo(state.progress.short)
     errors: list[Undelivered] = []
+    held: list[Rows] = []
+    is_cut_short = False
     with client.reporter() as reporter:
         for batch in handle.wanted(plan.batch_shards(options)):
             live = _Live(plan, job, batch, reporter)
             live.finish(log := _evaluate(task, plan, batch, options, live.add))
+            held += live.held
             if state.spec.stop:
                 errors += _fail_refused(reporter)
-            if log["status"] != "success":
+                if held:  # a look needs them now
+                    _send_if_enough(plan, handle, reporter, held, so_far=True)
+            if is_cut_short := log["status"] != "success":
                 break
+        if held and not is_cut_short:
+            errors += _fail_refused(reporter)
+            _send_if_enough(plan, handle, reporter, held, so_far=False)
     raise_together(errors)
     # A job that is told of its end closes at min_coverage, which would cut short the run that resumes it.
     state = handle.status()
-    if state.progress and len(state.progress.counted) >= state.spec.min_shards and state.spec.close != "hold":
-        handle.close(expect=state.progress.counted)
+    if (progress := state.progress) and not is_cut_short and state.spec.close != "hold":
+        least = min(progress.metric_coverage.values(), default=progress.coverage)
+        if _is_enough(least, state.spec):
+            handle.close(expect=progress.counted)
     return handle
 
 

@@ -1,15 +1,25 @@
 """A run that shows the model something else, or scores it otherwise, does not carry on a job."""
 
+import json
+import math
+
 import inspect_ai
 import pytest
 from inspect_ai import Epochs, Task
 from inspect_ai.dataset import Sample
 from inspect_ai.model import ChatMessageUser, ContentImage, ContentText
-from inspect_ai.scorer import match, mean_score, value_to_float
+from inspect_ai.scorer import Score, accuracy, grouped, match, mean, mean_score, scorer, value_to_float
 from inspect_ai.solver import prompt_template
 
 import clippool.inspect
-from tests.formats.test_same_run import calls, failing, says_yes
+from tests.commands import as_json, run
+from tests.formats.test_same_run import calls, failing, says_yes, task
+
+
+@pytest.fixture(autouse=True)
+def _no_earlier_calls():
+    calls.clear()
+    failing.clear()
 
 
 def make(picture="AAAA", hint="a", note="a", partial="P", **arguments):
@@ -35,11 +45,72 @@ def make(picture="AAAA", hint="a", note="a", partial="P", **arguments):
     "other", [{"picture": "BBBB"}, {"hint": "b"}, {"partial": "N"}, {"max_retries": 5}, {"eos_token": "!"}]
 )
 def test_only_the_same_run_carries_on(options, client, name, other):
-    calls.clear()
     failing.add(3)
     clippool.inspect.run(make(), name, client=client, max_samples=1, **options)
-    failing.clear()
     with pytest.raises(clippool.Conflict, match="differs in params"):
         clippool.inspect.run(make(**other), name, client=client, **options)
     job = clippool.inspect.run(make(note="b", hf_token="two"), name, client=client, **options)
     assert job.result(timeout=60).estimate == 1
+
+
+@scorer(metrics={"pass": [accuracy()], "steps": [mean()]})
+def steps_if_solved():
+    async def score(state, target):
+        is_solved = target.text == "yes"
+        return Score(value={"pass": int(is_solved), "steps": 5 if is_solved else math.nan})
+
+    return score
+
+
+def test_a_resume_does_not_draw_the_failures_again(options, client, name):
+    failing.add(5)
+    for _ in range(2):
+        job = clippool.inspect.run(
+            task(scorer=steps_if_solved),
+            name,
+            client=client,
+            spec={"min_coverage": 0.7},
+            max_samples=1,
+            **options,
+        )
+    assert calls.count("q3") == 1 and not job.result(timeout=60).redone
+
+
+@pytest.mark.parametrize(
+    "goal", [{}, {"stop": {"half_width": 0.01}, "metrics": {"match": {"value_range": [0, 1]}}}]
+)
+def test_a_shard_with_a_crashed_epoch_counts_if_the_job_can_do_without_that(options, client, name, goal):
+    failing.add(12)
+    one, spec = task(epochs=2, fail_on_error=False), {"min_coverage": 0.9} | goal
+    job = clippool.inspect.run(one, name, client=client, spec=spec, max_samples=1, **options)
+    result = job.result(timeout=60)
+    assert (result.coverage, result.rollout_coverage, len(calls)) == (1, 15 / 16, 16)
+
+
+def test_the_groups_that_weigh_alike_are_those_of_the_figure_that_says_so(options, client, name):
+    samples = [
+        Sample(f"q{at}", target="yes" if at < 3 else "no", metadata={"suite": at < 2, "level": at < 7})
+        for at in range(8)
+    ]
+    metrics = [grouped(accuracy(), "level", all=False), grouped(accuracy(), "suite", all="groups")]
+    one = Task(samples, solver=says_yes(), scorer=match(), metrics=metrics)
+    job = clippool.inspect.run(one, name, client=client, **options)
+    assert job.result(timeout=60).estimate == pytest.approx(7 / 12)
+    assert as_json("pool", options["log_dir"])[0]["estimate"] == pytest.approx(7 / 12)
+
+
+def test_a_log_of_another_task_does_not_fit_by_its_ids(options, cluster, client, name):
+    own, other = (inspect_ai.eval(task(name=one), **options)[0].location for one in ("sums", "maps"))
+    client.submit(name, **json.loads(run("pool", own, "--print-spec")[1]), deadline_s=600)
+    code, _, error = run("report", other, "--job", name, env=cluster.env())
+    assert code and "task 'maps'" in error
+    assert run("report", own, "--job", name, env=cluster.env())[0] == 0
+
+
+def test_an_aborted_run_leaves_its_job_open_for_the_samples_that_it_cut_off(options, client, name):
+    failing.add(7)
+    for _ in range(2):
+        job = clippool.inspect.run(
+            task(), name, client=client, spec={"min_coverage": 0.5}, max_samples=1, **options
+        )
+    assert job.result(timeout=60).coverage == 1

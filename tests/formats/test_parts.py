@@ -309,3 +309,41 @@ def test_a_closed_job_takes_no_other_scores_for_a_later_metric(client, name, rep
     assert report(stdin=first)[:2] == (0, "saved 2 reports\n")
     code, _, error = report(stdin=first.replace("4", "9"))
     assert code and "line 3" in error and "closed with other scores" in error
+
+
+@pytest.mark.parametrize("kind", ["log", "task_id", "shard"])
+def test_one_run_of_two_is_refused_whatever_its_format(client, name, report, tmp_path, kind):
+    job = client.submit(name, shards=4, rollouts_per_shard=2, deadline_s=600)
+    if kind == "log":
+        [path] = write_lm_eval(tmp_path, {"quiz": [1] * 4})
+    else:
+        (path := tmp_path / "run.json").write_text(json.dumps([{kind: at, "scores": [1]} for at in range(4)]))
+    code, _, error = report(path)
+    assert code and "1 of the 2 rollouts" in error and not job.status().progress.counted
+    assert report(path, "--whole-shards")[0] == 0
+
+
+def test_lists_of_a_smaller_shard_fit_a_plan_that_the_others_fill(client, name, report):
+    job = client.submit(name, shards=2, rollouts_per_shard=2, deadline_s=600)
+    assert report(stdin=json.dumps([{"shard": 0, "scores": [1, 1]}, {"shard": 1, "scores": [1]}]))[0] == 0
+    assert job.result(timeout=60).rollout_coverage == 1
+
+
+def test_a_printed_spec_keeps_its_column_of_shards(submit, report, tmp_path):
+    rows = [(at // 2, f"t{at}", epoch, int(at < 4)) for at in range(8) for epoch in (1, 2)]
+    (path := tmp_path / "all.csv").write_text(as_csv("shard,task,epoch,score", rows))
+    job = submit(path, "--shard-by", "task")
+    assert report(stdin=as_csv("task_id,epoch,score", [row[1:] for row in rows[:2]]))[0] == 0
+    assert report(path)[:2] == (0, "saved 8 reports\n")
+    assert job.result(timeout=60).estimate == 0.5
+
+
+def test_an_option_of_shards_may_be_repeated(cluster, client, name, report):
+    job = client.submit(name, shards=4, deadline_s=600, close="hold")
+    report(stdin="shard,score\n0,0\n1,0\n2,0\n3,0\n")
+    assert run("redo", name, "--shard", 0, "--shard", 1, env=cluster.env())[0] == 0
+    assert list(job.status().progress.counted) == [2, 3]
+    job.cancel()
+    without = ("--without-shards", 2, "--without-shards", 3)
+    assert run("submit", f"{name}2", "--from", name, *without, env=cluster.env())[0] == 0
+    assert not client.job(f"{name}2").status().progress.counted

@@ -70,3 +70,27 @@ def test_names_with_an_underscore_are_no_numbers(read, blank):
     names = ["1_10", "11_0", "1_11", "11_1"]
     reports = read(as_csv("shard,score", [*((name, 1) for name in names), ("2_0", blank)]))
     assert reports.names == sorted([*names, "2_0"])
+
+
+def test_no_worker_is_named_for_the_scores_of_another(read):
+    rows = [("a", 1, "w1", 1), ("a", 2, "w2", 0), ("b", 1, "w1", 1), ("b", 2, "w1", 1)]
+    rows += [("c", 1, "w2", 1), ("c", 2, "w1", ""), ("c", 1, "w3", 1)]
+    reports = read(as_csv("task_id,epoch,worker,score", rows))
+    assert [reports.workers[at] for at in reports.worker] == ["", "w1", "w2"]
+    assert not reports.own_scores and any("several workers" in note for note in reports.notes)
+
+
+def test_an_id_that_became_a_float_is_the_same(read):
+    files = [as_csv("task_id,epoch,score", rows) for rows in ([(7, 1, 0), (8, 1, 1)], [(7.0, 1.0, 1)])]
+    reports = read(files, repeats="last")
+    assert (reports.names, means(reports)) == (["7", "8"], {(1, 1)})
+    assert read(as_csv("task_id,score", [("7", 1), ("7.0", 0), ("7.1", 1)])).names == ["7", "7.0", "7.1"]
+
+
+@pytest.mark.parametrize("is_unique", [False, True])
+def test_a_problems_draws_are_not_taken_for_tasks(read, is_unique):
+    rows = [(f"p{at}", draw + 3 * at * is_unique, at % 2) for draw in range(3) for at in range(6)]
+    with pytest.raises(Invalid, match="--shard-by"):
+        read(text := as_csv("problem_id,sample_id,score", rows))
+    assert means(read(text, shard_by="problem_id")) == {(0, 3), (1, 3)}
+    assert len(read(as_csv("problem_id,sample_id,score", [(f"p{at}", at, 1) for at in range(6)])).rows) == 6

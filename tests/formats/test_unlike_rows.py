@@ -5,6 +5,7 @@ import json
 import pytest
 
 from clippool.client.tables import ReportList
+from clippool.model.errors import Invalid
 from clippool.model.report import CountedReport, Measure
 from tests.commands import as_csv, as_json, run
 
@@ -215,3 +216,15 @@ def test_rows_nested_under_results_are_read():
     text = json.dumps({"evalId": "e", "results": {"version": 3, "results": rows, "stats": {}}})
     assert "--where 'provider=a'" in refusal(stdin=text)
     assert as_json("pool", "--where", "provider=b", stdin=text)[0]["estimate"] == 0.25
+
+
+@pytest.mark.parametrize(("first_tasks", "each"), [(70, 1), (40, 4), (100, 4), (100, 2)])
+def test_a_broken_run_is_not_averaged_with_its_rerun(read, first_tasks, each):
+    def one_run(tasks, is_broken):
+        return [
+            (f"t{task}", int(task % 5 > 0 and not is_broken)) for task in range(tasks) for _ in range(each)
+        ]
+
+    with pytest.raises(Invalid, match="--repeats last"):
+        read(as_csv("task_id,score", one_run(first_tasks, True) + one_run(100, False)))
+    assert len(read(as_csv("task_id,score", one_run(first_tasks, False) + one_run(100, False))).rows) == 100

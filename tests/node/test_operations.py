@@ -292,3 +292,12 @@ def test_a_dead_node_that_may_have_a_last_copy_is_not_removed_and_an_earlier_acc
     own.wipe("n3")
     with connect(own) as client:
         assert {job: served(client, job) for job in closed} == closed
+
+
+@pytest.mark.parametrize("role", ["admin", "read"])
+def test_no_node_is_added_from_a_folder_whose_token_the_cluster_does_not_take(own, role):
+    before = (path := own.dir / "secrets.json").read_text()
+    path.write_text(before.replace(json.loads(before)["tokens"][role], f"{role}-of-last-year-0123456789"))
+    assert f"does not take the {role} token" in cli("cluster", "add", own.dir, code=1).stderr
+    path.write_text(before)
+    assert json.loads(cli("cluster", "add", own.dir, "--json").stdout)["name"] == "n4"

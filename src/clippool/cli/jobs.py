@@ -142,7 +142,7 @@ def submit(
         ),
     ] = None,
     without_shards: Annotated[
-        str | None, _option("With --from: leave out these, such as 3,10-19.", "SHARDS")
+        list[str] | None, _option("With --from: leave out these, such as 3,10-19.", "SHARDS")
     ] = None,
     spec_file: Annotated[
         Path | None, _option("A JSON spec, which other options override.", "FILE", "--spec")
@@ -179,7 +179,7 @@ def submit(
         "priority": priority,
         "max_attempts": max_attempts,
         "without_workers": without_worker or None,
-        "without_shards": None if without_shards is None else shards_in(without_shards, "--without-shards"),
+        "without_shards": shards_in(",".join(without_shards), "--without-shards") if without_shards else None,
     }
     spec = _spec_in(spec_file) if spec_file else {}
     spec |= {name: value for name, value in given.items() if value is not None}
@@ -219,7 +219,7 @@ def close(
         int | None, _option("How many shards were computed: close once they are in.", "N")
     ] = None,
     expect_shards: Annotated[
-        str | None, _option("The same by their ids, such as 0-16,18-99.", "SHARDS")
+        list[str] | None, _option("The same by their ids, such as 0-16,18-99.", "SHARDS")
     ] = None,
     wait: Wait = False,
     timeout: Timeout = None,
@@ -228,7 +228,7 @@ def close(
     """Say that a job's map phase has ended."""
     if expect is not None and expect_shards is not None:
         raise typer.BadParameter("give it or --expect-shards, not both", param_hint="--expect")
-    expected = expect if expect_shards is None else shards_in(expect_shards, "--expect-shards")
+    expected = expect if expect_shards is None else shards_in(",".join(expect_shards), "--expect-shards")
     with clippool.Client() as client:
         client.job(job_id).close(expected)
         if wait:
@@ -240,7 +240,7 @@ def close(
 def redo(
     job_id: JobId,
     shards: Annotated[
-        str | None, _option("Shards, such as 17,40-49.", "SHARDS", "--shards", "--shard")
+        list[str] | None, _option("Shards, such as 17,40-49.", "SHARDS", "--shards", "--shard")
     ] = None,
     worker: Annotated[
         list[str] | None,
@@ -252,7 +252,7 @@ def redo(
     if shards is None and not worker:
         raise typer.BadParameter("say what to redo", param_hint="--shards or --worker")
     with clippool.Client() as client:
-        redone = client.job(job_id).make_void(shards_in(shards or "", "--shards"), worker or ())
+        redone = client.job(job_id).make_void(shards_in(",".join(shards or ()), "--shards"), worker or ())
     if as_json:
         render.print_json(redone)
         return

@@ -1,5 +1,6 @@
 """Typed columns from a table's cells, with the cause that makes each bad row invalid."""
 
+import re
 import unicodedata
 from collections.abc import Callable
 from itertools import pairwise
@@ -8,9 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from clippool.formats import numbers
-from clippool.formats.table import VALUES, Table, shown
+from clippool.formats.table import EXTRA_IDS, VALUES, Table, shown
 
 _MAX_NAMED_ROWS = 5
+_IDS = ("shard", "sample", "rollout", *EXTRA_IDS)
+_WHOLE = re.compile(r"(\d+(\.0)?)?")
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]
@@ -67,6 +70,11 @@ class Checker:
         texts = ["" if cell is None else str(cell).strip() for cell in self.table.columns[name]]
         index = {text: at for at, text in enumerate(dict.fromkeys(texts))}
         distinct = list(index)
+        if name in _IDS and all(map(_WHOLE.fullmatch, distinct)):  # a data frame may make 7.0 of the id 7
+            same = {text: text[:-2] for text in distinct if text.endswith(".0") and text[:-2] in index}
+            distinct = [text for text in distinct if text not in same]
+            index = {text: at for at, text in enumerate(distinct)}
+            index |= {text: index[whole] for text, whole in same.items()}
         if not all(map(str.isascii, distinct)):
             firsts: dict[str, tuple[int, str]] = {}
             for text in distinct:

@@ -42,6 +42,8 @@ class _ReadWith(msgspec.Struct, omit_defaults=True):
     by_sample: bool = False  # a part may lack the tasks that made it so
     repeats: Literal["last"] | None = None
     skips_plain: bool = False  # a plain column of scores is not the first metric
+    shard_by: str | None = None
+    tasks: tuple[str, ...] = ()  # of logs whose ids only count, so that any other task's would fit
 
 
 def _read_with(spec: Spec) -> _ReadWith:
@@ -72,13 +74,22 @@ def fields_for_parts(
     rules = rules or Rules()
     repeats = rules.repeats if rules.repeats == "last" else None
     skips_plain = bool(rules.metrics) and reports.has_unread_plain
-    chosen = _ReadWith(reports.filter_name, rules.where, reports.by_sample, repeats, skips_plain)
+    ids_count = any(map(str.isdecimal, reports.names or ()))
+    tasks = tuple(_tasks_of(reports)) if ids_count else ()
+    chosen = _ReadWith(
+        reports.filter_name, rules.where, reports.by_sample, repeats, skips_plain, rules.shard_by, tasks
+    )
     if read_with := msgspec.to_builtins(chosen):
         fields.setdefault("params", {})[_READ_WITH] = read_with
     least = min(metric_coverages(rows["values"][:, :, 2], rows["unscored"], reports.mentioned))
     if least < DEFAULT_MIN_COVERAGE:
         fields |= {"min_coverage": max(least - 1e-9, 1e-9), "close": "manual"}
     return fields
+
+
+def _tasks_of(reports: FileReports) -> list[str]:
+    """Those of logs, without the arguments that tell two of one name apart."""
+    return sorted({scope.partition(" ")[0] for scope in reports.ids().scopes}) if reports.is_log else []
 
 
 def check_together(sources: Sequence[Source], spec: Spec) -> None:
@@ -121,6 +132,7 @@ def rules_for(spec: Spec, rules: Rules, by_name: bool) -> Rules:
         job_groups=frozenset(spec.groups or ()),
         job_where=read_with.where,
         job_filter=read_with.filter,
+        job_shard_by=read_with.shard_by if by_name else None,
         job_skips_plain=read_with.skips_plain,
         by_sample=read_with.by_sample,
         repeats=rules.repeats or read_with.repeats,
@@ -152,6 +164,13 @@ def names_in_job(metrics: Sequence[str], spec: Spec) -> list[str]:
 def fit(reports: FileReports, spec: Spec, first_shard: int | None, whole_shards: bool) -> FileReports:
     """The reports under the job's numbers, less `first_shard`, and its metrics' names. Adds notes."""
     if spec.shard_names and first_shard is None:
+        if (tasks := _read_with(spec).tasks) and (
+            others := sorted(set(_tasks_of(reports)).difference(tasks))
+        ):
+            raise Invalid(
+                f"the log is of task {shown(others[0])}, and the job's spec of {listed(tasks)}. "
+                "If the task was only renamed, give the whole run with --first-shard 0"
+            )
         reports = _by_name(reports, spec)
     if names := names_in_job(reports.metrics, spec):
         if len(names) == 1 and not _in_job(reports.metrics[0], names):
@@ -268,8 +287,10 @@ def _with_all_rollouts(reports: FileReports, spec: Spec, first_shard: int) -> Fi
     plan = spec.params.get(_PLAN) if type(spec.params) is dict else None
     plan = plan if type(plan) is dict else {}
     is_exact = type(plan.get("fewer")) is dict
-    if not (reports.most_rollouts and spec.rollouts_per_shard and (is_exact or reports.has_loose_rollouts)):
+    if not (reports.most_rollouts and spec.rollouts_per_shard):
         return reports
+    if not is_exact and reports.may_be_uneven and reports.most_rollouts >= spec.rollouts_per_shard:
+        return reports  # the plan is that of the largest shard
     sizes, shards = reports.sizes, reports.rows["shard"].astype(np.int64) + first_shard
     if plan.get("total") == sizes.sum():
         return reports

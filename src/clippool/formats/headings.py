@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection, Iterable, Sequence
+from dataclasses import replace
 from typing import NamedTuple
 
 from clippool.formats.rules import Rules
@@ -59,6 +60,8 @@ def is_plain_value(heading: str) -> bool:
 
 def name_columns(headings: Sequence[str], rules: Rules) -> Named:
     words = [plain(heading) for heading in headings]
+    if rules.shard_by is None and rules.job_shard_by and plain(rules.job_shard_by) in words:
+        rules = replace(rules, shard_by=rules.job_shard_by)
     names = [_STANDARD.get(word) for word in words]
     metrics = _name_metrics(headings, names, rules)
     notes, chosen = [], [plain(asked) for asked in (rules.shard_by, rules.group_by) if asked is not None]

@@ -14,6 +14,7 @@ from clippool.formats.inspect_metrics import (
     all_declared,
     converts_scores,
     figures_of,
+    group_key,
     headline_of,
     metric_of,
     option,
@@ -305,12 +306,12 @@ def _add_ids(
         table.by_rollout = True
         notes.append(f"samples with the same {listed(keys)} are not independent, so they are one shard")
     several = len(tasks) > 1
-    group_keys = {task: rules.group_by or option(own, "group_key") for task, own in figures.items()}
+    group_keys = {task: rules.group_by or group_key(own) for task, own in figures.items()}
     if several or any(group_keys.values()):
         pairs = zip(values_of(group_keys), columns["task"], strict=True)
         columns["group"] = [task if value is None and several else value for value, task in pairs]
     [own, *others] = figures.values()
-    if not others and weighs_groups_alike(own) and rules.group_by in (None, option(own, "group_key")):
+    if not others and weighs_groups_alike(own) and rules.group_by in (None, group_key(own)):
         table.equal_groups = True
         notes.append("the groups weigh alike, as in Inspect's headline")
         if keys and rules.job_names:  # the whole decided, and this may be a part

@@ -26,6 +26,7 @@ class Figure(NamedTuple):
         """Whether it is the mean of all samples, or of all groups."""
         if type(inner := self.params.get("metric")) is dict:
             is_total = self.name in ("grouped", self.params.get("all_label") or "all")
+            is_total &= self.params.get("all") is not False
             return is_total and str(inner.get("name")).rpartition("/")[2] in _MEANS
         return self.name in _MEANS
 
@@ -172,6 +173,11 @@ def own_headline(log: Log, metric: str, figures: list[Figure]) -> Figure | None:
 def converts_scores(figures: list[Figure]) -> bool:
     """Whether its mean turns scores into numbers with the team's own function, which no log holds."""
     return option([one for one in figures if one.is_mean], "to_float") is not None
+
+
+def group_key(figures: list[Figure]) -> Any:
+    """That of the first mean, since the headline is of its groups, or else any figure's."""
+    return option([[one for one in figures if one.is_mean][:1], figures], "group_key")
 
 
 def weighs_groups_alike(figures: list[Figure]) -> bool:

@@ -50,6 +50,7 @@ class FileReports:
     has_reruns: bool
     has_unread_plain: bool  # a column of scores or estimates under no metric's name
     filter_name: str | None
+    is_log: bool
     has_tasks: bool  # its shards' names are within tasks, which need not be its groups
     has_own_ids: bool  # False if shards were numbered here, by name or by row
     groups: Groups | None
@@ -58,8 +59,8 @@ class FileReports:
     equal_groups: bool
     by_sample: bool  # a rollout is the mean of a sample's epochs
     most_rollouts: int | None  # of any shard, where they were counted here; a report's own n is a claim
-    has_loose_rollouts: bool  # a row is a rollout, so nothing shows that a shard has all of its own
-    lone_rollout: str  # the id that all such rows have, as in the file of one epoch; else ""
+    may_be_uneven: bool  # its shards are a log's clusters or whole lists, so one may well be smaller
+    lone_rollout: str  # the id that all its rows of scores have, as in the file of one epoch; else ""
     conflicting: ShardSet
     invalid: ShardSet
     notes: list[str]
@@ -139,6 +140,7 @@ def build(table: Table, rules: Rules) -> FileReports:
     unlike.check_one_subject(table, wanted)
     if rules.shard_by is None and not table.is_log:
         unlike.prefer_ids_of_tasks(check)
+        unlike.check_samples_are_tasks(check)
     numbering = number_shards(check, wanted, rules.shards, rules.repeats)
     if not rules.repeats:
         unlike.check_ids_do_not_restart(table, numbering.shard)
@@ -149,7 +151,7 @@ def build(table: Table, rules: Rules) -> FileReports:
     if "attempt" in table.columns:
         rows["attempt"] = check.whole("attempt", limits.MAX_ATTEMPT, default=0)
     if table.has_scores:
-        candidates, differing, is_pass_fail = fill_from_scores(check, rows, worker, rules)
+        candidates, differing, shared, is_pass_fail = fill_from_scores(check, rows, worker, rules)
     else:
         candidates, differing = _fill_from_reports(check, rows, rules), shard[:0]
         is_pass_fail = [False] * (len(table.metrics) or 1)
@@ -162,6 +164,9 @@ def build(table: Table, rules: Rules) -> FileReports:
         raise Invalid(f"no row has a valid estimate or score{f': {complaint}' if complaint else ''}")
     chosen, rivals = _one_per_shard(check, rows, candidates, rules)
     rows = rows[chosen]
+    own_scores = table.has_scores and not any(workers)
+    if table.has_scores:
+        workers = _unname_shared(table, worker, workers, np.intersect1d(shared, chosen))
     groups = read_groups(check, shard, wanted, shards)
     sizes = rollouts_run(rows["values"][:, :, 2], rows["unscored"])
     _check_against_harness(table, rows, sizes)
@@ -182,12 +187,13 @@ def build(table: Table, rules: Rules) -> FileReports:
         has_reruns=table.has_reruns,
         has_unread_plain=any(map(is_plain_value, table.by_heading(unread_only=True))),
         filter_name=table.filter_name,
+        is_log=table.is_log,
         has_tasks="task" in table.columns,
-        has_loose_rollouts=has_loose_rollouts,
+        may_be_uneven=table.by_rollout or bool(table.origins and "shard" in table.columns),
         lone_rollout=_lone_rollout(check, wanted & (shard >= 0)) if has_loose_rollouts else "",
         ids=cache(partial(ids_of, check, numbering, chosen)),
         groups=groups,
-        own_scores=table.has_scores and not any(workers),
+        own_scores=own_scores,
         equal_groups=table.equal_groups,
         by_sample=table.by_sample,
         weighting="shards" if table.has_scores and not table.by_rollout else "auto",
@@ -199,6 +205,19 @@ def build(table: Table, rules: Rules) -> FileReports:
         names_for_job=partial(names_for_job, check, numbering),
         place_of_row=lambda index: table.place(int(chosen[index])),
     )
+
+
+def _unname_shared(table: Table, worker: Ints, workers: list[str], shared: Ints) -> list[str]:
+    """A report has one worker's name, and that one would be judged by the others' scores."""
+    if not len(shared):
+        return workers
+    workers = list(dict.fromkeys([*workers, ""]))
+    worker[shared] = workers.index("")
+    table.notes.append(
+        f"{len(shared):,} of the shards have rollouts of several workers, as that of "
+        f"{table.place(int(shared[0]))} has, so they carry no worker's name. To redo them, name the shards"
+    )
+    return workers
 
 
 def _lone_rollout(check: Checker, among: Mask) -> str:

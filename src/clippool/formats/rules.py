@@ -31,6 +31,7 @@ class Rules:
     job_names: frozenset[str] = frozenset()
     job_groups: frozenset[str] = frozenset()
     job_where: tuple[tuple[str, str], ...] = ()  # for such columns as files have, and `where` lacks
+    job_shard_by: str | None = None  # for files that have such a column, if there is no `shard_by`
     job_skips_plain: bool = False  # its first metric is only in a column of that name
     job_filter: str | None = None  # for logs, if there is no `filter_name`
     by_sample: bool = False  # it takes the mean of a sample's epochs for one rollout

@@ -19,11 +19,13 @@ _MAX_NAMED_ROWS = 3
 _TASK_IDS = ("sample", "item")  # the other ids may be a row's own
 
 
-def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> tuple[Ints, Ints, list[bool]]:
+def fill_from_scores(
+    check: Checker, rows: Rows, worker: Ints, rules: Rules
+) -> tuple[Ints, Ints, Ints, list[bool]]:
     """Put the summary of each report's scores in the first of its rows.
 
-    Returns those rows, the rows that differ from another worker's of the same rollout, and for each metric
-    whether its scores are all 0 or 1.
+    Returns those rows, the rows that differ from another worker's of the same rollout, the first rows of the
+    reports that several workers scored, and for each metric whether its scores are all 0 or 1.
     """
     table = check.table
     placed = np.flatnonzero(check.valid)  # these have a shard, so one that has no valid score is unscored
@@ -52,7 +54,12 @@ def fill_from_scores(check: Checker, rows: Rows, worker: Ints, rules: Rules) -> 
     n = rows["values"][firsts, :, 2]
     rows["unscored"][firsts] = sizes - n[:, 0]
     is_pass_fail = ((scores == 0) | (scores == 1) | np.isnan(scores)).all(axis=1)
-    return np.sort(firsts[n.any(axis=1)]), differing, is_pass_fail.tolist()
+    first = np.repeat(firsts, sizes)
+    is_named = np.array([bool(name) for name in check.labels("worker")[1]])[worker[order]]
+    shared = np.unique(
+        first[is_named & (worker[order] != worker[first]) & ~np.isnan(scores[:, order]).all(axis=0)]
+    )
+    return np.sort(firsts[n.any(axis=1)]), differing, shared, is_pass_fail.tolist()
 
 
 def _note_unscored(check: Checker, metric: int, unscored: Ints, rollouts: int) -> None:

@@ -27,6 +27,7 @@ _WORD = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _MAX_ARMS = 100
 _MIN_CROSSED_SHARDS = 3
 _PROBED_SHARDS = 50  # which rule out most columns
+_MIN_PASS_TASKS = 5  # fewer may just have run at one time
 _UNEVEN_SHARE = 0.1  # of tasks, which may have lost or gained a row
 _CLEAR_DEVIATIONS = 3.0  # chance passes it in under 0.3% of files
 
@@ -124,6 +125,24 @@ def prefer_ids_of_tasks(check: Checker) -> None:
     table.notes.append("no id has two epochs, so each row is a shard; --shard-by names the column of tasks")
 
 
+def check_samples_are_tasks(check: Checker) -> None:
+    """Beside a `problem_id`, a `sample_id` may number the problem's draws."""
+    table = check.table
+    own = [one for one, cells in table.by_heading().items() if plain(one) == "sampleid"]
+    if "shard" in table.columns or not own or table.by_heading()[own[0]] != table.columns.get("sample"):
+        return
+    samples = check.labels("sample")[0].tolist()
+    for heading, cells in table.by_heading(unread_only=True).items():
+        if names_tasks(heading, surely=True) and plain(heading) != "taskname":
+            texts = list(map(_text, cells))
+            pairs = {pair for pair in zip(texts, samples, strict=True) if pair[0]}
+            if 1 < len({text for text, _ in pairs}) < len(pairs):
+                raise Invalid(
+                    f"one {shown(heading)} has several {shown(own[0])}, and either may name the tasks. "
+                    "Choose with --shard-by"
+                )
+
+
 def check_ids_do_not_restart(table: Table, shard: Ints) -> None:
     """Files that each count from 0 or 1, up to different ends, may be parts of one benchmark."""
     if len(table.starts) < 2 or "sample" not in table.columns or "shard" in table.columns:
@@ -145,36 +164,46 @@ def check_further_rollouts(check: Checker, order: Ints, starts: Ints, scores: Fl
     if not len(sizes) or sizes.max() == 1:
         return
     shard = np.repeat(np.arange(len(starts)), sizes)
-    if sizes.min() == sizes.max():
-        _check_passes_agree(check.table, order.reshape(len(sizes), -1), scores[0])
     least, first = sizes.min(), order[starts][shard]
     place = np.arange(len(order)) - starts[shard]
     same = (scores[:, order] == scores[:, first]) | np.isnan(scores[:, order]) & np.isnan(scores[:, first])
     extra = np.flatnonzero((place >= least) & ~same.all(axis=0))
-    if not len(extra):
-        return
     # A `shard` column numbers batches of rollouts, so there a few larger ones are no sign of reruns.
     is_mostly_single = "shard" not in check.table.columns and 2 * (sizes == 1).sum() > len(sizes)
     is_scattered = (np.diff(order) > 1)[np.diff(shard) == 0].any()
-    is_appended = is_scattered and order[place >= least].min() > order[place < least].max()
-    if is_mostly_single or is_appended:
+    is_appended = len(extra) and is_scattered and order[place >= least].min() > order[place < least].max()
+    if len(extra) and (is_mostly_single or is_appended):
         raise Invalid(
             f"{check.table.place(int(order[extra[0]]))} is of the same task as "
             f"{check.table.place(int(first[extra[0]]))}, and {int((sizes > least).sum()):,} of the "
             f"{len(sizes):,} tasks have more rows than the rest. {_OPTIONS}"
         )
+    _check_passes_agree(check.table, order, shard, scores[0])
 
 
-def _check_passes_agree(table: Table, rows: Ints, scores: Floats) -> None:
-    """Refuse a last pass over all tasks that differs from the earlier ones by more than rollouts would.
+def _check_passes_agree(table: Table, order: Ints, shard: Ints, scores: Floats) -> None:
+    """Refuse a last pass over the tasks that differs from the earlier ones by more than rollouts would.
 
-    `rows` has a line for each task. Passes that agree give about the same mean however they are read.
+    A pass has each task's rows together. Passes that agree give about the same mean however they are read.
     """
-    last = int(rows[:, -1].min())
-    if last < rows[:, :-1].max():
+    tasks, rank = int(shard[-1]) + 1, np.argsort(np.argsort(order))  # as if other jobs' rows were not there
+    stretch = np.cumsum((np.diff(shard, prepend=-1) != 0) | (np.diff(rank, prepend=-1) != 1))
+    is_earlier = stretch < stretch[np.flatnonzero(np.diff(shard, append=tasks))][shard]
+    comes_again = np.bincount(shard[is_earlier], minlength=tasks) > 0
+    is_last = ~is_earlier & comes_again[shard]
+    if comes_again.sum() < min(tasks, _MIN_PASS_TASKS):
         return
-    changes = scores[rows[:, -1]] - scores[rows[:, :-1]].mean(axis=1)
+    if (last := int(order[is_last].min())) < order[is_earlier].max():
+        return
+
+    def means(among: Mask) -> Floats:
+        among = among & ~np.isnan(scores[order])
+        counts = np.bincount(shard[among], minlength=tasks)
+        return np.bincount(shard[among], scores[order[among]], tasks) / np.where(counts, counts, np.nan)
+
+    changes = means(is_last) - means(is_earlier)
     changes = changes[~np.isnan(changes)]
+    again = "every task comes again" if comes_again.all() else f"{comes_again.sum():,} tasks come again"
     if len(changes) < 2:
         return
     # Nine tasks or fewer can never pass the first test, so a large change that they agree on counts too.
@@ -182,12 +211,12 @@ def _check_passes_agree(table: Table, rows: Ints, scores: Floats) -> None:
     is_large = 2 * mean >= np.nanmax(scores) - np.nanmin(scores) and mean > _CLEAR_DEVIATIONS * spread
     if is_large or abs(changes.sum()) > _CLEAR_DEVIATIONS * np.sqrt(np.square(changes).sum()):
         raise Invalid(
-            f"every task comes again from {table.place(last)} on, and scores differ there by "
+            f"{again} from {table.place(last)} on, and scores differ there by "
             f"{changes.mean():+.3g}, which is too much for further rollouts of one run. {_OPTIONS}"
         )
     if changes.any():
         table.notes.append(
-            f"every task comes again from {table.place(last)} on, and those rows count as further rollouts; "
+            f"{again} from {table.place(last)} on, and those rows count as further rollouts; "
             "if they are reruns, pass --repeats last"
         )
 

@@ -14,7 +14,7 @@ from clippool.client import AsyncClient
 from clippool.ledger import admin
 from clippool.ledger.partitions import change_map, read_map
 from clippool.model.cluster import ClusterView, Node
-from clippool.model.errors import Conflict, Invalid, NotFound, Unavailable
+from clippool.model.errors import Conflict, Forbidden, Invalid, NotFound, Unauthorized, Unavailable
 from clippool.node import certificates, guard
 from clippool.node.config import MIN_NODES, Config, check_node, load
 from clippool.node.link import ForceStart, Link
@@ -26,6 +26,7 @@ POLL_EVERY_S = 0.2
 PROPAGATION_S = 2.5  # for every reducer to read a change of membership, and to report its new state
 LEDGER_TIMEOUT_S = 20  # operators act while nodes fail, and a long backup should outlast an election
 FIRST_MOVE_TIMEOUT_S = 20
+TOKEN_TIMEOUT_S = 10
 MAX_LEDGER_MEMBERS = 7
 
 Check = Callable[[], Awaitable[str | None]]
@@ -54,6 +55,7 @@ class Operator:
     async def add(self, newcomer: Newcomer) -> Node:
         """The node joins once it is started from a copy of the config."""
         folder = self.config.ca.parent
+        await asyncio.gather(*(self._check_token(*one) for one in self.config.secrets.tokens.items()))
         async with self._folder_to_itself():
             if found := await self.added_as(newcomer):
                 self._say(f"An earlier command has added {found.name} on {found.host}, so this adds no other")
@@ -75,6 +77,19 @@ class Operator:
             authority.issue(new)  # only now is the name this node's
             self._save(nodes)
             return new
+
+    async def _check_token(self, role: str, token: str) -> None:
+        """A new node would let in whoever has a token that was changed on the others."""
+        try:
+            async with self._client(token) as client, asyncio.timeout(TOKEN_TIMEOUT_S):
+                await client.cluster()
+        except (Forbidden, Unavailable, TimeoutError):  # a cluster that serves nobody may need the node
+            pass
+        except Unauthorized:
+            raise Invalid(
+                f"the cluster does not take the {role} token in {self.config.folder / 'secrets.json'}, "
+                "which a new node would. Copy that file from a running node"
+            ) from None
 
     async def has_removed(self, name: str) -> bool:
         """Whether the cluster had such a node, and has it no more. The config then lacks it too."""
@@ -118,10 +133,10 @@ class Operator:
 
             await self._until(drained)
 
-    def _client(self) -> AsyncClient:
+    def _client(self, token: str | None = None) -> AsyncClient:
         urls = [self.config.url(node) for node in self.config.nodes if not node.draining]
         ca = str(self.config.ca) if self.config.settings.tls else None
-        return AsyncClient(",".join(urls), self.config.token, ca=ca)
+        return AsyncClient(",".join(urls), token or self.config.token, ca=ca)
 
     async def undrain(self, name: str) -> None:
         await self._change_nodes(lambda nodes: _with(nodes, [name], draining=False))
