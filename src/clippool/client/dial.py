@@ -8,6 +8,7 @@ import ssl
 import sys
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import cast
 from urllib.parse import SplitResult, unquote
 
@@ -16,6 +17,7 @@ import h11
 from clippool.client.address import Address, system_tls_context
 from clippool.model.cluster import host_and_port
 from clippool.model.errors import Unavailable
+from clippool.wire import hosts
 from clippool.wire.sockets import reset_at_close
 
 Headers = list[tuple[str, str]]
@@ -139,7 +141,9 @@ async def dial(address: Address) -> Http:
 
 
 async def _connect(host: str, port: int, tls: ssl.SSLContext | None) -> Http:
-    return (await asyncio.get_running_loop().create_connection(Http, host, port, ssl=tls))[1]
+    opener = partial(asyncio.get_running_loop().create_connection, Http)
+    http: Http = (await hosts.connect(opener, host, port, tls))[1]
+    return http
 
 
 async def _through(proxy: SplitResult, address: Address, tls: ssl.SSLContext) -> Http:

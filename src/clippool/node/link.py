@@ -16,6 +16,7 @@ from clippool.model.cluster import Node, Tls
 from clippool.model.errors import Unavailable
 from clippool.node.guard import MemberReport
 from clippool.server import supervised
+from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, with_length
 from clippool.wire.sockets import tls_context
 
@@ -74,8 +75,8 @@ class Link:
     ) -> T:
         try:
             async with asyncio.timeout(min(timeout_s, HANDSHAKE_TIMEOUT_S)):
-                reader, writer = await asyncio.open_connection(
-                    node.host, node.supervisor_port, ssl=self._context
+                reader, writer = await hosts.connect(
+                    asyncio.open_connection, node.host, node.supervisor_port, self._context
                 )
             try:
                 answer = await asyncio.wait_for(exchange(reader, writer, request), timeout_s)

@@ -8,10 +8,12 @@ import hmac
 import ssl
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from clippool.model.cluster import Node, Tls
 from clippool.protocol.layout import reducers_of
 from clippool.server.descriptors import PEER_SHARE, is_past
+from clippool.wire import hosts
 from clippool.wire.frames import LENGTH, Framed
 from clippool.wire.sockets import end_if_unacknowledged, is_network_error, tls_context
 
@@ -83,12 +85,11 @@ class TcpNetwork:
                     transport.write(b"".join(parts))
 
     async def _keep_dialling(self, reducer: str, host: str, port: int) -> None:
+        opener = partial(self._loop.create_connection, lambda: _Link(self, reducer))
         while True:
             with suppress(OSError):
                 async with asyncio.timeout(DIAL_TIMEOUT_S):
-                    transport, link = await self._loop.create_connection(
-                        lambda: _Link(self, reducer), host, port, ssl=self._dial_tls
-                    )
+                    transport, link = await hosts.connect(opener, host, port, self._dial_tls)
                 try:
                     await link.lost.wait()
                 finally:
