@@ -19,6 +19,6 @@ or if the other job's scores differ alike, since then the tasks explain it. The 
 **Cost.** In eight honest layouts, six with tasks that differ by worker, a comparison was 1.00 to 1.05 times as wide. With all of estimator 7, 5 of calibration's 4,568 cells are worse than in 0.7.0: 12 to 19% wider.
 
 **Left open.** A goal's early look has about one report from each of many workers, so it cannot tell shifted workers from a changed model. With a tenth of them shifted in the new job, 26 to 73% of goals
-still end with an interval that misses, from 59 to 82%. With them in the baseline it is 10%, from 64%. It has a test in `tests/known_issues/test_numbers.py`.
+still end with an interval that misses, from 59 to 82%. With them in the baseline it is 10%, from 64%. See [1540](1540-a-look-took-shifted-workers-for-a-change.md).
 
 **Tests:** `tests/pooling/test_paired_readings.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** An earlier release's interval stands only if it holds today's. Otherwise `compare` gives today's difference, and an interval that holds both and allows for the looks.
 
-**Left open.** `verify` reads one job, whose spec has the baseline as the earlier release read it. So it does not list such a verdict as `outdated`. The manual says to run `compare` too.
+`verify` lists such a verdict since [1541](1541-verify-kept-a-misread-baseline.md).
 
 **Test:** `test_compare_does_not_repeat_an_earlier_releases_false_within`.

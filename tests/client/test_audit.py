@@ -11,10 +11,12 @@ from benchmarks.compare import final_job, graded
 from clippool.cli import audit as verbs
 from clippool.client.audit import pool_reports, verify
 from clippool.model.codec import from_json
+from clippool.model.errors import Expired
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.spec import Spec
 from tests.client.test_compare import changed, with_metrics
+from tests.pooling.worlds import Run, goal_against
 
 
 def wrong(job, reports):
@@ -103,6 +105,45 @@ def test_the_verb_says_plainly_that_a_stored_verdict_is_not_borne_out(monkeypatc
     verbs.verify(job.id)
     printed = capsys.readouterr().out
     assert "does not bear out" in printed and re.search(r'stop.outcome +"better" +"unmet"', printed)
+
+
+def goal_and_baseline(grouped=True, **of_baseline):
+    """The goal's spec lacks its baseline's way to weigh, as it does if release 0.7 accepted it."""
+    rng, is_large = np.random.default_rng(1), np.arange(2000) < 1800
+    a, b = (
+        Run.of_passes(rng, np.where(is_large, *rates), 20, np.arange(2000) % 100)
+        for rates in ((0.6, 0.7), (0.75, 0.2))
+    )
+    spec = goal_against(a, group=is_large if grouped else None, rollouts_per_shard=20)
+    return b.closed("b", spec), a.closed("a", group=is_large, rollouts_per_shard=20, **of_baseline)
+
+
+@pytest.mark.parametrize("grouped", [True, False])
+def test_verify_lists_a_verdict_that_rests_on_a_misread_baseline(grouped):
+    (job, reports), baseline = goal_and_baseline(grouped, equal_groups=True)
+    verdict = verify(job, reports, baseline)
+    assert verdict.matches and ("stop.outcome", "better") in [
+        (one.field, one.stored) for one in verdict.outdated
+    ]
+
+
+def test_verify_lists_nothing_if_the_baseline_is_still_read_alike():
+    (job, reports), baseline = goal_and_baseline()
+    assert not verify(job, reports, baseline).outdated
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+def test_the_verb_reads_a_goals_baseline_afresh_or_says_that_it_cannot(monkeypatch, capsys, has_expired):
+    handles, client = {}, MagicMock()
+    for job, reports in goal_and_baseline(equal_groups=True):
+        handles[job.id] = MagicMock(**{"status.return_value": job, "reports.return_value": reports})
+    if has_expired:
+        handles["a"].reports.side_effect = Expired("its reports have expired")
+    client.return_value.__enter__.return_value.job = handles.get
+    monkeypatch.setattr("clippool.Client", client)
+    verbs.verify("b")
+    printed = capsys.readouterr()
+    assert ("stop.outcome" in printed.out, "expired" in printed.err) == (not has_expired, has_expired)
 
 
 def test_workers_that_got_only_a_tasks_hard_reruns_are_not_taken_for_proved_liars():

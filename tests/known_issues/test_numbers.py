@@ -51,11 +51,11 @@ def test_plausible_zeros_from_workers_that_ran_one_shard_each(rng):
     assert holds(run.pool().interval_these_tasks, rates.mean())
 
 
-@known("in an early look most workers have one report, so a shift in some looks like a change in the model")
-def test_a_goal_where_a_tenth_of_many_workers_keep_under_half_of_their_passes():
+@known("in an early look most workers have one report, so a shift in many looks like a change in the model")
+def test_a_goal_where_two_fifths_of_many_workers_are_a_little_off():
     def covers(rng):
         rates, worker = rng.beta(14, 6, 2000), rng.integers(600, size=2000)
-        a, b = (Run.of_passes(rng, rates * np.where(worker < 60, kept, 1), 20, worker) for kept in (1, 0.43))
+        a, b = (Run.of_passes(rng, rates * np.where(worker < 240, kept, 1), 20, worker) for kept in (1, 0.75))
         return holds(stop(a, b, rollouts_per_shard=20).interval, 0)
 
     assert sum(covers(np.random.default_rng(seed)) for seed in range(10)) >= 9
@@ -161,14 +161,3 @@ def test_small_groups_of_skewed_costs_that_rose_by_a_tenth():
         return [holds(one.interval, 0.1 * np.exp(0.5)) for one in found.by_group.values()]
 
     assert np.mean([covered(np.random.default_rng(seed)) for seed in range(100)]) >= 0.93
-
-
-@known("workers that differ alike in two jobs of one layout look like tasks that differ")
-def test_two_jobs_of_one_layout_in_which_other_workers_are_shifted():
-    def covers(rng):
-        rates, worker = rng.beta(12, 8, 1000), IDS[:1000] % 300
-        a = Run.of_passes(rng, np.where(worker >= 270, 1 - 0.4 * (1 - rates), rates), 20, worker)
-        b = Run.of_passes(rng, np.where(worker < 30, 0.6 * rates, rates), 20, worker)
-        return holds(compare(a, b).interval, 0)
-
-    assert sum(covers(np.random.default_rng(seed)) for seed in range(20)) >= 17

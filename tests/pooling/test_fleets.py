@@ -128,6 +128,19 @@ def test_the_bound_holds_where_one_report_changes_the_votes_that_a_pair_must_pas
     assert largest_move(case, rng, 60)[0] <= case.pool().clip_bound
 
 
+def test_a_busy_worker_does_not_make_a_job_too_small_to_name_a_broken_one():
+    worker = np.minimum(np.arange(116) // 2, 8)
+    run = Run.of_passes(np.random.default_rng(0), 1.0 * (worker > 0), 20, worker)
+    assert pooled(run).suspect_workers == ["0"]
+
+
+@pytest.mark.parametrize("busy", [15, 16, 17, 60])
+def test_the_bound_holds_where_a_busy_worker_makes_a_job_large_enough(busy):
+    reports = [(1.0 * (at < 2), np.inf, 1, f"w{min(at // 2, 8)}") for at in range(16 + busy)]
+    case = Case(reports, {"assignment": "random"})
+    assert largest_move(case, np.random.default_rng(busy), 60)[0] <= case.pool().clip_bound
+
+
 def two_suites():
     """The second job gains on the large suite, whose shards are larger, and loses on the small one."""
     rng, is_large = np.random.default_rng(1), np.arange(110) < 70

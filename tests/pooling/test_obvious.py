@@ -92,7 +92,7 @@ class Obvious:
     def level(self, reports):
         rank = 3 + len(self.usual) // (25 if reports > 2 else 200)
         if reports <= 2 and sum(d > self.rounding for d in self.d) < max(self.k // 4 + 1, 2):
-            rank = min(rank, len(self.usual) // 32)
+            rank = min(rank, max(len(self.usual), min(self.k, 32)) // 32)
         level = max(top(self.votes, rank) if rank else 1e70, 1.55 * self.typical)
         if reports > 1:
             return level

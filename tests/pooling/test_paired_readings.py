@@ -7,7 +7,7 @@ from clippool.client.audit import scores_and_names
 from clippool.client.compare import compare_jobs
 from clippool.stopping import Rule
 from tests.pooling.test_fleets import rngs
-from tests.pooling.worlds import Run, compare, goal_against, holds
+from tests.pooling.worlds import Run, compare, goal_against, holds, stop
 
 pytestmark = pytest.mark.filterwarnings("error")
 
@@ -33,6 +33,37 @@ def test_a_goals_last_look_holds_that_either_jobs_workers_differ(factors):
         ended = rule.look(rule.order, *scores_and_names(spec, b.reports())).difference
         assert all(holds(ended.interval, value) for value in (0, *compare(a, b).interval))
         assert ended.widened.get("undecided", 0) > 0.03  # the workers move it by 0.024, either way
+
+
+@pytest.mark.parametrize(("shards", "fleet", "kept"), [(1000, 300, 0.6), (2000, 200, 0.75)])
+def test_two_jobs_of_one_layout_in_which_other_workers_are_shifted(shards, fleet, kept):
+    def covers(rng):
+        rates, worker = rng.beta(12, 8, shards), np.arange(shards) % fleet
+        a = Run.of_passes(rng, np.where(worker >= 0.9 * fleet, 1 - kept * (1 - rates), rates), 20, worker)
+        b = Run.of_passes(rng, np.where(worker < 0.1 * fleet, kept * rates, rates), 20, worker)
+        found = compare(a, b).interval
+        assert compare(b, a).interval == pytest.approx(-np.flip(found))
+        return holds(found, 0)
+
+    assert sum(map(covers, rngs(20))) >= 18
+
+
+def goal_on_a_fleet(rng, fleet, off, kept):
+    """The first `off` workers of the second job keep only a share of their passes."""
+    rates, worker = rng.beta(14, 6, 2000), rng.integers(fleet, size=2000)
+    a, b = (Run.of_passes(rng, rates * np.where(worker < off, own, 1), 20, worker) for own in (1, kept))
+    return stop(a, b, rollouts_per_shard=20)
+
+
+@pytest.mark.parametrize("kept", [0.43, 0.8])
+def test_a_goal_where_a_tenth_of_many_workers_are_off(kept):
+    assert sum(holds(goal_on_a_fleet(rng, 600, 60, kept).interval, 0) for rng in rngs(10)) >= 9
+
+
+@pytest.mark.parametrize("fleet", [20, 600])
+def test_a_goal_still_stops_early_where_the_model_is_worse_on_every_worker(fleet):
+    stops = [goal_on_a_fleet(rng, fleet, fleet, 0.93) for rng in rngs(10)]
+    assert {one.outcome for one in stops} == {"worse"} and np.median([one.shards for one in stops]) <= 225
 
 
 def test_workers_that_only_ran_other_tasks_cost_a_comparison_no_width():

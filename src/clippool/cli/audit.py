@@ -1,5 +1,6 @@
 """The verbs that check results: verify and compare."""
 
+import sys
 from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,8 +11,11 @@ from clippool.cli import render
 from clippool.cli.doubts import NOTICEABLE_STDERRS
 from clippool.cli.options import EXIT_ERROR, AsJson, JobId
 from clippool.model.codec import to_json
+from clippool.model.errors import Conflict, Expired, Forbidden, NotFound
+from clippool.model.job import Job
 
 if TYPE_CHECKING:
+    from clippool.client.audit import Counted
     from clippool.client.compare import Comparison, Difference
 
 MAX_SHOWN_CHARS = 60
@@ -29,7 +33,7 @@ def verify(job_id: JobId, as_json: AsJson = False) -> None:
     with clippool.Client() as client:
         handle = client.job(job_id)
         job = handle.status()
-        verdict = audit.verify(job, handle.reports() if job.result else [])
+        verdict = audit.verify(job, handle.reports() if job.result else [], _baseline_of(job, client))
     reports = render.count(verdict.reports, "counted report")
     if as_json:
         render.print_json(verdict)
@@ -48,6 +52,17 @@ def verify(job_id: JobId, as_json: AsJson = False) -> None:
         render.print_table(("FIELD", "STORED", "TODAY"), rows)
     if not verdict.matches:
         raise typer.Exit(EXIT_ERROR)
+
+
+def _baseline_of(job: Job, client: "clippool.Client") -> "Counted | None":
+    if job.status != "final" or not job.spec.stop or not job.spec.stop.baseline:
+        return None
+    handle = client.job(job.spec.stop.baseline)
+    try:
+        return handle.status(), handle.reports()
+    except (Conflict, Expired, Forbidden, NotFound) as error:
+        print(f"The baseline is taken as the job's spec holds it, since: {error}", file=sys.stderr)
+        return None
 
 
 def _shown(value: object) -> str:

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from clippool.model.errors import Conflict
+from clippool.model.errors import Conflict, Invalid
 from clippool.model.job import Job
 from clippool.model.report import CountedReport
 from clippool.model.result import MetricResult, Result
@@ -16,7 +16,7 @@ from clippool.model.scores import NO_SCORE
 from clippool.model.shardset import ShardSet
 from clippool.model.spec import Spec, key_of
 from clippool.pooling import ESTIMATOR_VERSION, OLDEST_VERSION, arguments_of, pool_counted
-from clippool.stopping import Rule, Scores, pool_to_goal
+from clippool.stopping import Rule, Scores, pool_to_goal, with_baseline
 
 # Another processor or numpy build may round the last digits differently.
 RELATIVE_TOLERANCE = 1e-9
@@ -46,6 +46,9 @@ _RELEASES: dict[int | None, str] = {
 }
 
 
+Counted = tuple[Job, Sequence[CountedReport]]
+
+
 class Mismatch(msgspec.Struct, frozen=True):
     field: str
     stored: Any
@@ -63,11 +66,12 @@ class Verdict(msgspec.Struct, frozen=True, kw_only=True):
     ] = []  # an earlier estimator's intervals and verdict that today's does not bear out
 
 
-def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
+def verify(job: Job, reports: Sequence[CountedReport], baseline: Counted | None = None) -> Verdict:
     """Recompute a closed job's result, with every metric and group, from its counted reports.
 
     Where its estimator's formulas are not here, only what it shares with today's is checked, and that its
-    intervals hold today's estimates.
+    intervals hold today's estimates. With a goal's `baseline`, its verdict is also held to today's reading
+    of that job.
     """
     if job.result is None:
         raise Conflict(f"job {job.id} is still running, so it has no result to verify")
@@ -111,6 +115,9 @@ def verify(job: Job, reports: Sequence[CountedReport]) -> Verdict:
                 stored[found.field], recomputed[found.field] = found.stored, found.recomputed
         for name in _shared_with_0_5(job.result, today) if version in (3, 4) else ():
             stored[name], recomputed[name] = getattr(job.result, name), getattr(today, name)
+    if job.status == "final" and baseline and reports:
+        listed = {one.field for one in outdated}
+        outdated += [one for one in _misread(job, job.result, reports, baseline) if one.field not in listed]
     mismatches = [
         Mismatch(name, stored.get(name), recomputed.get(name))
         for name in stored | recomputed
@@ -141,6 +148,20 @@ def _as_of_today(spec: Spec, result: Result, reports: Sequence[CountedReport]) -
     if paired := look.difference:
         stop = msgspec.structs.replace(stop, difference=paired.difference, interval=paired.interval)
     return msgspec.structs.replace(look.pooled, interval=look.interval, stop=stop)
+
+
+def _misread(job: Job, result: Result, reports: Sequence[CountedReport], baseline: Counted) -> list[Mismatch]:
+    """A spec holds its baseline as it was read on acceptance, perhaps by an earlier release."""
+    if not result.stop:
+        return []
+    try:
+        spec = with_baseline(job.spec, baseline[0], scores_and_names(baseline[0].spec, baseline[1])[0])
+    except Invalid:  # today it would be refused
+        return [Mismatch("stop.outcome", result.stop.outcome, "unmet")] * (result.stop.outcome != "unmet")
+    if spec == job.spec:
+        return []
+    found = _outdated(result, _as_of_today(spec, result, reports))
+    return [one for one, _ in found if one.field.startswith("stop.")]
 
 
 def _outdated(result: Result, today: Result) -> Iterator[tuple[Mismatch, bool]]:

@@ -19,7 +19,7 @@ from clippool.pooling.doubts import CLEAR_DEVIATIONS
 from clippool.pooling.gaps import Gaps, highest, limits_of
 from clippool.pooling.interval import Interval
 from clippool.pooling.reports import ESTIMATOR_VERSION, TINY, Floats, Ints, Mask, Workers, total
-from clippool.pooling.shifts import Shifts
+from clippool.pooling.shifts import SHOWN_DEVIATIONS, Shifts, bias_of
 from clippool.pooling.sides import Side
 from clippool.pooling.skew import skewed_ends
 
@@ -139,6 +139,8 @@ class Pairs:
                 ends, other = _hull(ends, found[:2]), _farther(mean, other, found[2])
         if self._version >= 7:
             ends = _hull(ends, self._if_workers_differ())
+        if self._version >= 8:
+            ends = _hull(ends, self._if_both_fleets_differ())
         with_sizes = whole = _hull(ends, self._if_size_follows_score())
         for own, room in [(with_sizes, rooms[0][1]), *rooms]:
             whole = _hull(whole, own + room)
@@ -188,20 +190,43 @@ class Pairs:
         if not doubted or total(kept) < MIN_PAIRS:
             return np.array([self._likelier.difference] * 2)
         reading = self._read(kept, self.weights)
-        share, margin, bias = reading.shares[self.group], reading.margin, 0.0
-        scores = (side.estimate[at] for side, at in zip(self.sides, self.at, strict=True))
-        terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
+        margin, bias = reading.margin, 0.0
         for job in doubted:
-            worker = Workers(self.sides[job].worker[self.at[job]]).of_report
-            in_job, in_other, in_pairs = (
-                Shifts.of(worker, 0, len(np.unique(worker[kept])), share * own, share * reading.parts)
-                for own in (terms[job], terms[1 - job], reading.terms)
-            )
+            in_job, in_other, in_pairs = self._shifts(job, kept, reading)
             if in_pairs.bias > IN_PAIRS * in_job.bias and in_other.bias < IN_OTHER_JOB * in_job.bias:
                 margin = np.maximum(margin, in_pairs.margin(reading.stderr, reading.stderr[-1]))
                 bias += max(in_job.bias, in_pairs.bias)
         ends = reading.difference - margin - bias, reading.difference + margin + bias
         return np.where((reading.pairs > 0) & (bias > 0), ends, self._likelier.difference)
+
+    def _if_both_fleets_differ(self) -> Floats:
+        """The ends if each job has shifted workers of its own, whose biases add up.
+
+        Two jobs of one layout then differ by worker alike, as they would for tasks. But so do their pairs.
+        """
+        reading, margin, bias = self._likelier, self._likelier.margin, 0.0
+        is_doubted = any(side.differing[at].any() for side, at in zip(self.sides, self.at, strict=True))
+        for job in 0, 1:
+            in_job, in_other, in_pairs = self._shifts(job, self.trusted, reading)
+            # The covariance of a worker's shift in this job with that in its pairs.
+            own = (in_job.between - in_other.between + in_pairs.between) / 2
+            is_likely = is_doubted and own > (1 - IN_OTHER_JOB) * in_job.between
+            needed = SHOWN_DEVIATIONS if is_likely else CLEAR_DEVIATIONS / math.sqrt(2)  # a job's own test
+            if in_pairs.between > needed * in_pairs.by_chance and own > 0:
+                margin = np.maximum(margin, in_pairs.margin(reading.stderr, reading.stderr[-1]))
+                bias += bias_of(min(own + in_pairs.by_chance, in_pairs.between))
+        ends = reading.difference - margin - bias, reading.difference + margin + bias
+        return np.where((reading.pairs > 0) & (bias > 0), ends, reading.difference)
+
+    def _shifts(self, job: int, kept: Mask, reading: _Reading) -> list[Shifts]:
+        """By one job's workers: of its scores, of the other job's, and of the pairs."""
+        scores = (side.estimate[at] for side, at in zip(self.sides, self.at, strict=True))
+        terms = [reading.parts * (x - self._sum(reading.parts * x)[self.group]) for x in scores]
+        worker, share = Workers(self.sides[job].worker[self.at[job]]).of_report, reading.shares[self.group]
+        return [
+            Shifts.of(worker, 0, len(np.unique(worker[kept])), share * own, share * reading.parts)
+            for own in (terms[job], terms[1 - job], reading.terms)
+        ]
 
     def _judge_workers(self, side: Side, own: Ints) -> Floats | None:
         """The ends and the estimate of the settled differences, pooled by one job's workers, if those differ.

@@ -16,7 +16,7 @@ Mask = NDArray[np.bool_]
 Range = tuple[float, float]
 
 # Raise it with any change that alters the bits of a result or a look: `clippool verify` recomputes them.
-ESTIMATOR_VERSION = 7
+ESTIMATOR_VERSION = 8
 OLDEST_VERSION = 5  # whose formulas are still here, for `verify`
 
 WITNESSES = 3  # something unusual is believed once this many workers show it

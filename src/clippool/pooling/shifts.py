@@ -9,6 +9,12 @@ from clippool.pooling.chance import Z_975
 from clippool.pooling.reports import TINY, Floats, Ints, total
 
 LYING_SHARE = 0.1  # of the workers
+SHOWN_DEVIATIONS = 2.0  # enough where something else points to the workers too
+
+
+def bias_of(between: float) -> float:
+    """Were a tenth of the workers shifted, the variance between workers would be 9 times its square."""
+    return math.sqrt(max(between, 0.0) * LYING_SHARE / (1 - LYING_SHARE))
 
 
 class Shifts(NamedTuple):
@@ -18,7 +24,7 @@ class Shifts(NamedTuple):
     excess: float  # the sum of the products of one worker's different terms
     squares: float  # the sum of the squares of all its products
     fourths: float  # the part of that from each term with itself
-    variance: float  # between workers
+    pairs: float  # the weight of the products in `excess`
     spread: float  # the mean's 95% margin, with workers as the sample
 
     @classmethod
@@ -27,14 +33,23 @@ class Shifts(NamedTuple):
         terms = terms / (unit := math.sqrt(total(terms * terms)) + TINY)
         sums, squares, weights = (np.bincount(worker, own, slots) for own in (terms, terms * terms, parts))
         excess, own = total(sums * sums) - total(squares), total(parts * parts)
-        variance = excess / max(total(np.square(weights)) - own, own, TINY)
+        pairs = max(total(np.square(weights)) - own, own, TINY)
         spread = Z_975 * math.sqrt(total(sums * sums) * senders / max(senders - 1, 1))
-        return cls(unit, excess, total(squares * squares), total(np.square(terms * terms)), variance, spread)
+        return cls(unit, excess, total(squares * squares), total(np.square(terms * terms)), pairs, spread)
+
+    @property
+    def between(self) -> float:
+        """The variance between workers in the scores' own unit. Chance can make it negative."""
+        return self.excess / self.pairs * self.unit * self.unit
+
+    @property
+    def by_chance(self) -> float:
+        """The standard deviation of `between` where no worker is shifted."""
+        return math.sqrt(2 * max(self.squares - self.fourths, 0.0)) / self.pairs * self.unit * self.unit
 
     @property
     def bias(self) -> float:
-        """Were a tenth of the workers shifted, their variance would be 9 times its square."""
-        return math.sqrt(max(self.variance, 0.0) * LYING_SHARE / (1 - LYING_SHARE)) * self.unit
+        return bias_of(self.excess / self.pairs) * self.unit
 
     def margin(self, stderr: Floats, of_job: float) -> Floats:
         """For figures with these errors, before the bias."""

@@ -206,6 +206,8 @@ class Judge:
         if is_careful and survey.is_tied(upper_quartile(self.reports.count), side):
             # Every odd report is past the typical distance. Chance gives a pair to one worker, seldom to two.
             all_far = count(self._nearest_of_several - slack > pair) - 2 * side
+            if survey.settings.version >= 8:  # a small sample does not make a small job
+                k = max(k, min(self.reports.count - side, REPORTS_PER_VOTE))
             pair = max(pair, level(max(k // REPORTS_PER_VOTE, all_far * (all_far > 1))))
         if not self.liars[side]:  # one far report convicts only among liars
             return HUGE, pair, several

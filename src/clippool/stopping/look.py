@@ -18,6 +18,7 @@ from clippool.pooling.pairs import Paired, Pairs, Strata
 from clippool.pooling.reports import TINY
 from clippool.pooling.sides import Side, pool_sides
 from clippool.stopping.order import MIN_LOOK_COVERAGE, Z_95
+from clippool.stopping.shifted import margins_for_shifts
 
 Ints = NDArray[np.int64]
 Ends = tuple[float, float]
@@ -56,6 +57,16 @@ class _Sample(NamedTuple):
     size: Floats
     trusted: NDArray[np.bool_]
     worker: NDArray[np.uint64]
+
+    def apart(self) -> tuple[Floats, Floats]:
+        """How far each trusted one lies from its group's mean, and its weight in the job's."""
+        group, x, size = self.group[self.trusted], self.x[self.trusted], self.size[self.trusted]
+        parts = size / np.bincount(group, size)[group]
+        weights = self.shares[group] * parts  # a group's only report can only be compared with the job
+        means = np.where(
+            parts < 1, np.bincount(group, parts * x)[group], np.average(x, weights=weights + TINY)
+        )
+        return x - means, weights
 
 
 class Look:
@@ -148,11 +159,14 @@ class Look:
         worker, width = after.worker[pairs.at[1]], self._range[1] - self._range[0]
         sample = _Sample(pairs.group, pairs.shares, pairs.differences, pairs.weights, pairs.trusted, worker)
         largest = 1.0 if by_shard else min(after.limit, float(whole.unclipped.max()))
-        return found._replace(
-            interval=self._widened(
-                found.difference, found.stderr, found.interval, (-width, width), sample, largest
-            )
-        )
+        mean, stderr, ends = found.difference, found.stderr, (-width, width)
+        low, high = self._widened(mean, stderr, found.interval, ends, sample, largest)
+        # The whole baseline has had its test of workers, so they are in doubt only if that found them so.
+        fleets = [worker] + [whole.worker[self.shards[pairs.at[0]]]] * bool(whole.differing.any())
+        for fleet in fleets if self._version >= 8 else ():
+            below, above = margins_for_shifts(*sample.apart(), fleet[sample.trusted], stderr, self._is_early)
+            low, high = min(low, max(mean - below, -width)), max(high, min(mean + above, width))
+        return found._replace(interval=(low, high))
 
     @cached_property
     def _side(self) -> Side | None:
@@ -185,13 +199,8 @@ class Look:
         """
         if self._spec.own_scores or not (kept := sample.trusted).any():
             return 0.0, 0.0
-        group, x, size, worker = sample.group[kept], sample.x[kept], sample.size[kept], sample.worker[kept]
-        parts = size / np.bincount(group, size)[group]
-        weights = sample.shares[group] * parts  # a group's only report can only be compared with the job
-        means = np.where(
-            parts < 1, np.bincount(group, parts * x)[group], np.average(x, weights=weights + TINY)
-        )
-        terms = (x - means) * weights
+        x, weights = sample.apart()
+        terms, worker = x * weights, sample.worker[kept]
         # Each report with no worker counts as a worker's only one.
         author = np.unique(np.where(worker, worker, np.arange(len(x), dtype=np.uint64)), return_inverse=True)[
             1
