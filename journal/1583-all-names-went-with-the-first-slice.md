@@ -10,6 +10,6 @@
 Earlier releases already gather the names of all slices in the first two. The other two wait for format 7.
 A `from_job`'s checks of the old reports moved beside the loop, and the set of names that were hashed already has a bound.
 
-**Left.** A replica that learns of such a job's close without having sealed it, as after a restart, copies its table in one step: 0.9 s. The others have a quorum without it then.
+**Left then.** A replica that missed the seal copied its table in one step. [1585](1585-more-steps-took-a-whole-job.md) mends that.
 
 **Test:** `tests/reducer/test_many_names.py`.

@@ -10,7 +10,9 @@ import pytest
 from clippool.model.report import packed
 from clippool.model.spec import key_of
 from clippool.protocol import values
+from clippool.protocol.names import Names
 from clippool.protocol.packing import unpack_slice
+from clippool.protocol.state import State
 from clippool.reducer import answers, courier
 from clippool.storage import encoding
 from clippool.storage.encoding import pack_reports, unpack_reports
@@ -95,4 +97,31 @@ def test_an_accepted_results_names_reach_a_rebuilt_replica_and_its_log(is_sliced
         await until(lambda: not acceptors_of(world, "job"))
         assert await names_in(world, "job", last) == NAMES
 
+    run(scenario)
+
+
+def test_a_from_job_learns_its_names_with_each_slice_and_no_pruning_drops_them(is_sliced, monkeypatch):
+    def fill_ahead(state, key, now):
+        has_more = real_fill(state, key, now)
+        state.prune_names()
+        return has_more
+
+    def open_job(state, *arguments):
+        before = len(state.names.by_key)
+        real_open(state, *arguments)
+        learnt.append(len(state.names.by_key) - before)
+
+    async def scenario(world):
+        await fill(world)
+        assert await names_in(world, "job", "n1/0") == NAMES
+        for name, method in ("fill_ahead", fill_ahead), ("_open", open_job):
+            monkeypatch.setattr(State, name, method)
+        monkeypatch.setattr(Names, "needs_pruning", True)
+        for process in world.processes.values():
+            process.reducer.state.names.__init__()  # as once the old job's have been pruned
+        await take_over(world, "n1/0")
+        assert await names_in(world, "new", "n1/0") == NAMES
+        assert learnt and max(learnt) < 300
+
+    real_fill, real_open, learnt = State.fill_ahead, State._open, []
     run(scenario)

@@ -10,7 +10,7 @@ from clippool.protocol.columns import Column
 from clippool.protocol.messages import Heartbeat
 from clippool.protocol.tables import Table
 from clippool.reducer.process import UPKEEP_S
-from tests.reducer.staging import links_of, run, submit
+from tests.reducer.staging import links_of, restart, run, submit, until
 from tests.reducer.test_catching_up import drop_frames
 from tests.reducer.test_large_jobs import ROW_BYTES, SHARDS, report
 from tests.reducer.test_parcels import (
@@ -35,6 +35,27 @@ def test_a_large_job_is_sealed_with_other_work_in_between(quiet_s, monkeypatch):
         await asyncio.sleep(quiet_s)
         await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
         assert slices() < 9
+
+    run(scenario)
+
+
+@pytest.mark.parametrize("is_down", [False, True], ids=["cut off", "down"])
+def test_a_replica_that_missed_the_seal_copies_its_table_with_other_work_in_between(is_down, monkeypatch):
+    async def scenario(world):
+        await fill_with_scores_that_do_not_compress(world)
+        await asyncio.sleep(UPKEEP_S)
+        if is_down:
+            world.shut_down(world.machines["n2"])
+        else:
+            world.cuts.update(links_of(world, "n2"))
+        await world.call(lambda reducer: reducer.jobs.cancel("job"), "n1/0")
+        await asyncio.sleep(UPKEEP_S)
+        whole_copies = spy_on(monkeypatch, Table, "_pack")
+        if is_down:
+            restart(world, "n2")
+        world.cuts.clear()
+        await until(lambda: not world.waiting() and not world.processes["n2/0"].reducer.state.jobs)
+        assert not whole_copies
 
     run(scenario)
 

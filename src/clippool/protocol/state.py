@@ -77,14 +77,6 @@ class Filling(NamedTuple):
     entry: Entry
     table: Table
     parts: Iterator[Reports]
-    names: dict[int, str]
-
-
-def _fill(filling: Filling, now: float) -> bool:
-    if part := next(filling.parts, None):
-        filling.names.update(part.names)
-        filling.table.merge(part, now)
-    return bool(part)
 
 
 class Expected:
@@ -162,7 +154,10 @@ class State:
             holder.segment = min(holder.segment, segment)
 
     def prune_names(self) -> None:
-        if self.names.needs_pruning:
+        """Not while a `from_job` is being filled, since its names may come ahead of its reports."""
+        if self.names.needs_pruning and all(
+            one.entry.digest == NO_REPORTS for one in self._fillings.values()
+        ):
             self.names.keep_only([job.table.workers() for job in self.jobs.values() if job.entry])
 
     def promise(self, job: JobReplica, prepare: Prepare, now: float) -> bool:
@@ -262,10 +257,14 @@ class State:
                 team_key(entry.owner),
                 headline_column(spec),
             )
-            filling = self._fillings[job.key] = Filling(
-                entry, table, named.slices() if named else iter(()), {}
-            )
+            filling = self._fillings[job.key] = Filling(entry, table, named.slices() if named else iter(()))
         return filling
+
+    def _fill(self, filling: Filling, now: float) -> bool:
+        if part := next(filling.parts, None):
+            self.names.by_key.update(part.names)
+            filling.table.merge(part, now)
+        return bool(part)
 
     def _stop_filling(self, key: int) -> None:
         if filling := self._fillings.pop(key, None):
@@ -279,14 +278,13 @@ class State:
         proposal = job.register.accepted or job.register.submitted
         if not proposal or not isinstance(proposal.value, Entry) or not self.can_open(key, proposal.value):
             return False
-        return _fill(self._filling(job, proposal.value, now), now)
+        return self._fill(self._filling(job, proposal.value, now), now)
 
     def _open(self, job: JobReplica, entry: Entry, now: float) -> None:
         filling = self._filling(job, entry, now)
-        while _fill(filling, now):
+        while self._fill(filling, now):
             pass
         del self._fillings[job.key]
-        self.names.by_key.update(filling.names)
         filling.table.tables.changed_at[filling.table.handle] = now
         job.open(entry, filling.table, self.disturbance, now)
         self.expected.discard(job.key)

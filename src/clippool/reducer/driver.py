@@ -193,6 +193,12 @@ class Driver:
         """The message may open its job, so wait until the table has the reports that it takes over."""
         self._fillings.when_ready(message.key, partial(self._step, step, sender, message, reply))
 
+    async def ready_to_close(self, key: int) -> None:
+        """As `_step_with_value` waits, for a result that comes by another way."""
+        ready = self._loop.create_future()
+        self._snapshots.when_ready(key, partial(resolve, ready))
+        await ready
+
     def _on_summed(self, job: JobReplica) -> None:
         self.proposer.on_summed(job)
         self.flush_soon()

@@ -21,7 +21,7 @@ from clippool.reducer.driver import Driver
 from clippool.reducer.maps import Maps
 from clippool.reducer.peers import Peers
 from clippool.reducer.ports import Ports
-from clippool.reducer.tasks import Tasks
+from clippool.reducer.tasks import Pauses, Tasks
 
 DONATION_TIMEOUT_S = 5 * CALL_TIMEOUT_S
 PAGE_S = 0.01  # roughly the processor time that a page of open jobs takes a donor
@@ -280,12 +280,15 @@ class Rejoin:
     async def _copy_open_jobs(self, donor: str, partitions: list[int]) -> None:
         receiver = Receiver(self._replica, partitions)
         while not receiver.is_done:
-            receiver.take(await self._page(donor, receiver.request()), self._ports.clock.now())
+            page = await self._page(donor, receiver.request())
+            for decide in page.closed:
+                await self._driver.ready_to_close(decide.key)
+            receiver.take(page, self._ports.clock.now())
             await self._driver.durable()
             await self._pacer.rest(donor, PAGE_S * (not receiver.is_done))
 
     async def _finish(self, placement: Placement, partitions: list[int], epoch: int, tenure: int) -> None:
-        replica, wanted, now = self._replica, set(partitions), self._ports.clock.now()
+        replica, wanted, pauses = self._replica, set(partitions), Pauses()
 
         def stands() -> bool:
             current = {replica.map.placement(partition) for partition in partitions}
@@ -294,7 +297,9 @@ class Rejoin:
         try:
             for key in [key for key, job in self._state.jobs.items() if job.partition in wanted]:
                 if closed := self._ports.archive.lookup(key):
-                    replica.on_decide(Decide(key, 0, closed), now)
+                    await self._driver.ready_to_close(key)
+                    replica.on_decide(Decide(key, 0, closed), self._ports.clock.now())
+                    await pauses.after(len(closed.body))
         except Unreadable:
             return
         await self._driver.durable()

@@ -37,24 +37,29 @@ class Snapshots:
             then()
 
     def when_ready(self, key: int, then: Callable[[], None]) -> None:
-        """Call `then` once the job's snapshot is ready, which for most jobs is at once."""
+        """Call `then` once the job's snapshot is ready, which for most jobs is at once.
+
+        A replica that missed the seal tries once, since its table may go on changing.
+        """
         job = self._state.jobs.get(key)
         if key in self._waiting:
             self._waiting[key].append(then)
-        elif job and job.entry and job.is_sealed and not job.table.has_quick_snapshot:
+        elif job and job.entry and not job.table.has_quick_snapshot:
             self._waiting[key] = [then]
-            self._tasks.spawn(self._take(job))
+            self._tasks.spawn(self._take(job, job.is_sealed))
         else:
             then()
 
-    async def _take(self, job: JobReplica) -> None:
+    async def _take(self, job: JobReplica, was_sealed: bool) -> None:
         def is_wanted() -> bool:
-            return self._state.jobs.get(job.key) is job and job.is_sealed
+            return self._state.jobs.get(job.key) is job and (job.is_sealed or not was_sealed)
 
         while is_wanted() and not job.table.has_quick_snapshot:  # a merge makes it start again
             for _ in job.table.snapshot_in_slices(self._state.names):
                 await asyncio.sleep(REST_S)
                 if not is_wanted():
                     break
+            if not job.is_sealed:
+                break
         for then in self._waiting.pop(job.key):
             then()
