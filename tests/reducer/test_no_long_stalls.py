@@ -196,3 +196,20 @@ def test_pruning_names_copies_none_if_most_stay(kept):
     assert (names.by_key is before) == (kept == 90)
     names.learn(workers)
     assert len(names.by_key) == 101
+
+
+def test_a_large_jobs_order_is_worked_out_beside_the_loop_and_its_goal_still_stops_it(monkeypatch):
+    async def scenario(world):
+        def make(*arguments):
+            in_thread.append(world.costs._thread_s is not None)
+            real(*arguments)
+
+        monkeypatch.setattr(Rule, "__init__", make)
+        await world.call(lambda reducer: reducer.jobs.submit("job", Submission.of(spec)), "n1/0")
+        await save(world, rows)
+        closed = await world.call(lambda reducer: reducer.jobs.wait("job", 1.5), "n1/0")
+        assert closed.job.result.closed_by == "stopped" and all(in_thread)
+
+    spec = replace(GOAL, shards=100_000, groups=None)
+    in_thread, real, rows = [], Rule.__init__, rows_of("job", Rule(spec).order[:150].tolist())
+    run(scenario)

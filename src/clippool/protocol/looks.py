@@ -19,6 +19,7 @@ from clippool.stopping import Rule, Scores
 
 SOON_S = 0.05  # between readings, once a look has more reports
 LATER_S = 2.0  # otherwise, as when a report replaces another
+MAX_INLINE_SHARDS = 50_000  # of a job whose order is worked out on the event loop
 
 
 class GoalUnmet(Exception):
@@ -48,14 +49,30 @@ class Reading(NamedTuple):
             return error
 
 
+class Ordering:
+    """The first reading of a large job, which only works out the order of its shards."""
+
+    def __init__(self, spec: Spec) -> None:
+        self._spec = spec
+        self.rule: Rule | None = None
+
+    def copy_slice(self) -> bool:
+        return False
+
+    def may_be_met(self) -> bool:
+        self.rule = Rule(self._spec)
+        return False
+
+
 class Looks:
     def __init__(self, spec: Spec, table: Table, setbacks: Setbacks) -> None:
-        self.rule, self._table, self._setbacks = Rule(spec), table, setbacks
-        self._early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
+        self._table, self._setbacks = table, setbacks
+        self.rule = Rule(spec) if spec.shards <= MAX_INLINE_SHARDS else None
         self._edit, self._at, self._count, self._is_met = -1, -math.inf, 0, False  # of the last reading
         self._is_reading = False
         self._error: Exception | None = None  # of a reading, until it is recorded
-        self.wanted: Reading | None = None  # for the caller to take, and give to `on_read` with its outcome
+        # For the caller to take, and give to `on_read` with its outcome.
+        self.wanted: Reading | Ordering | None = None if self.rule else Ordering(spec)
 
     @property
     def is_current(self) -> bool:
@@ -64,22 +81,25 @@ class Looks:
     def due_at(self, now: float, is_sealed: bool) -> float:
         """In the past if the last reading met the goal. Else it is when to ask again."""
         self._record_error(now)
-        if not self.is_current:
-            places = self._table.seen()[self._early].nonzero()[0]
+        if self.rule and not self.is_current:
+            early = self.rule.order[: max(self.rule.looks[:-1], default=0)]  # no early look reads the rest
+            places = self._table.seen()[early].nonzero()[0]
             if not (readable := self.rule.readable(places)):
                 return math.inf
             count = int((places < readable[-1]).sum())
             is_costly = costs.pooling_s(self.rule.spec, count) > costs.LOOKS * costs.MAX_LIGHT_S
             if is_costly and self._is_met:
                 return -math.inf
-            read_at = self._at + max(LATER_S if count == self._count else SOON_S, self._rest_s(count))
+            read_at = self._at + max(
+                LATER_S if count == self._count else SOON_S, _rest_s(self.rule.spec, count)
+            )
             read_at = max(read_at, self._setbacks.until("look"))
             if read_at > now and (not is_sealed or self._setbacks.until("look") > now) and not self._is_met:
                 return read_at
             if is_costly and (self._is_reading or is_sealed):
                 return now + LATER_S
             self._at, self._count = now, count
-            reading = Reading(self._table.edit, self.rule.twin(), self._slices(readable[-1]), [])
+            reading = Reading(self._table.edit, self.rule.twin(), self._slices(self.rule, readable[-1]), [])
             if is_costly:
                 self._is_reading, self.wanted = True, reading
             else:
@@ -87,9 +107,11 @@ class Looks:
                 self._record_error(now)
         return -math.inf if self._is_met else now + LATER_S
 
-    def on_read(self, reading: Reading, may_be_met: bool | Exception) -> None:
+    def on_read(self, reading: Reading | Ordering, may_be_met: bool | Exception) -> None:
         self._is_reading = False
-        if self._edit < reading.edit:
+        if isinstance(reading, Ordering):
+            self.rule = reading.rule
+        elif self._edit < reading.edit:
             self._note(reading, may_be_met)
 
     def on_unsealed(self) -> None:
@@ -109,12 +131,13 @@ class Looks:
             self._setbacks.add("look", self._error, now)
             self._error = None
 
-    def _slices(self, shards: int) -> Iterator[Scores]:
-        table, rule = self._table, self.rule
+    def _slices(self, rule: Rule, shards: int) -> Iterator[Scores]:
+        table = self._table
         for part in table.slices():
             scores = Scores.of_rows(rule.spec, {name: table.column(name, part) for name in Scores._fields})
             yield scores.where(rule.place[scores.shard] < shards)
 
-    def _rest_s(self, reports: int) -> float:
-        """The whole result costs about ten looks, so reading takes about a tenth of the loop at most."""
-        return pooling_s(self.rule.spec, reports)
+
+def _rest_s(spec: Spec, reports: int) -> float:
+    """The whole result costs about ten looks, so reading takes about a tenth of the loop at most."""
+    return pooling_s(spec, reports)

@@ -14,7 +14,7 @@ from clippool.protocol import costs
 from clippool.protocol.due_queue import DueQueue
 from clippool.protocol.health import PeerHealth
 from clippool.protocol.job import JobReplica
-from clippool.protocol.looks import Reading
+from clippool.protocol.looks import Ordering, Reading
 from clippool.protocol.messages import Accepted, Fenced, Promise, Reject, Withdraw, Working
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.parcels import PARCEL_FORMAT
@@ -239,7 +239,7 @@ class Proposer:
             self._turns[job.key].is_summed = True
             self._out.changed.setdefault(job.key, job)
 
-    def on_read(self, job: JobReplica, reading: Reading, may_be_met: bool | Exception) -> None:
+    def on_read(self, job: JobReplica, reading: Reading | Ordering, may_be_met: bool | Exception) -> None:
         if job.looks:
             job.looks.on_read(reading, may_be_met)
             self._out.changed.setdefault(job.key, job)

@@ -12,7 +12,7 @@ from clippool.protocol import values
 from clippool.protocol.comparing import from_bitmap, hints, holds, lacked, to_bitmap
 from clippool.protocol.fences import RESULT_FENCE_FORMAT
 from clippool.protocol.job import JobReplica, Reason, step_for
-from clippool.protocol.looks import GoalUnmet, Reading
+from clippool.protocol.looks import GoalUnmet, Ordering, Reading
 from clippool.protocol.messages import Accept, Copy, Decide, Fenced, Prepare, Promise, Reject
 from clippool.protocol.outcome import Pooled, Sealed
 from clippool.protocol.redo import Holders, decide_redos
@@ -41,7 +41,8 @@ class Work:
     to_pool: list[tuple["Round", Sealed]] = field(default_factory=list)  # for `Proposer.on_pooled`
     # Run the table's `snapshot_in_slices`, then call `on_copied`.
     to_copy: list["Round"] = field(default_factory=list)
-    to_read: list[tuple[JobReplica, Reading]] = field(default_factory=list)  # for `Proposer.on_read`
+    # For `Proposer.on_read`.
+    to_read: list[tuple[JobReplica, Reading | Ordering]] = field(default_factory=list)
     withdrawn: list[Fenced] = field(default_factory=list)  # for those who submitted the jobs
 
 

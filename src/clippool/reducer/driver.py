@@ -16,7 +16,7 @@ from clippool.protocol.gaps import Gaps
 from clippool.protocol.intake import take_frames
 from clippool.protocol.job import JobReplica
 from clippool.protocol.judging import take_rows
-from clippool.protocol.looks import Reading
+from clippool.protocol.looks import Ordering, Reading
 from clippool.protocol.messages import (
     Accept,
     Accepted,
@@ -220,7 +220,7 @@ class Driver:
         self.proposer.on_pooled(key, sealed, closed, self._now())
         self.flush_soon()
 
-    async def _read(self, job: JobReplica, reading: Reading) -> None:
+    async def _read(self, job: JobReplica, reading: Reading | Ordering) -> None:
         async with self._reading_turn:
             jobs = self.replica.state.jobs
             while jobs.get(job.key) is job and reading.copy_slice():
