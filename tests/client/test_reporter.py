@@ -144,6 +144,17 @@ async def test_a_token_of_the_wrong_role_fails_the_flush_without_a_wait(nodes):
 
 
 @on_fakes(1)
+async def test_an_exit_that_says_all_is_well_does_not_hide_unsaved_reports(nodes):
+    nodes[0].refuse = {0: "invalid"}
+    for code, raised in (0, Undelivered), (None, Undelivered), (3, SystemExit):
+        with pytest.raises((Undelivered, SystemExit)) as caught:
+            async with AsyncClient(nodes[0].url, TOKEN) as client, client.reporter() as reporter:
+                report(reporter, 0)
+                raise SystemExit(code)
+        assert caught.type is raised
+
+
+@on_fakes(1)
 async def test_unsaved_reports_do_not_hide_the_callers_own_error(nodes):
     nodes[0].refuse = {0: "invalid"}
     with pytest.raises(ZeroDivisionError) as caught:

@@ -7,13 +7,14 @@ import inspect_ai
 import pytest
 from inspect_ai import Epochs, Task
 from inspect_ai.dataset import Sample
+from inspect_ai.log import list_eval_logs
 from inspect_ai.model import ChatMessageUser, ContentImage, ContentText
 from inspect_ai.scorer import Score, accuracy, grouped, match, mean, mean_score, scorer, value_to_float
 from inspect_ai.solver import prompt_template
 
 import clippool.inspect
 from tests.commands import as_json, run
-from tests.formats.test_same_run import calls, failing, says_yes, task
+from tests.formats.test_same_run import calls, failing, read, says_yes, task
 
 
 @pytest.fixture(autouse=True)
@@ -63,7 +64,7 @@ def steps_if_solved():
 
 
 def test_a_resume_does_not_draw_the_failures_again(options, client, name):
-    failing.add(5)
+    failing.add(8)
     for _ in range(2):
         job = clippool.inspect.run(
             task(scorer=steps_if_solved),
@@ -73,7 +74,7 @@ def test_a_resume_does_not_draw_the_failures_again(options, client, name):
             max_samples=1,
             **options,
         )
-    assert calls.count("q3") == 1 and not job.result(timeout=60).redone
+    assert len(calls) == 9 and not job.result(timeout=60).redone
 
 
 @pytest.mark.parametrize(
@@ -114,3 +115,14 @@ def test_an_aborted_run_leaves_its_job_open_for_the_samples_that_it_cut_off(opti
             task(), name, client=client, spec={"min_coverage": 0.5}, max_samples=1, **options
         )
     assert job.result(timeout=60).coverage == 1
+
+
+def test_the_samples_that_a_retry_copied_are_no_further_rollouts(options):
+    failing.add(5)
+    folder = options["log_dir"]
+    inspect_ai.eval_set(
+        task(), retry_wait=0.01, retry_cleanup=False, retry_immediate=False, max_samples=1, **options
+    )
+    assert len(list_eval_logs(folder)) == 2
+    inspect_ai.eval(task(), **options)
+    assert read(folder, repeats="rollouts").rows["values"][:, 0, 2].tolist() == [2] * 8

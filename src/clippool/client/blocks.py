@@ -17,11 +17,11 @@ def _timeout_s(error: BaseException | None) -> float | None:
 
 @contextmanager
 def _noted_on(error: BaseException | None) -> Iterator[None]:
-    """Unsaved reports become a note on the exception that is leaving the block."""
+    """Unsaved reports become a note on the exception that is leaving the block, unless it is a clean exit."""
     try:
         yield
     except Undelivered as undelivered:
-        if error is None:
+        if error is None or (isinstance(error, SystemExit) and error.code in (None, 0)):
             raise
         error.add_note(f"clippool: {undelivered}")
 

@@ -45,6 +45,7 @@ class _Sample:
     log: str
     task: str
     id: str
+    run: str = ""  # where several runs count, its own, which its retries share
     is_rerun: bool = False  # of a finished run that is no retry, so it replaces all that came before
     metadata: dict[str, Any] | None = None  # None if it never ran
     runs: dict[Any, Scores] = field(default_factory=dict)  # by epoch; empty scores for one that gave none
@@ -75,15 +76,15 @@ def _read(logs: dict[str, Log], rules: Rules) -> Table:
         task, reducer = task_of[name], _choose_reducer(log, rules.filter_name, own_notes)
         if not log.get("reductions") and _has_own_reducer(task, task_of, logs, reducer):
             log = log | {"converts_epochs": True}
+        run = (log["eval"].get("task_id") or name) if rules.repeats == "rollouts" else ""
         samples += (
-            replace(one, is_rerun=is_rerun[name])
+            replace(one, run=run, is_rerun=is_rerun[name])
             for one in _samples(name, task, log, reducer, rules, own_notes)
         )
         notes += [f"{name}: {note}" for note in own_notes] if len(logs) > 1 else own_notes
         tasks[task] = log
     count = len(samples)
-    if rules.repeats != "rollouts":
-        samples = _latest(samples, notes)
+    samples = _latest(samples, notes)
     first = tasks[task_of[next(iter(logs))]]
     metrics = _choose_metrics(first, samples, rules, notes)
     metrics = _without_converted(metrics, tasks, samples, rules, notes)
@@ -141,19 +142,20 @@ def _has_own_reducer(task: str, task_of: dict[str, str], logs: dict[str, Log], r
 
 def _latest(samples: list[_Sample], notes: list[str]) -> list[_Sample]:
     """Each sample once, by its latest scores. Earlier logs fill only what a retry or a broken run lacks."""
-    latest: dict[tuple[str, str], _Sample] = {}
+    latest: dict[tuple[str, str, str], _Sample] = {}
     replaced: dict[str, int] = {}
     for sample in samples:
-        if earlier := latest.get((sample.task, sample.id)):
+        if earlier := latest.get((sample.task, sample.run, sample.id)):
             kept = {} if sample.is_rerun else earlier.runs
             kept = {epoch: scores for epoch, scores in kept.items() if epoch not in sample.invalid}
             sample.runs = {epoch: scores or kept.get(epoch, {}) for epoch, scores in sample.runs.items()}
             sample.metadata = earlier.metadata if sample.metadata is None else sample.metadata
             if any(scores and scores is not sample.runs.get(epoch) for epoch, scores in earlier.runs.items()):
                 replaced[earlier.log] = replaced.get(earlier.log, 0) + 1
-        latest[sample.task, sample.id] = sample
+        latest[sample.task, sample.run, sample.id] = sample
+    advice = "" if any(one.run for one in samples) else "; --repeats rollouts counts both if it is no retry"
     notes += [
-        f"{log}: left out {count:,} of its samples, which a later log has; --repeats rollouts counts both"
+        f"{log}: left out {count:,} of its samples, which a later log has{advice}"
         for log, count in replaced.items()
     ]
     return list(latest.values())
